@@ -1,0 +1,1 @@
+"""Train one model on untrusted volunteer machines."""

@@ -1,0 +1,1 @@
+"""Blocks, registry, beacon, assignment, credit, planner and the state transition."""

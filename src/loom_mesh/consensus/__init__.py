@@ -1,0 +1,1 @@
+"""BFT finalization, without I/O."""

@@ -1,0 +1,1 @@
+"""Signatures, hashes and Merkle trees."""

@@ -1,0 +1,1 @@
+"""Array backends and kernels that give identical bits on every processor."""

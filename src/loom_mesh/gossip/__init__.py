@@ -1,0 +1,1 @@
+"""Signature aggregation, broadcast and the exchange of sketches, without I/O."""

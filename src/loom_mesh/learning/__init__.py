@@ -1,0 +1,1 @@
+"""Model, optimizers, data, sketches and averaging. Knows nothing of peers."""

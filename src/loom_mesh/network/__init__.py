@@ -1,0 +1,1 @@
+"""Authenticated, paced and metered datagram transport."""

@@ -1,0 +1,65 @@
+"""What protocol code sees of time and of the network. The asyncio runtime and the simulator both supply these."""
+
+from collections.abc import Callable, Hashable
+from enum import IntEnum
+from typing import NamedTuple, Protocol, TypeAlias
+
+Address: TypeAlias = tuple[str, int]  # IPv4 or IPv6 literal, and UDP port.
+
+
+class Timer(Protocol):
+    def cancel(self) -> None: ...
+
+
+class Clock(Protocol):
+    """Monotonic local time in seconds. An asyncio event loop satisfies this protocol."""
+
+    def time(self) -> float: ...
+
+    def call_later(self, delay: float, callback: Callable[[], object], /) -> Timer: ...
+
+
+class Peer(NamedTuple):
+    transport_key: bytes  # X25519 public key.
+    address: Address | None  # None for an outbound-only node: use the address that it last sent from, if any.
+
+
+class Priority(IntEnum):
+    """Lower values leave first; messages of one priority leave in order, one after another."""
+
+    CONTROL = 0
+    URGENT = 1
+    BULK = 2
+    PREFETCH = 3
+    BACKGROUND = 4
+
+
+class Transport(Protocol):
+    """Best-effort authenticated messages. Lost fragments are repaired; a message that is lost whole is not."""
+
+    sent_bytes: int  # Totals at IP level since the start of the process.
+    received_bytes: int  # Authenticated datagrams only.
+    uplink_bytes_per_second: float
+
+    def send_message(
+        self, peer: Peer, payload: bytes, priority: Priority, *, tag: Hashable = None, introduce: bool = False
+    ) -> None:
+        """Queue a message. `introduce` adds the sender's whole key, for a receiver that may not know it."""
+
+    def cancel_messages(self, tag: Hashable) -> None:
+        """Drop the unsent fragments of all messages queued with `tag`."""
+
+    def get_queued_bytes(self, lowest_priority: Priority) -> int:
+        """Return the IP bytes that wait at `lowest_priority` or ahead of it."""
+
+    def get_inbound_progress(self, transport_key: bytes) -> int:
+        """Return a counter of the payload bytes of fragmented messages received from a peer, duplicates excluded."""
+
+    def start_window(self) -> None:
+        """Start a new accounting window. Sending stops while `get_window_bytes()` is at the window limit."""
+
+    def get_window_bytes(self) -> int:
+        """Return the IP bytes sent and received in this window, less what peers sent beyond their quota."""
+
+    def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
+        """Raise a peer's inbound quota by a message of up to `byte_count` payload bytes that was requested from it."""

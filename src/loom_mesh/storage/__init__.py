@@ -1,0 +1,1 @@
+"""Durable storage of the chain, votes and snapshots."""

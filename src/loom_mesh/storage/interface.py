@@ -1,0 +1,29 @@
+"""What the node sees of its disk. Values are opaque bytes, and a blob's key is its SHA-256 digest."""
+
+from collections.abc import Iterable, Mapping
+from typing import Protocol
+
+
+class StorageError(Exception):
+    """A write failed, for example on a full disk. Nothing of it was stored, and it may be retried."""
+
+
+class Store(Protocol):
+    """Thread-safe. Each write is atomic and synced before it returns. A corrupt value reads as None."""
+
+    def write_batch(self, records: Mapping[str, bytes], blobs: Iterable[bytes] = ()) -> None: ...
+
+    def read_record(self, key: str) -> bytes | None: ...
+
+    def read_blob(self, digest: bytes) -> bytes | None:
+        """Return a blob written by `write_batch` or as part of a snapshot."""
+
+    def delete_blobs(self, digests: Iterable[bytes]) -> None: ...
+
+    def write_snapshot(self, epoch: int, blobs: Iterable[bytes]) -> None:
+        """Stream gigabytes of blobs to disk without blocking other calls."""
+
+    def list_snapshots(self) -> list[int]:
+        """Return the epochs of the complete snapshots in ascending order."""
+
+    def delete_snapshot(self, epoch: int) -> None: ...

@@ -1,0 +1,1 @@
+"""Catch-up from deltas and snapshots, without I/O."""

@@ -1,0 +1,1 @@
+"""Launcher, scenarios, adversaries, simulator and promise checker."""
