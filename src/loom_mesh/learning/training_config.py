@@ -1,0 +1,32 @@
+"""Run settings of local training, compression and the outer step. They are part of the genesis."""
+
+import msgspec
+
+from loom_mesh.learning.model_config import ModelConfig
+
+_INCLUSIVE_RANGES = {
+    "seed": (0, 2**32 - 1),
+    "local_step_count": (1, 2**20),
+    "sequences_per_step": (1, 2**16),
+    "learning_rate_scale": (1e-6, 100),
+    "outer_learning_rate": (1e-6, 10),
+    "residual_decay": (0, 1),
+}
+
+
+class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    seed: int = 0  # Selects the initial weights and bases.
+    local_step_count: int = 32
+    sequences_per_step: int = 4
+    learning_rate_scale: float = 1.0  # Multiplies the inner rate that is derived from the model and the task size.
+    outer_learning_rate: float = 0.7
+    residual_decay: float = 0.9  # Share of the residual that is carried into the next epoch; 0 disables error feedback.
+
+    def __post_init__(self) -> None:
+        for name, (minimum, maximum) in _INCLUSIVE_RANGES.items():
+            value = getattr(self, name)
+            if not minimum <= value <= maximum:
+                raise ValueError(f"{name}={value} must be between {minimum} and {maximum}")
+
+    def get_task_token_count(self, model: ModelConfig) -> int:
+        return self.local_step_count * self.sequences_per_step * model.sequence_length
