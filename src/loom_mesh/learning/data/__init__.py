@@ -1,0 +1,1 @@
+"""Training data: sources, content hashes and deterministic batch sampling."""
