@@ -1,0 +1,41 @@
+"""Draws replica groups, relays and leaders from the beacon."""
+
+import itertools
+
+from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.state import Assignment, ChainState, Era
+from loom_mesh.chain.thresholds import compute_threshold
+from loom_mesh.crypto.hashing import hash_values
+
+MAX_INCOMPLETE_STREAK = 2
+
+
+def draw_era(genesis: Genesis, start_epoch: int, registry: tuple[int, ...], beacon: bytes) -> Era:
+    order = shuffle_nodes(registry, "groups", beacon)
+    group_count = genesis.plan.group_count
+    bounds = [len(order) * group // group_count for group in range(group_count + 1)]
+    groups = tuple(order[start:end] for start, end in itertools.pairwise(bounds))
+    return Era(start_epoch, groups, compute_threshold(len(order), max(map(len, groups)), genesis.config.mesh))
+
+
+def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bool:
+    """Return whether `epoch` needs new groups: by age, by repeated failure, or because half of a margin has left."""
+    if epoch - era.start_epoch >= genesis.config.mesh.era_epochs:
+        return True
+    if min(state.incomplete_streak, state.epoch - era.start_epoch + 1) >= MAX_INCOMPLETE_STREAK:
+        return True
+    registry = set(state.registry)
+    return any(2 * len(set(members) - registry) > max(0, len(members) - era.threshold) for members in era.groups)
+
+
+def draw_assignment(state: ChainState, epoch: int, era: Era) -> tuple[Assignment, int]:
+    """Return the assignment of `epoch`, whose base is `state`, and the leader of the epoch after it."""
+    seed = hash_values("epoch", state.beacon, epoch)
+    reachable = [node_id for node_id in state.registry if state.accounts[node_id].address] or list(state.registry)
+    active = [node_id for node_id in reachable if node_id not in state.missed_heartbeats]
+    # A hostile leader can omit a third of the heartbeats; that must not concentrate the roles on few nodes.
+    relays = shuffle_nodes(active if 2 * len(active) > len(reachable) else reachable, "relays", seed)
+    leader = state.next_leader if state.next_leader in relays else relays[len(relays) // 2]
+    assignment = Assignment(epoch, state.epoch, state.block_hash, seed, era, state.registry, relays, leader)
+    return assignment, shuffle_nodes(relays, "leader", seed)[0]

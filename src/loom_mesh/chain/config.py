@@ -1,0 +1,44 @@
+"""The settings of a run, as an operator writes them in a TOML file."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct, field
+
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.training_config import TrainingConfig
+
+PositiveInt = Annotated[int, Meta(gt=0)]
+
+
+class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    # Typical uplink of a node. By default 20 Mbit/s, scaled by the parameter count over 1.3 billion.
+    uplink_bits_per_second: Annotated[float, Meta(gt=0, le=1e12)] | None = None
+    # Registry size that the plan is made for. By default the size of the genesis registry.
+    expected_node_count: Annotated[int, Meta(gt=0, le=20_000)] | None = None
+    # Traffic cap per node and epoch, as a share of the model size.
+    traffic_fraction: Annotated[float, Meta(gt=0, le=1000)] = 0.02
+    # Size of a sketch plus a delta. By default the largest that fits the cap.
+    payload_bytes: PositiveInt | None = None
+    # By default the largest count that is safe, available and affordable.
+    group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
+    # Most groups that one gossip round joins.
+    max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 4
+    # Epochs in flight. With 2, an epoch trains while its predecessor is exchanged and finalized.
+    pipeline_depth: Annotated[int, Meta(ge=1, le=2)] = 2
+    # Epochs between two draws of the groups, each of which resets the residuals.
+    era_epochs: Annotated[int, Meta(ge=4)] = 32
+    snapshot_interval_epochs: PositiveInt = 32
+    max_hostile_fraction: Annotated[float, Meta(ge=0, lt=1 / 3)] = 0.15
+    max_forgery_probability: Annotated[float, Meta(ge=0, lt=1)] = 1e-9
+    audit_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.01
+    # The run ends with this epoch, and its nodes keep serving the chain. By default it has no end.
+    final_epoch: PositiveInt | None = None
+
+
+class RunConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, Meta(max_length=80)] = "loom"
+    model: ModelConfig = field(default_factory=ModelConfig)
+    data: DataConfig = field(default_factory=DataConfig)
+    training: TrainingConfig = field(default_factory=TrainingConfig)
+    mesh: MeshConfig = field(default_factory=MeshConfig)

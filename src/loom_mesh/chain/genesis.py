@@ -1,0 +1,108 @@
+"""The genesis of a run, the member files that it is built from, and admission tickets. All are stored as JSON."""
+
+import functools
+import ipaddress
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import Plan, create_plan
+from loom_mesh.chain.records import Digest, Identity, Index, NodeAddress, PublicKey, Signature
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.crypto.signatures import BLS, SignatureScheme
+
+
+class Member(Struct, frozen=True, forbid_unknown_fields=True):
+    """The public half of a node's key file, which a volunteer gives to the operator."""
+
+    identity: Identity
+    address: NodeAddress | None
+    possession_proof: Signature
+    version: Literal[1] = 1
+
+
+class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
+    config: RunConfig
+    plan: Plan
+    admission_key: PublicKey
+    members: tuple[Member, ...]
+    seed: bytes
+    version: Literal[1] = 1  # Also the version of every record and message of the run.
+
+    @functools.cached_property
+    def run_id(self) -> bytes:
+        """The hash of checkpoint 0. Every signature of the run is bound to it."""
+        return hash_values("genesis", self)
+
+
+class Ticket(Struct, frozen=True, forbid_unknown_fields=True):
+    """Admits one key to one run. The joiner refuses a chain that lacks `trusted_hash` at `trusted_epoch`."""
+
+    run_id: Digest
+    public_key: PublicKey
+    admission: Signature
+    trusted_epoch: Index
+    trusted_hash: Digest
+    version: Literal[1] = 1
+
+
+def is_valid_address(address: NodeAddress | None) -> bool:
+    if address is None:
+        return True
+    try:
+        host = ipaddress.ip_address(address[0])
+    except ValueError:
+        return False
+    return not (host.is_multicast or host.is_unspecified or host.is_link_local or "%" in address[0])
+
+
+def create_member(key: NodeKey, name: str, address: NodeAddress | None) -> Member:
+    identity = Identity(key.public_key, key.transport_key, name)
+    member = Member(identity, address, key.sign_message(hash_values("possession", identity)))
+    try:
+        return msgspec.json.decode(msgspec.json.encode(member), type=Member)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"{name=} or {address=} is invalid: {error}") from error
+
+
+def create_genesis(
+    config: RunConfig, admission_key: bytes, members: Sequence[Member], seed: bytes, scheme: SignatureScheme = BLS
+) -> Genesis:
+    keys: set[bytes] = set()
+    for member in members:
+        identity = member.identity
+        message = hash_values("possession", identity)
+        if not scheme.verify_signature([identity.public_key], message, member.possession_proof):
+            raise ValueError(f"member {identity.name!r} has an invalid possession_proof")
+        if not is_valid_address(member.address):
+            raise ValueError(f"member {identity.name!r} has address={member.address}, expected a unicast IP address")
+        if identity.public_key in keys or identity.transport_key in keys:
+            raise ValueError(f"member {identity.name!r} has the same key as an earlier member")
+        keys |= {identity.public_key, identity.transport_key}
+    if not any(member.address for member in members):
+        raise ValueError(f"none of the {len(members)} members has an address; at least one must be reachable")
+    plan = create_plan(config, len(members))
+    create_plan(_pin_group_count(config, plan.group_count), len(members))  # The first era must be able to attest too.
+    genesis = Genesis(config, plan, admission_key, tuple(members), seed)
+    # Decoding validates the settings and converts integers in float fields, so `run_id` equals that of the stored file.
+    return msgspec.json.decode(msgspec.json.encode(genesis), type=Genesis)
+
+
+def _pin_group_count(config: RunConfig, group_count: int) -> RunConfig:
+    mesh = msgspec.structs.replace(config.mesh, group_count=group_count, expected_node_count=None)
+    return msgspec.structs.replace(config, mesh=mesh)
+
+
+def build_admission_message(run_id: bytes, public_key: bytes) -> bytes:
+    return hash_values("admission", run_id, public_key)
+
+
+def create_ticket(
+    run_id: bytes, admission_key: NodeKey, public_key: bytes, trusted_epoch: int, trusted_hash: bytes
+) -> Ticket:
+    admission = admission_key.sign_message(build_admission_message(run_id, public_key))
+    return Ticket(run_id, public_key, admission, trusted_epoch, trusted_hash)

@@ -1,0 +1,151 @@
+"""Derives group count, gossip rounds and message sizes from the traffic cap. It budgets the worst node."""
+
+import math
+
+from msgspec import Struct
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.thresholds import compute_tail_probability, compute_threshold, count_hostile_nodes
+from loom_mesh.learning.interface import SketchLayout
+
+BYTES_PER_PARAMETER = 4
+UPLINK_BITS_PER_PARAMETER = 20e6 / 1.3e9
+SILENT_FRACTION = 0.2
+MIN_ATTESTATION_PROBABILITY = 0.99
+MAX_DEFAULT_GROUP_COUNT = 64
+CAP_BYTES_PER_GROUP = 20_000  # Each group adds an attestation, offers and a credit receipt to every node's traffic.
+DATAGRAM_OVERHEAD_BYTES = 60
+SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
+SKETCH_SHARE = 0.42
+PAYLOAD_HEADROOM = 2.4  # A node receives its payload once and may send it 1.4 times, in place of silent peers.
+MIN_SLICE_BYTES = 256
+
+
+class PlanError(ValueError):
+    """The configuration cannot keep the promises."""
+
+
+class Plan(Struct, frozen=True, forbid_unknown_fields=True):
+    """Part of the genesis, so that a later planner does not change an existing run."""
+
+    node_count: int
+    fan_ins: tuple[int, ...]  # One per gossip round; their product is the group count.
+    group_size: int
+    threshold: int
+    forgery_probability: float  # Per group drawn.
+    sketch_slice_bytes: int
+    delta_slice_bytes: int
+    body_bytes: int  # Upper bound on a block's operations.
+    chunk_bytes: int  # Size of a snapshot chunk.
+    datagram_bytes: int
+    traffic_cap_bytes: int
+    budget_bytes: dict[str, int]  # Sent plus received by the worst node in one epoch, by purpose.
+    uplink_bytes_per_second: float
+    exchanged_payload_bytes: int  # Slice bytes that a node receives in one epoch, and sends on average.
+    roofline_epoch_seconds: float  # Time that a typical uplink needs for an average node's bytes.
+    nominal_epoch_seconds: float  # While finalization pauses, the traffic allowance renews after this time.
+
+    @property
+    def group_count(self) -> int:
+        return math.prod(self.fan_ins)
+
+
+def create_sketch_layout(config: RunConfig, plan: Plan) -> SketchLayout:
+    return SketchLayout(plan.group_count, config.mesh.pipeline_depth, plan.sketch_slice_bytes, plan.delta_slice_bytes)
+
+
+def factor_group_count(group_count: int, max_fan_in: int) -> tuple[int, ...] | None:
+    """Return the fan-in of each round, or None if `group_count` has a prime factor above `max_fan_in`."""
+    if group_count <= max_fan_in:
+        return (group_count,)
+    for fan_in in range(max_fan_in, 1, -1):
+        if group_count % fan_in == 0 and (others := factor_group_count(group_count // fan_in, max_fan_in)):
+            return (fan_in, *others)
+    return None
+
+
+def _select_fan_ins(node_count: int, cap_bytes: int, mesh: MeshConfig) -> tuple[int, ...]:
+    if mesh.group_count is not None:
+        if fan_ins := factor_group_count(mesh.group_count, mesh.max_fan_in):
+            return fan_ins
+        raise PlanError(f"{mesh.group_count=} has a prime factor above {mesh.max_fan_in=}")
+    for group_count in range(min(MAX_DEFAULT_GROUP_COUNT, cap_bytes // CAP_BYTES_PER_GROUP, node_count), 1, -1):
+        size = node_count // group_count
+        spare_count = size - compute_threshold(node_count, math.ceil(node_count / group_count), mesh)
+        failure = compute_tail_probability(node_count, int(SILENT_FRACTION * node_count), size, spare_count + 1)
+        if 1 - failure >= MIN_ATTESTATION_PROBABILITY and (fan_ins := factor_group_count(group_count, mesh.max_fan_in)):
+            return fan_ins
+    return (1,)
+
+
+def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
+    mesh = config.mesh
+    node_count = mesh.expected_node_count or genesis_node_count
+    cap_bytes = int(mesh.traffic_fraction * BYTES_PER_PARAMETER * config.model.parameter_count)
+    uplink = (mesh.uplink_bits_per_second or UPLINK_BITS_PER_PARAMETER * config.model.parameter_count) / 8
+    fan_ins = _select_fan_ins(node_count, cap_bytes, mesh)
+    group_count = math.prod(fan_ins)
+    group_size = math.ceil(node_count / group_count)
+    threshold = compute_threshold(node_count, group_size, mesh)
+    if threshold > node_count // group_count:
+        raise PlanError(f"{group_count=} leaves {node_count // group_count} nodes in a group, below {threshold=}")
+
+    # Short datagrams cost more headers, but a vote waits for one datagram at every hop.
+    datagram_bytes = min(1280, max(700, cap_bytes // 120))
+    body_bytes = min(2**18, max(cap_bytes // 400, 700 + 160 * group_count + node_count // 3))
+    chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
+    stage_count = len(fan_ins) + 1
+    part_count = sum(fan_in - 1 for fan_in in fan_ins) + group_count - 1
+    certificate_bytes = 2 * (SIGNED_MESSAGE_BYTES + node_count // 8)
+    attestation_bytes = stage_count * (SIGNED_MESSAGE_BYTES + group_size // 8)
+    typical = {
+        "proposal and certificates": 6 * (300 + certificate_bytes),
+        "attestations": 6 * attestation_bytes + 2 * part_count * (240 + group_size // 8),
+        "votes": 4 * (stage_count + 4) * SIGNED_MESSAGE_BYTES,
+        "offers and requests": 8 * (part_count + 1) * (DATAGRAM_OVERHEAD_BYTES + 5),
+        "block operations": body_bytes,
+    }
+    budget = typical | {
+        "block operations": 2 * body_bytes,
+        "aggregator role": (24 if node_count <= 128 else 48) * SIGNED_MESSAGE_BYTES,
+        "view changes and serving joiners": cap_bytes // 10,
+    }
+
+    # Merged slices, which the second and later rounds exchange, have the size of delta slices.
+    sketch_slice_count = group_count - group_count // fan_ins[0]
+    delta_slice_count = group_count // fan_ins[0] - 1 + group_count - 1
+    exchanged_share = (SKETCH_SHARE * sketch_slice_count + (1 - SKETCH_SHARE) * delta_slice_count) / group_count
+    framing = datagram_bytes / (datagram_bytes - DATAGRAM_OVERHEAD_BYTES)
+    # A node that did not train also fetches its own group's slices.
+    cost_per_byte = framing * max(PAYLOAD_HEADROOM * exchanged_share, 2 * exchanged_share + 1 / group_count)
+    affordable_bytes = int((cap_bytes - sum(budget.values())) / cost_per_byte)
+    payload_bytes = max(mesh.payload_bytes or affordable_bytes, int(MIN_SLICE_BYTES * group_count / SKETCH_SHARE))
+    budget["sketches and deltas"] = int(payload_bytes * cost_per_byte)
+    if payload_bytes > affordable_bytes:
+        largest = max(budget, key=budget.__getitem__)
+        raise PlanError(
+            f"a node needs {sum(budget.values())} bytes per epoch, but {mesh.traffic_fraction=} allows {cap_bytes}; "
+            f"the largest term is {largest!r} with {budget[largest]} bytes"
+        )
+    sketch_slice_bytes = int(payload_bytes * SKETCH_SHARE / group_count)
+    delta_slice_bytes = payload_bytes // group_count - sketch_slice_bytes
+    exchanged_bytes = sketch_slice_count * sketch_slice_bytes + delta_slice_count * delta_slice_bytes
+    hostile_count = count_hostile_nodes(node_count, mesh)
+    return Plan(
+        node_count=node_count,
+        fan_ins=fan_ins,
+        group_size=group_size,
+        threshold=threshold,
+        forgery_probability=float(compute_tail_probability(node_count, hostile_count, group_size, threshold)),
+        sketch_slice_bytes=sketch_slice_bytes,
+        delta_slice_bytes=delta_slice_bytes,
+        body_bytes=body_bytes,
+        chunk_bytes=chunk_bytes,
+        datagram_bytes=datagram_bytes,
+        traffic_cap_bytes=cap_bytes,
+        budget_bytes=budget,
+        uplink_bytes_per_second=uplink,
+        exchanged_payload_bytes=exchanged_bytes,
+        roofline_epoch_seconds=(framing * exchanged_bytes + sum(typical.values()) / 2) / uplink,
+        nominal_epoch_seconds=cap_bytes / uplink,
+    )

@@ -1,0 +1,178 @@
+"""The records that make up the chain. All are encoded as MessagePack arrays, and decoding checks every bound."""
+
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+from loom_mesh.crypto.hashing import hash_values
+
+Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
+Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
+OptionalDigest: TypeAlias = Annotated[bytes, Meta(max_length=32)]
+Signature: TypeAlias = Annotated[bytes, Meta(min_length=48, max_length=48)]
+PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
+Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=4096)]
+NodeAddress: TypeAlias = tuple[Annotated[str, Meta(max_length=45)], Annotated[int, Meta(gt=0, lt=2**16)]]
+
+
+class Record(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    pass
+
+
+class Identity(Record, frozen=True):
+    public_key: PublicKey
+    transport_key: Digest
+    name: Annotated[str, Meta(max_length=32)]
+
+
+class Kind(IntEnum):
+    ATTEST = 0
+    PROPOSE = 1
+    PREPARE = 2
+    COMMIT = 3
+    TIMEOUT = 4
+    HEARTBEAT = 5
+    CREDIT = 6
+    BODY = 7
+
+
+class Topic(Record, frozen=True):
+    """What a signature is about. `index` is the view in consensus, and the stage in an attestation."""
+
+    kind: Kind
+    epoch: Index
+    index: Index = 0
+    group: Index = 0
+
+
+class Aggregate(Record, frozen=True):
+    signers: Bitmap  # Bit i stands for member i of the committee: the registry or a group.
+    signature: Signature
+
+
+class Certificate(Record, frozen=True, tag=0):
+    topic: Topic
+    digest: OptionalDigest
+    aggregate: Aggregate
+
+
+class Commitment(Record, frozen=True):
+    """Identifies one group's update in one epoch."""
+
+    update_key: Digest  # Derived from the hash of the uncompressed weight change.
+    sketch_hash: Digest  # Covers the sketch's slices and the next residual.
+
+
+class Statement(Record, frozen=True):
+    """The result of one stage of a group's work: training at stage 0, a merge at each later stage."""
+
+    output_root: Digest
+    contributors: Bitmap  # Groups whose sketches the output averages.
+    commitment: Commitment | None  # The group's own update, if it is among the contributors.
+
+
+class SliceEntry(Record, frozen=True):
+    digest: Digest
+    contributors: Bitmap
+    commitment: Commitment | None
+
+
+Manifest: TypeAlias = tuple[SliceEntry | None, ...]  # Element g is the slice of the delta that group g merged.
+
+
+class Join(Record, frozen=True, tag=0):
+    identity: Identity
+    address: NodeAddress | None
+    admission: Signature
+    signature: Signature  # By the joiner, over its identity and address. It also proves possession of the key.
+
+
+class Presence(Record, frozen=True, tag=1):
+    """A known node re-registers, changes its address, cancels its eviction or leaves."""
+
+    node_id: Index
+    epoch: Index
+    address: NodeAddress | None
+    is_leaving: bool
+    signature: Signature
+
+
+class Attendance(Record, frozen=True, tag=2):
+    """The aggregated heartbeats of one epoch."""
+
+    epoch: Index
+    aggregate: Aggregate
+
+
+class Receipt(Record, frozen=True, tag=3):
+    """A replica lists the members that proved to it that they computed the group's update."""
+
+    epoch: Index
+    group: Index
+    members: Bitmap
+    signature: Annotated[bytes, Meta(max_length=64)]  # Under the update key.
+
+
+class Equivocation(Record, frozen=True, tag=4):
+    node_id: Index
+    topic: Topic
+    digests: tuple[Digest, Digest]
+    signatures: tuple[Signature, Signature]
+
+
+class FalseResult(Record, frozen=True, tag=5):
+    """A node signed another training result than the one that its group attested."""
+
+    node_id: Index
+    digest: Digest
+    signature: Signature
+    attestation: Certificate
+
+
+class Verdict(Record, frozen=True, tag=6):
+    node_id: Index
+    epoch: Index
+    group: Index
+    is_valid: bool
+    signature: Signature
+
+
+class Forgery(Record, frozen=True, tag=7):
+    """The attestation of a training result. It bans its signers if a jury has found that result invalid."""
+
+    statement: Statement
+    attestation: Certificate
+
+
+Operation: TypeAlias = Join | Presence | Attendance | Receipt | Equivocation | FalseResult | Verdict | Forgery
+Body: TypeAlias = tuple[Operation, ...]
+
+
+class Block(Record, frozen=True):
+    epoch: Index
+    view: Index  # The view in which the block was first proposed.
+    parent_hash: Digest
+    beacon_signature: Signature
+    body_digest: OptionalDigest  # Empty if the block has no operations.
+    slices: Bitmap  # The entries of the manifest that are present.
+    manifest_digest: Digest
+    weights_root: Digest  # Root of the blob tree over the serialized checkpoint.
+
+
+class LedgerEntry(Record, frozen=True):
+    """A finalized block with everything but the payloads of its slices."""
+
+    block: Block
+    certificate: Certificate
+    body: Body
+    manifest: Manifest
+
+
+def hash_block(block: Block) -> bytes:
+    """Return the checkpoint hash of the block's epoch."""
+    return hash_values("block", block)
+
+
+def hash_statement(base_hash: bytes, statement: Statement) -> bytes:
+    return hash_values("statement", base_hash, statement)

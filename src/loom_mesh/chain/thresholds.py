@@ -1,0 +1,43 @@
+"""Quorum sizes and attestation thresholds, in exact arithmetic."""
+
+import functools
+import math
+from fractions import Fraction
+
+from loom_mesh.chain.config import MeshConfig
+
+
+def compute_quorum(node_count: int) -> int:
+    return 2 * node_count // 3 + 1
+
+
+def count_hostile_nodes(node_count: int, config: MeshConfig) -> int:
+    """Return the most hostile nodes that thresholds allow for. At least one node is assumed honest."""
+    return min(node_count - 1, math.ceil(Fraction(str(config.max_hostile_fraction)) * node_count))
+
+
+@functools.lru_cache(maxsize=16)
+def _count_tail_draws(node_count: int, marked_count: int, sample_size: int) -> list[int]:
+    """Element `k` is the number of samples with at least `k` marked nodes, for `k` up to `sample_size + 1`."""
+    unmarked_count = node_count - marked_count
+    tails = [0] * (sample_size + 2)
+    highest = min(sample_size, marked_count)
+    draws = math.comb(marked_count, highest) * math.comb(unmarked_count, sample_size - highest)
+    for count in range(highest, -1, -1):
+        tails[count] = tails[count + 1] + draws
+        draws *= count * (unmarked_count - sample_size + count)
+        draws //= (marked_count - count + 1) * (sample_size - count + 1)
+    return tails
+
+
+def compute_tail_probability(node_count: int, marked_count: int, sample_size: int, at_least: int) -> Fraction:
+    """Return the hypergeometric probability that a sample holds `at_least` marked nodes or more."""
+    tails = _count_tail_draws(node_count, marked_count, sample_size)
+    return Fraction(tails[max(0, min(at_least, sample_size + 1))], tails[0])
+
+
+def compute_threshold(node_count: int, group_size: int, config: MeshConfig) -> int:
+    """Return the fewest signers that meet the forgery bound; `group_size + 1` if no number does."""
+    tails = _count_tail_draws(node_count, count_hostile_nodes(node_count, config), group_size)
+    limit = math.floor(Fraction(str(config.max_forgery_probability)) * tails[0])
+    return next(count for count, draws in enumerate(tails) if draws <= limit)

@@ -1,0 +1,124 @@
+"""The state transition: pure functions from a state and a block to the next state."""
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.assignment import draw_assignment, draw_era, is_era_over
+from loom_mesh.chain.audit_cases import advance_audits
+from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.operations import RECENT_EPOCH_COUNT, StateEditor
+from loom_mesh.chain.records import Block, Body, Kind, LedgerEntry, Manifest, Topic, hash_block
+from loom_mesh.chain.signing import Verifier
+from loom_mesh.chain.state import Account, AuditState, ChainState, Era, MergedEpoch
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.crypto.signatures import BLS, SignatureScheme
+
+
+class ChainError(ValueError):
+    """A record of the chain is invalid or missing."""
+
+    def __init__(self, epoch: int, reason: str) -> None:
+        super().__init__(epoch, reason)
+        self.epoch, self.reason = epoch, reason
+
+    def __str__(self) -> str:
+        return f"epoch {self.epoch}: {self.reason}"
+
+
+def hash_body(body: Body) -> bytes:
+    return hash_bytes(msgspec.msgpack.encode(body)) if body else b""
+
+
+def hash_manifest(manifest: Manifest) -> bytes:
+    return hash_bytes(msgspec.msgpack.encode(manifest))
+
+
+def _append_assignment(state: ChainState, epoch: int, era: Era) -> ChainState:
+    assignment, next_leader = draw_assignment(state, epoch, era)
+    return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)
+
+
+class ChainRules:
+    """The rules of one run."""
+
+    def __init__(self, genesis: Genesis, scheme: SignatureScheme = BLS) -> None:
+        self.genesis, self.scheme = genesis, scheme
+
+    def create_verifier(self, state: ChainState) -> Verifier:
+        return Verifier(self.genesis.run_id, self.scheme, state.accounts)
+
+    def create_initial_state(self) -> ChainState:
+        genesis = self.genesis
+        state = ChainState(
+            epoch=0,
+            block_hash=genesis.run_id,
+            beacon=hash_values("initial beacon", genesis.seed),
+            accounts=tuple(Account(member.identity, member.address, -1) for member in genesis.members),
+            registry=tuple(range(len(genesis.members))),
+            banned=(),
+            credits=(0,) * len(genesis.members),
+            missed_heartbeats={},
+            attendance_epoch=0,
+            assignments=(),
+            next_leader=-1,
+            recent=(),
+            merged_contributors=(b"",) * genesis.plan.group_count,
+            incomplete_streak=0,
+            audits=AuditState(),
+        )
+        era = draw_era(genesis, 1, state.registry, state.beacon)
+        for epoch in range(1, genesis.config.mesh.pipeline_depth + 1):
+            state = _append_assignment(state, epoch, era)
+        return state
+
+    def is_valid_header(self, state: ChainState, block: Block) -> bool:
+        """Check the fields that need neither the slices nor the weights."""
+        if block.epoch != state.epoch + 1 or block.parent_hash != state.block_hash:
+            return False
+        leader = state.assignments[0].get_leader(block.view)
+        message = build_beacon_message(self.genesis.run_id, block.epoch)
+        return self.create_verifier(state).verify_message([leader], message, block.beacon_signature)
+
+    def verify_entry(self, state: ChainState, entry: LedgerEntry) -> None:
+        """Raise ChainError unless a quorum of the registry of `state` finalized `entry` as its successor."""
+        block, certificate, epoch = entry.block, entry.certificate, state.epoch + 1
+        if block.epoch != epoch or block.parent_hash != state.block_hash:
+            raise ChainError(epoch, f"the block does not extend parent {state.block_hash.hex()}")
+        if block.body_digest != hash_body(entry.body) or block.manifest_digest != hash_manifest(entry.manifest):
+            raise ChainError(epoch, "the body or manifest does not match its digest in the block")
+        if (certificate.topic, certificate.digest) != (
+            Topic(Kind.COMMIT, epoch, certificate.topic.index),
+            hash_block(block),
+        ):
+            raise ChainError(epoch, "the certificate does not commit this block")
+        quorum = compute_quorum(len(state.registry))
+        if not self.create_verifier(state).verify_certificate(certificate, state.registry, quorum):
+            raise ChainError(epoch, f"the certificate is not a valid signature of {quorum=} registered nodes")
+
+    def apply_entry(self, parent: ChainState, entry: LedgerEntry) -> ChainState:
+        """Return the state after a verified entry."""
+        block, mesh = entry.block, self.genesis.config.mesh
+        editor = StateEditor(self.genesis, self.scheme, parent)
+        for operation in entry.body:
+            editor.apply_operation(operation)
+        state = editor.build_state()
+        commitments = tuple(item.commitment if item else None for item in entry.manifest)
+        merged = MergedEpoch(parent.assignments[0], commitments, (b"",) * len(commitments))
+        state = replace(
+            state,
+            epoch=block.epoch,
+            block_hash=hash_block(block),
+            beacon=hash_values("beacon value", parent.beacon, block.beacon_signature),
+            assignments=parent.assignments[1:],
+            recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
+            merged_contributors=tuple(item.contributors if item else b"" for item in entry.manifest),
+            incomplete_streak=0 if all(commitments) else parent.incomplete_streak + 1,
+        )
+        state = replace(state, audits=advance_audits(state, mesh))
+        epoch, era = block.epoch + mesh.pipeline_depth, parent.assignments[-1].era
+        if is_era_over(self.genesis, replace(state, registry=parent.registry), era, epoch):
+            # The parent's registry was final before this block's beacon value was published.
+            era = draw_era(self.genesis, epoch, parent.registry, state.beacon)
+        return _append_assignment(state, epoch, era)

@@ -1,0 +1,75 @@
+"""Aggregatable BLS12-381 signatures: 96-byte public keys and 48-byte signatures.
+
+Aggregation is safe only over keys whose owners have signed a message that contains the key (proof of possession).
+"""
+
+import functools
+import operator
+from collections.abc import Sequence
+from typing import Any, Protocol
+
+from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
+
+CIPHERSUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
+GENERATOR = BlstP2Element.uncompress(
+    bytes.fromhex(
+        "93e02b6052719f607dacd3a088274f65596bd0d09920b61ab5da61bbdc7f5049334cf11213945d57e5ac7d055d042b7e"
+        "024aa2b2f08f0a91260805272dc51051c6e47ad4fa403b02b4510b647ae3d1770bac0326a805bbefd48056c8c121bdb8"
+    )
+)
+PUBLIC_KEY_BYTES = 96
+SIGNATURE_BYTES = 48
+
+
+class SignatureScheme(Protocol):
+    def derive_public_key(self, secret_key: bytes) -> bytes: ...
+
+    def sign_message(self, secret_key: bytes, message: bytes) -> bytes: ...
+
+    def combine_signatures(self, signatures: Sequence[bytes]) -> bytes:
+        """Aggregate verified signatures of one message by disjoint sets of signers."""
+
+    def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        """Return whether exactly the owners of `public_keys` signed. Malformed input gives False."""
+
+
+@functools.lru_cache(maxsize=32768)
+def decode_public_key(public_key: bytes) -> Any:
+    point = BlstP2Element.uncompress(public_key)
+    if point == BlstP2Element():
+        raise ValueError("public_key is the identity element")
+    return point
+
+
+@functools.lru_cache(maxsize=64)
+def _hash_to_curve(message: bytes) -> Any:
+    return BlstP1Element.hash_to_group(message, CIPHERSUITE)
+
+
+def _derive_scalar(secret_key: bytes) -> int:
+    return int.from_bytes(secret_key) % (GROUP_ORDER - 1) + 1
+
+
+class BlsScheme:
+    def derive_public_key(self, secret_key: bytes) -> bytes:
+        return bytes(GENERATOR.scalar_mul(_derive_scalar(secret_key)).compress())
+
+    def sign_message(self, secret_key: bytes, message: bytes) -> bytes:
+        return bytes(_hash_to_curve(message).scalar_mul(_derive_scalar(secret_key)).compress())
+
+    def combine_signatures(self, signatures: Sequence[bytes]) -> bytes:
+        return bytes(functools.reduce(operator.add, map(BlstP1Element.uncompress, signatures)).compress())
+
+    def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        try:
+            key_sum = sum(map(decode_public_key, public_keys), BlstP2Element())
+            point = BlstP1Element.uncompress(signature)
+        except ValueError:
+            return False
+        if key_sum == BlstP2Element():
+            return False
+        return bool(final_verify(miller_loop(point, GENERATOR), miller_loop(_hash_to_curve(message), key_sum)))
+
+
+BLS = BlsScheme()

@@ -1,0 +1,64 @@
+"""Everything that the node core needs from outside. The asyncio runtime and the simulator each supply one."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum
+from typing import Protocol, TypeVar
+
+from loom_mesh.chain.genesis import Ticket
+from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.learning.interface import Learner
+from loom_mesh.network.interface import Address, Clock, Peer, Transport
+from loom_mesh.network.limits import TransportLimits
+from loom_mesh.storage.interface import Store
+
+Result = TypeVar("Result")
+
+
+class JobQueue(Enum):
+    """Each queue runs its jobs in order, on its own thread."""
+
+    TRAINING = "training"
+    MERGING = "merging"  # Short jobs on the finalization path.
+    SNAPSHOT = "snapshot"
+    AUDIT = "audit"  # At low priority.
+
+
+class JobRunner(Protocol):
+    def submit_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+        """Run `job` off the event loop, then `on_done` on it. An exception in either stops the node."""
+
+
+@dataclass(frozen=True)
+class NodeSettings:
+    key: NodeKey
+    name: str
+    advertised_address: Address | None  # None for an outbound-only node.
+    ticket: Ticket | None = None
+    bootstrap_peers: tuple[Peer, ...] = ()
+
+
+@dataclass(frozen=True)
+class Environment:
+    rules: ChainRules
+    learner: Learner
+    store: Store
+    clock: Clock
+    transport: Transport
+    jobs: JobRunner
+    record_event: Callable[[str, dict[str, object]], None]
+
+
+def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:
+    largest_part_bytes = plan.delta_slice_bytes * plan.group_count // plan.fan_ins[0]
+    ledger_entry_bytes = plan.body_bytes + 160 * plan.group_count + 4096
+    return TransportLimits(
+        uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
+        datagram_bytes=plan.datagram_bytes,
+        max_message_bytes=max(largest_part_bytes, plan.chunk_bytes) + ledger_entry_bytes,
+        window_limit_bytes=int(0.94 * plan.traffic_cap_bytes),  # The rest is for bytes that are already under way.
+        window_seconds=plan.nominal_epoch_seconds,
+        peer_quota_bytes=plan.traffic_cap_bytes // 12,
+    )

@@ -1,0 +1,105 @@
+"""The finalized chain in a Store: ledger entries, slices, snapshots, and the reconstruction of any old checkpoint."""
+
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TypeVar
+
+import msgspec
+
+from loom_mesh.chain.checkpoints import Tip, apply_manifest
+from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
+from loom_mesh.learning.interface import Learner
+from loom_mesh.storage.interface import Store
+
+RETAINED_SNAPSHOT_COUNT = 2
+
+Value = TypeVar("Value")
+
+
+class Archive:
+    """Thread-safe. Reads raise ChainError, naming the epoch, for data that is missing or corrupt."""
+
+    def __init__(self, rules: ChainRules, store: Store) -> None:
+        self.rules, self.store = rules, store
+        self._interval = rules.genesis.config.mesh.snapshot_interval_epochs
+
+    def read_value(self, key: str, value_type: type[Value]) -> Value | None:
+        try:
+            return msgspec.msgpack.decode(self.store.read_record(key) or b"", type=value_type)
+        except msgspec.DecodeError:
+            return None
+
+    def write_values(self, values: Mapping[str, object], blobs: Iterable[bytes] = ()) -> None:
+        self.store.write_batch({key: msgspec.msgpack.encode(value) for key, value in values.items()}, blobs)
+
+    def read_latest_epoch(self) -> int:
+        """Return the epoch of the last stored entry. During a resync, its slices may not be stored yet."""
+        return self.read_value("latest_epoch", int) or 0
+
+    def append_entry(self, entry: LedgerEntry, state: ChainState) -> None:
+        """Store a verified entry, given the state after it."""
+        values: dict[str, object] = {f"entry/{state.epoch}": entry, "latest_epoch": state.epoch}
+        if state.epoch % self._interval == 0:
+            values[f"state/{state.epoch}"] = state
+        self.write_values(values)
+
+    def read_entry(self, epoch: int) -> LedgerEntry:
+        entry = self.read_value(f"entry/{epoch}", LedgerEntry)
+        if entry is None:
+            raise ChainError(epoch, "the block or its certificate is missing or corrupt")
+        return entry
+
+    def read_blob(self, epoch: int, digest: bytes) -> bytes:
+        blob = self.store.read_blob(digest)
+        if blob is None:
+            raise ChainError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt")
+        return blob
+
+    def read_state(self, epoch: int) -> ChainState:
+        starts = range(epoch - epoch % self._interval, 0, -self._interval)
+        stored = (self.read_value(f"state/{start}", ChainState) for start in starts)
+        state = next(filter(None, stored), None) or self.rules.create_initial_state()
+        while state.epoch < epoch:
+            state = self.rules.apply_entry(state, self.read_entry(state.epoch + 1))
+        return state
+
+    def advance_tip(self, learner: Learner, tip: Tip) -> Tip:
+        epoch = tip.state.epoch + 1
+        entry = self.read_entry(epoch)
+        payloads = {item.digest: self.read_blob(epoch, item.digest) for item in entry.manifest if item}
+        checkpoint = apply_manifest(learner, tip.checkpoint, epoch, entry.manifest, payloads)
+        return Tip(self.rules.apply_entry(tip.state, entry), checkpoint)
+
+    def read_snapshot(self, learner: Learner, epoch: int) -> Tip:
+        chunks = read_chunks(self.read_entry(epoch).block.weights_root, lambda digest: self.read_blob(epoch, digest))
+        return Tip(self.read_state(epoch), learner.deserialize_checkpoint(chunks))
+
+    def read_nearest_snapshot(self, learner: Learner, epoch: int) -> Tip:
+        """Return the latest intact snapshot up to `epoch`, or the initial checkpoint."""
+        for snapshot_epoch in reversed(self.store.list_snapshots()):
+            if snapshot_epoch <= epoch:
+                try:
+                    return self.read_snapshot(learner, snapshot_epoch)
+                except ChainError:
+                    continue
+        return Tip(self.rules.create_initial_state(), learner.create_initial_checkpoint())
+
+    def iterate_tips(self, learner: Learner, first_epoch: int) -> Iterator[Tip]:
+        """Yield the tips from `first_epoch` on. Reading past the end of the chain raises ChainError."""
+        tip = self.read_nearest_snapshot(learner, first_epoch)
+        while True:
+            if tip.state.epoch >= first_epoch:
+                yield tip
+            tip = self.advance_tip(learner, tip)
+
+    def write_snapshot(self, learner: Learner, tip: Tip) -> None:
+        """Store a snapshot and delete old ones. Every older epoch remains computable from the deltas."""
+        chunk_bytes = self.rules.genesis.plan.chunk_bytes
+        chunks = map(bytes, split_chunks(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes))
+        index_blobs = build_index_blobs(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes)
+        self.store.write_snapshot(tip.state.epoch, itertools.chain(chunks, index_blobs))
+        for epoch in self.store.list_snapshots()[:-RETAINED_SNAPSHOT_COUNT]:
+            self.store.delete_snapshot(epoch)
