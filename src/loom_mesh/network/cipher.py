@@ -1,0 +1,43 @@
+"""Pairwise keys without a handshake: static-static X25519, HKDF-SHA256 and AES-SIV (RFC 5297).
+
+The keys outlive restarts, so a nonce could repeat. AES-SIV takes none, and reveals only whether two plaintexts are
+equal. There is no forward secrecy, and whoever holds a node's secret key can also impersonate any peer to that node.
+"""
+
+from collections.abc import Callable
+from typing import Protocol, TypeAlias
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+TAG_BYTES = 16
+_KEY_CONTEXT = b"loom-mesh transport 1"
+
+
+class Cipher(Protocol):
+    def encrypt(self, data: bytes, associated_data: list[bytes], /) -> bytes:
+        """Return a ciphertext that is `TAG_BYTES` longer than `data`."""
+
+    def decrypt(self, data: bytes, associated_data: list[bytes], /) -> bytes:
+        """Return the plaintext, or raise `cryptography.exceptions.InvalidTag`."""
+
+
+CipherFactory: TypeAlias = Callable[[bytes, bytes, bytes], tuple[Cipher, Cipher]]  # See `derive_ciphers`.
+
+
+def derive_transport_key(secret_key: bytes) -> bytes:
+    return X25519PrivateKey.from_private_bytes(secret_key).public_key().public_bytes_raw()
+
+
+def derive_ciphers(secret_key: bytes, peer_key: bytes, run_id: bytes) -> tuple[Cipher, Cipher]:
+    """Return the ciphers for sending and for receiving. Raise ValueError if `peer_key` is malformed or of low order."""
+    private_key = X25519PrivateKey.from_private_bytes(secret_key)
+    own_key = private_key.public_key().public_bytes_raw()
+    shared_secret = private_key.exchange(X25519PublicKey.from_public_bytes(peer_key))
+
+    def derive_cipher(sender_key: bytes, receiver_key: bytes) -> Cipher:
+        return AESSIV(HKDF(SHA256(), 32, run_id, _KEY_CONTEXT + sender_key + receiver_key).derive(shared_secret))
+
+    return derive_cipher(own_key, peer_key), derive_cipher(peer_key, own_key)

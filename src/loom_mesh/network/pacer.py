@@ -1,0 +1,166 @@
+"""The send queues and the token bucket that all of a node's datagrams pass through.
+
+The bucket is kept as the time at which the link becomes idle. In any interval of `t` seconds the pacer emits at most
+`rate * (t + TIMER_SLACK_SECONDS)` bytes plus two datagrams, link overhead included.
+"""
+
+from collections import deque
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+
+from loom_mesh.network.interface import Address, Clock, Priority, Timer
+from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.meter import Meter
+from loom_mesh.network.sessions import Session
+from loom_mesh.network.wire import Kind
+
+TIMER_SLACK_SECONDS = 0.025  # A timer may fire this late without loss of throughput. Windows ticks every 15.6 ms.
+_MIN_TIMER_SECONDS = 0.002  # Fast links send several datagrams per wake-up.
+_MAX_QUEUED_MESSAGES = 16_384
+
+
+@dataclass(slots=True, eq=False)
+class OutboundMessage:
+    session: Session
+    address: Address
+    kind: Kind
+    payload: bytes
+    priority: Priority
+    tag: Hashable
+    introduce: bool
+    fragment_count: int
+    overhead_bytes: int  # Per datagram, at IP level.
+    sequence: int = 0  # Allocated when the first fragment leaves, so that numbers rise in the order of sending.
+    next_index: int = 0
+    repair_indices: tuple[int, ...] = ()
+    repair_count: int = 0
+    last_send_time: float = 0.0
+    queued_bytes: int = 0  # Zero if and only if the message is in no queue.
+
+    def get_wire_bytes(self) -> int:
+        return len(self.payload) + self.fragment_count * self.overhead_bytes
+
+    def get_datagram_bytes(self, index: int) -> int:
+        size, count = len(self.payload), self.fragment_count
+        return (index + 1) * size // count - index * size // count + self.overhead_bytes
+
+
+class Pacer:
+    def __init__(
+        self, clock: Clock, limits: TransportLimits, meter: Meter, send_fragment: Callable[[OutboundMessage, int], None]
+    ) -> None:
+        self.overflow_count = 0
+        self._clock = clock
+        self._limits = limits
+        self._meter = meter
+        self._send_fragment = send_fragment
+        self._queues: list[deque[OutboundMessage]] = [deque() for _ in Priority]
+        self._queued_bytes = [0] * len(Priority)
+        self._max_queued_bytes = limits.buffer_bytes
+        self._idle_time = clock.time()
+        self._timer: Timer | None = None
+        self._timer_time = 0.0
+        self._is_sending = False
+
+    def get_queued_bytes(self, lowest_priority: Priority) -> int:
+        return sum(self._queued_bytes[: lowest_priority + 1])
+
+    def queue_message(self, message: OutboundMessage) -> None:
+        """Append a message. A full queue drops its oldest messages, which are the most likely to be obsolete."""
+        queue = self._queues[message.priority]
+        queue.append(message)
+        self._add_queued_bytes(message, message.get_wire_bytes())
+        while len(queue) > 1 and (
+            self._queued_bytes[message.priority] > self._max_queued_bytes or len(queue) > _MAX_QUEUED_MESSAGES
+        ):
+            self._clear_message(queue.popleft())
+            self.overflow_count += 1
+        self.send_due_datagrams()
+
+    def queue_repairs(self, message: OutboundMessage, indices: list[int]) -> None:
+        """Resend fragments ahead of the other messages of the same priority."""
+        if not message.queued_bytes:
+            self._queues[message.priority].appendleft(message)
+        message.repair_indices += tuple(indices)
+        self._add_queued_bytes(message, sum(map(message.get_datagram_bytes, indices)))
+        self.send_due_datagrams()
+
+    def cancel_messages(self, tag: Hashable) -> None:
+        for queue in self._queues:
+            for _ in range(len(queue)):
+                message = queue.popleft()
+                if message.tag == tag and message.kind is Kind.MESSAGE:
+                    self._clear_message(message)
+                else:
+                    queue.append(message)
+        self.send_due_datagrams()
+
+    def close(self) -> None:
+        for queue in self._queues:
+            while queue:
+                self._clear_message(queue.pop())
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def send_due_datagrams(self) -> None:
+        if self._is_sending:
+            return
+        self._is_sending = True
+        try:
+            while self._send_next_datagram():
+                pass
+        finally:
+            self._is_sending = False
+
+    def _send_next_datagram(self) -> bool:
+        queue = next(filter(None, self._queues), None)
+        if queue is None:
+            return False
+        message, limits, now = queue[0], self._limits, self._clock.time()
+        index = message.repair_indices[0] if message.repair_indices else message.next_index
+        byte_count = message.get_datagram_bytes(index)
+        due_time = self._idle_time
+        if message.priority == Priority.CONTROL:
+            # A vote does not wait here for the previous fragment's tokens; the fragments after it repay the debt.
+            due_time -= (2 * limits.datagram_bytes - byte_count) / limits.uplink_bytes_per_second
+        if due_time > now + 1e-6:
+            self._set_timer(due_time, now)
+            return False
+        if not self._meter.try_charge_sent(message.priority, byte_count):
+            self._set_timer(self._meter.get_window().end_time, now)
+            return False
+        duration = (byte_count + limits.link_overhead_bytes) / limits.uplink_bytes_per_second
+        self._idle_time = max(self._idle_time, now - TIMER_SLACK_SECONDS) + duration
+        if message.repair_indices:
+            message.repair_indices = message.repair_indices[1:]
+        else:
+            if index == 0:
+                message.sequence = message.session.allocate_sequence()
+            message.next_index += 1
+        message.last_send_time = now
+        self._add_queued_bytes(message, -byte_count)
+        if not message.queued_bytes:
+            queue.popleft()
+        self._send_fragment(message, index)
+        return True
+
+    def _add_queued_bytes(self, message: OutboundMessage, byte_count: int) -> None:
+        message.queued_bytes += byte_count
+        self._queued_bytes[message.priority] += byte_count
+
+    def _clear_message(self, message: OutboundMessage) -> None:
+        message.repair_indices = ()
+        self._add_queued_bytes(message, -message.queued_bytes)
+
+    def _set_timer(self, due_time: float, now: float) -> None:
+        if self._timer is not None:
+            if self._timer_time <= due_time:
+                return
+            self._timer.cancel()
+        self._timer_time = due_time
+        self._timer = self._clock.call_later(max(due_time - now, _MIN_TIMER_SECONDS), self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self.send_due_datagrams()

@@ -1,0 +1,208 @@
+"""The receiver's side of fragmentation: partial messages and the timers of their NACKs.
+
+Fragments leave in order, so a skipped index is a loss once the peer's reordering time has passed. A missing tail is
+ambiguous, because the sender may be slow or pre-empted. It is reported only after the whole tail should have arrived
+at the peer's measured pace, and with a steeper backoff.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from loom_mesh.network import wire
+from loom_mesh.network.interface import Clock, Timer
+from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.meter import Admission
+from loom_mesh.network.sessions import Session
+
+_MAX_PARTIAL_MESSAGES_PER_PEER = 64
+_MAX_UNANSWERED_NACKS = 6
+_MAX_TAIL_PROBE_FRAGMENTS = 3  # Any of them reveals the losses before it.
+_MAX_REORDER_SECONDS = 0.5
+_MIN_TAIL_TIMEOUT_SECONDS = 0.1  # Covers scheduling delays on the sender.
+_TIMER_TOLERANCE_SECONDS = 0.001
+
+
+@dataclass(slots=True, eq=False)
+class PartialMessage:
+    session: Session
+    sequence: int
+    fragment_count: int
+    fragment_bytes: int
+    admission: Admission
+    fragments: dict[int, bytes] = field(default_factory=dict)
+    next_index: int = 0  # One above the highest index received.
+    nack_times: dict[int, float] = field(default_factory=dict)  # When to report each skipped index, by ascending index.
+    reported_index: int = -1  # The highest skipped index reported.
+    first_nack_time: float | None = None  # Of the oldest report of skipped indices that is still unanswered.
+    unanswered_nack_count: int = 0
+    nack_count: int = 0
+    last_arrival_time: float = 0.0
+    tail_nack_time: float = math.inf
+    timer: Timer | None = None
+    timer_time: float = math.inf
+
+    def is_missing(self, fragment: wire.Fragment) -> bool:
+        return (
+            fragment.fragment_count == self.fragment_count
+            and abs(len(fragment.data) - self.fragment_bytes) <= 1
+            and fragment.fragment_index not in self.fragments
+        )
+
+
+class Reassembler:
+    def __init__(
+        self, clock: Clock, limits: TransportLimits, send_nack: Callable[[PartialMessage, bytes], None]
+    ) -> None:
+        self.unrequested_bytes = 0  # Full size of the unrequested partial messages. Grants bound the others.
+        self._clock = clock
+        self._limits = limits
+        self._send_nack = send_nack
+        self._messages: dict[Session, dict[int, PartialMessage]] = {}
+        self._unrequested_sizes: dict[PartialMessage, int] = {}
+        self._default_interval_seconds = 2 * limits.datagram_bytes / limits.uplink_bytes_per_second
+        self._retention_seconds = limits.retention_seconds
+
+    def __len__(self) -> int:
+        return sum(map(len, self._messages.values()))
+
+    def get_message(self, session: Session, sequence: int) -> PartialMessage | None:
+        messages = self._messages.get(session)
+        return messages.get(sequence) if messages else None
+
+    def open_message(
+        self, session: Session, sequence: int, fragment: wire.Fragment, admission: Admission
+    ) -> PartialMessage:
+        if len(self._messages.get(session, ())) >= _MAX_PARTIAL_MESSAGES_PER_PEER:
+            self.discard_message(min(self._messages[session].values(), key=lambda other: other.last_arrival_time))
+        message = PartialMessage(session, sequence, fragment.fragment_count, len(fragment.data), admission)
+        if admission is Admission.UNREQUESTED:
+            size = message.fragment_count * message.fragment_bytes
+            while self._unrequested_sizes and self.unrequested_bytes + size > self._limits.buffer_bytes:
+                self.discard_message(next(iter(self._unrequested_sizes)))
+            self._unrequested_sizes[message] = size
+            self.unrequested_bytes += size
+        self._messages.setdefault(session, {})[sequence] = message
+        return message
+
+    def discard_message(self, message: PartialMessage) -> None:
+        if message.timer is not None:
+            message.timer.cancel()
+            message.timer = None
+        self.unrequested_bytes -= self._unrequested_sizes.pop(message, 0)
+        del self._messages[message.session][message.sequence]
+        if not self._messages[message.session]:
+            del self._messages[message.session]
+
+    def close(self) -> None:
+        for messages in list(self._messages.values()):
+            for message in list(messages.values()):
+                self.discard_message(message)
+
+    def add_fragment(self, message: PartialMessage, fragment: wire.Fragment) -> bytes | None:
+        """Store a fragment for which `message.is_missing` holds. Return the payload if it was the last one."""
+        index, now = fragment.fragment_index, self._clock.time()
+        message.fragments[index] = fragment.data
+        message.session.inbound_progress_bytes += len(fragment.data)
+        self._update_estimates(message, index, now)
+        if len(message.fragments) == message.fragment_count:
+            self.discard_message(message)
+            return b"".join(map(message.fragments.pop, range(message.fragment_count)))
+        due_time = now + self._retention_seconds
+        if index > message.next_index:
+            due_time = now + message.session.reorder_seconds
+            message.nack_times.update(dict.fromkeys(range(message.next_index, index), due_time))
+        elif message.unanswered_nack_count and message.nack_times:
+            due_time = min(message.nack_times.values())
+        message.nack_times.pop(index, None)
+        message.next_index = max(message.next_index, index + 1)
+        message.last_arrival_time = now
+        message.unanswered_nack_count = 0
+        message.tail_nack_time = now + self._compute_tail_timeout(message)
+        self._set_timer(message, min(due_time, message.tail_nack_time), now)
+        return None
+
+    def _update_estimates(self, message: PartialMessage, index: int, now: float) -> None:
+        session = message.session
+        if index >= message.next_index:
+            if message.next_index:
+                sample = (now - message.last_arrival_time) / (index + 1 - message.next_index)
+                mean = session.fragment_interval_seconds
+                # One pre-emption must not inflate the estimate for the peer's next messages.
+                session.fragment_interval_seconds = (
+                    sample if mean is None else 0.75 * mean + 0.25 * min(sample, 4 * mean + 0.05)
+                )
+        elif index > message.reported_index:
+            delay = now - (message.nack_times[index] - session.reorder_seconds)
+            session.reorder_seconds = min(max(session.reorder_seconds, 1.5 * delay), _MAX_REORDER_SECONDS)
+        elif message.first_nack_time is not None:
+            session.repair_seconds += 0.25 * (now - message.first_nack_time - session.repair_seconds)
+            message.first_nack_time = None
+
+    def _get_interval_seconds(self, session: Session) -> float:
+        interval_seconds = session.fragment_interval_seconds
+        return self._default_interval_seconds if interval_seconds is None else interval_seconds
+
+    def _compute_tail_timeout(self, message: PartialMessage) -> float:
+        tail_count = message.fragment_count - message.next_index
+        if not tail_count:
+            return math.inf
+        timeout = 1.5 * (tail_count + 1) * self._get_interval_seconds(message.session) + _MIN_TAIL_TIMEOUT_SECONDS
+        if message.unanswered_nack_count:
+            return max(timeout, message.session.repair_seconds) * 3.0**message.unanswered_nack_count
+        return timeout
+
+    def _set_timer(self, message: PartialMessage, due_time: float, now: float) -> None:
+        # The tail's deadline moves with every fragment. Keeping a slightly late timer avoids one timer per fragment.
+        delay = max(due_time - now, _TIMER_TOLERANCE_SECONDS)
+        if message.timer is not None:
+            if message.timer_time <= now + 1.25 * delay:
+                return
+            message.timer.cancel()
+        message.timer_time = now + delay
+        message.timer = self._clock.call_later(delay, partial(self._handle_timer, message))
+
+    def _handle_timer(self, message: PartialMessage) -> None:
+        message.timer = None
+        now = self._clock.time()
+        due_time = message.last_arrival_time + self._retention_seconds
+        if now + _TIMER_TOLERANCE_SECONDS >= due_time:
+            self.discard_message(message)
+            return
+        body = None
+        if (
+            message.unanswered_nack_count < _MAX_UNANSWERED_NACKS
+            and message.nack_count < message.fragment_count + _MAX_UNANSWERED_NACKS
+        ):
+            body = self._build_nack(message, now)
+            due_time = min(due_time, message.tail_nack_time, *message.nack_times.values())
+        self._set_timer(message, due_time, now)
+        if body is not None:
+            self._send_nack(message, body)
+
+    def _build_nack(self, message: PartialMessage, now: float) -> bytes | None:
+        """Return a NACK for what is due, if anything is, and schedule its repetition."""
+        horizon = now + _TIMER_TOLERANCE_SECONDS
+        lost_indices = [index for index, nack_time in message.nack_times.items() if nack_time <= horizon]
+        tail_count = 0
+        if message.tail_nack_time <= horizon:
+            tail_count = min(message.fragment_count - message.next_index, _MAX_TAIL_PROBE_FRAGMENTS)
+        if not lost_indices and not tail_count:
+            return None
+        body, reported_count = wire.encode_nack(message.sequence, tail_count, lost_indices)
+        message.nack_count += 1
+        if lost_indices:
+            timeout = 2 * (message.session.repair_seconds + self._get_interval_seconds(message.session))
+            timeout += reported_count * self._get_interval_seconds(message.session) + message.session.reorder_seconds
+            retry_time = now + timeout * 1.5**message.unanswered_nack_count
+            message.nack_times.update(dict.fromkeys(lost_indices[:reported_count], retry_time))
+            message.reported_index = max(message.reported_index, lost_indices[reported_count - 1])
+            if message.first_nack_time is None:
+                message.first_nack_time = now
+        # Many scattered losses take several NACKs; only the one with the lowest index starts a new round.
+        if tail_count or lost_indices[0] == next(iter(message.nack_times)):
+            message.unanswered_nack_count += 1
+        if tail_count:
+            message.tail_nack_time = now + self._compute_tail_timeout(message)
+        return body

@@ -1,0 +1,162 @@
+"""Per-peer state, replay detection, and the bounded table that maps a datagram to its sender.
+
+Sequence numbers count the messages to one peer and are compared in serial arithmetic (RFC 1982). A session starts at a
+value taken from the sender's own clock, so numbers keep rising across restarts and no two clocks are ever compared.
+If that clock was set back, the receiver's RESYNC moves the sender ahead.
+"""
+
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from cryptography.exceptions import InvalidTag
+
+from loom_mesh.network import wire
+from loom_mesh.network.cipher import TAG_BYTES, Cipher
+from loom_mesh.network.interface import Address
+
+MAX_KNOWN_SESSIONS = 16_384
+MAX_UNSOLICITED_SESSIONS = 256
+_SEQUENCE_MODULUS = 1 << 8 * wire.SEQUENCE_BYTES
+_SEQUENCES_PER_SECOND = 64  # Exceeds the mean message rate to one peer; half the number space lasts 388 days.
+_REPLAY_WINDOW = 256
+_REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
+
+
+def _subtract_sequences(left: int, right: int) -> int:
+    return (left - right + _SEQUENCE_MODULUS // 2) % _SEQUENCE_MODULUS - _SEQUENCE_MODULUS // 2
+
+
+@dataclass(slots=True, eq=False)
+class Session:
+    transport_key: bytes
+    send_cipher: Cipher
+    receive_cipher: Cipher
+    next_sequence: int
+    is_locally_initiated: bool = False
+    highest_sequence: int = 0
+    received_mask: int = 0  # Bit i: `highest_sequence - i` was received.
+    next_resync_time: float = float("-inf")
+
+    source_address: Address | None = None  # Of the datagram with the highest sequence number.
+    validated_address: Address | None = None
+    reflection_credit_bytes: int = 0  # What may be sent to an address that is not validated.
+
+    window_index: int = -1
+    quota_used_bytes: int = 0  # In window `window_index`.
+    grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
+
+    inbound_progress_bytes: int = 0
+    fragment_interval_seconds: float | None = None
+    repair_seconds: float = 0.15  # From a NACK to the first fragment that it asked for.
+    reorder_seconds: float = 0.02  # How long a skipped fragment may still arrive by itself.
+
+    def allocate_sequence(self) -> int:
+        sequence = self.next_sequence
+        self.next_sequence = (sequence + 1) % _SEQUENCE_MODULUS
+        return sequence
+
+    def advance_sequence(self, used_sequence: int) -> None:
+        if _subtract_sequences(used_sequence, self.next_sequence) >= 0:
+            self.next_sequence = (used_sequence + 1) % _SEQUENCE_MODULUS
+
+    def accept_sequence(self, sequence: int, address: Address) -> bool:
+        """Record a message's sequence number. Return False if it was seen before or is too old to tell."""
+        distance = _subtract_sequences(sequence, self.highest_sequence) if self.received_mask else _REPLAY_WINDOW
+        if distance > 0:
+            self.received_mask = (self.received_mask << min(distance, _REPLAY_WINDOW) | 1) & _REPLAY_MASK
+            self.highest_sequence = sequence
+            self.source_address = address
+            return True
+        if -distance >= _REPLAY_WINDOW or self.received_mask >> -distance & 1:
+            return False
+        self.received_mask |= 1 << -distance
+        return True
+
+
+class SessionTable:
+    """Two LRU tables, so that unregistered senders, whose keys cost nothing, evict only each other."""
+
+    def __init__(
+        self,
+        create_ciphers: Callable[[bytes], tuple[Cipher, Cipher]],
+        find_transport_keys: Callable[[bytes], Sequence[bytes]],
+        get_sequence_time: Callable[[], float],
+    ) -> None:
+        self._create_ciphers = create_ciphers
+        self._find_transport_keys = find_transport_keys
+        self._get_sequence_time = get_sequence_time
+        self._known: OrderedDict[bytes, Session] = OrderedDict()
+        self._unsolicited: OrderedDict[bytes, Session] = OrderedDict()
+        self._keys_by_prefix: dict[bytes, list[bytes]] = {}
+
+    def __len__(self) -> int:
+        return len(self._known) + len(self._unsolicited)
+
+    def is_registered(self, transport_key: bytes) -> bool:
+        return transport_key in self._find_transport_keys(transport_key[: wire.KEY_PREFIX_BYTES])
+
+    def get_session(self, transport_key: bytes) -> Session | None:
+        for table in (self._known, self._unsolicited):
+            session = table.get(transport_key)
+            if session is not None:
+                table.move_to_end(transport_key)
+                return session
+        return None
+
+    def open_session(self, transport_key: bytes) -> Session | None:
+        """Return the session with a peer that this node addresses, or None if `transport_key` is invalid."""
+        session = self.get_session(transport_key)
+        if session is None and (session := self._create_session(transport_key)):
+            session.is_locally_initiated = True
+            self._insert_session(session, is_known=True)
+        return session
+
+    def decrypt_datagram(self, data: bytes) -> tuple[Session, bool, bytes] | None:
+        """Return the sender's session, whether it is registered, and the plaintext; None if authentication fails."""
+        if not data or data[0] >> 4 != wire.VERSION:
+            return None
+        introduce = data[0] & wire.INTRODUCE_FLAG
+        header_bytes = 1 + (wire.KEY_BYTES if introduce else wire.KEY_PREFIX_BYTES)
+        if len(data) < header_bytes + TAG_BYTES + wire.SEQUENCE_BYTES:
+            return None
+        header, prefix = data[:header_bytes], data[1 : 1 + wire.KEY_PREFIX_BYTES]
+        registered_keys = self._find_transport_keys(prefix)
+        candidates = (header[1:],) if introduce else (*registered_keys, *self._keys_by_prefix.get(prefix, ()))
+        for transport_key in dict.fromkeys(candidates):
+            existing_session = self.get_session(transport_key)
+            session = existing_session or self._create_session(transport_key)
+            if session is None:
+                continue
+            try:
+                plaintext = session.receive_cipher.decrypt(data[header_bytes:], [header])
+            except InvalidTag:
+                continue
+            is_registered = transport_key in registered_keys
+            if existing_session is None or (is_registered and transport_key in self._unsolicited):
+                self._insert_session(session, is_known=is_registered)
+            return session, is_registered, plaintext
+        return None
+
+    def _create_session(self, transport_key: bytes) -> Session | None:
+        try:
+            send_cipher, receive_cipher = self._create_ciphers(transport_key)
+        except ValueError:
+            return None
+        first_sequence = int(self._get_sequence_time() * _SEQUENCES_PER_SECOND) % _SEQUENCE_MODULUS
+        return Session(transport_key, send_cipher, receive_cipher, first_sequence)
+
+    def _insert_session(self, session: Session, is_known: bool) -> None:
+        key = session.transport_key
+        if self._unsolicited.pop(key, None) is None:
+            self._keys_by_prefix.setdefault(key[: wire.KEY_PREFIX_BYTES], []).append(key)
+        table, capacity = (
+            (self._known, MAX_KNOWN_SESSIONS) if is_known else (self._unsolicited, MAX_UNSOLICITED_SESSIONS)
+        )
+        table[key] = session
+        if len(table) > capacity:
+            evicted_key, _ = table.popitem(last=False)
+            prefix = evicted_key[: wire.KEY_PREFIX_BYTES]
+            self._keys_by_prefix[prefix].remove(evicted_key)
+            if not self._keys_by_prefix[prefix]:
+                del self._keys_by_prefix[prefix]

@@ -1,0 +1,107 @@
+"""UDP sockets on an asyncio event loop, for IPv4 and IPv6."""
+
+import asyncio
+import contextlib
+import ipaddress
+import logging
+import socket
+from collections.abc import Callable
+from urllib.parse import urlsplit
+
+from loom_mesh.network.interface import Address
+
+logger = logging.getLogger(__name__)
+
+_SOCKET_BUFFER_BYTES = 4 << 20  # The operating system may grant less.
+_MAX_UDP_PAYLOAD_BYTES = 65_535
+_MAX_DATAGRAMS_PER_WAKEUP = 256  # Timers still run during a flood.
+
+
+def parse_address(text: str, default_port: int | None = None) -> Address:
+    """Split `HOST:PORT` or `[IPV6]:PORT`. The host is not resolved, and is empty in `:PORT`."""
+    try:
+        parts = urlsplit(f"//{text.strip()}")
+        port = default_port if parts.port is None else parts.port
+    except ValueError as error:
+        raise ValueError(f"address {text!r} must be HOST:PORT or [IPV6]:PORT: {error}") from None
+    if port is None or parts.netloc != text.strip() or parts.username is not None:
+        raise ValueError(f"address {text!r} must be HOST:PORT or [IPV6]:PORT")
+    return parts.hostname or "", port
+
+
+def format_address(address: Address) -> str:
+    host, port = address
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def resolve_address(address: Address) -> Address:
+    """Replace a host name by an IP literal. This blocks on DNS unless the host is a literal already."""
+    host, port = address
+    with contextlib.suppress(ValueError):
+        return str(ipaddress.ip_address(host)), port
+    try:
+        return str(socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0][4][0]), port
+    except (OSError, UnicodeError) as error:
+        raise OSError(f"cannot resolve host {host!r}: {error}") from error
+
+
+class UdpSocket:
+    """A bound socket. An empty host listens on all interfaces, with both IP versions where the system has them.
+
+    It needs a selector event loop, which exists on every platform. asyncio's datagram transport is not used: it reads
+    one datagram per loop iteration, and buffers without bound what the kernel refuses.
+    """
+
+    def __init__(self, listen_address: Address) -> None:
+        host, port = listen_address
+        host = resolve_address(listen_address)[0] if host else "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
+        self.send_error_count = 0
+        self._is_ipv6 = ":" in host
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._socket = socket.socket(socket.AF_INET6 if self._is_ipv6 else socket.AF_INET, socket.SOCK_DGRAM)
+        self._socket.setblocking(False)
+        options = [(socket.SOL_SOCKET, name, _SOCKET_BUFFER_BYTES) for name in (socket.SO_RCVBUF, socket.SO_SNDBUF)]
+        if host == "::":
+            options.append((socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0))
+        for option in options:
+            with contextlib.suppress(OSError):
+                self._socket.setsockopt(*option)
+        try:
+            self._socket.bind((host, port))
+        except (OSError, OverflowError) as error:
+            self._socket.close()
+            raise OSError(f"cannot listen on UDP address {format_address((host, port))}: {error}") from error
+        self.local_address: Address = self._socket.getsockname()[:2]
+
+    def start_receiving(self, loop: asyncio.AbstractEventLoop, on_datagram: Callable[[bytes, Address], object]) -> None:
+        self._loop = loop
+        loop.add_reader(self._socket, self._read_datagrams, on_datagram)
+
+    def send_datagram(self, data: bytes, address: Address) -> None:
+        """Send without blocking. A failure counts as packet loss."""
+        host, port = address
+        if self._is_ipv6 and ":" not in host:
+            host = f"::ffff:{host}"
+        try:
+            socket.inet_pton(self._socket.family, host)  # A name that a peer supplied must not cause a DNS query.
+            self._socket.sendto(data, (host, port))
+        except (OSError, OverflowError, ValueError) as error:
+            self.send_error_count += 1
+            logger.debug("cannot send %d bytes to %r: %s", len(data), address, error)
+
+    def close(self) -> None:
+        if self._loop is not None:
+            self._loop.remove_reader(self._socket)
+            self._loop = None
+        self._socket.close()
+
+    def _read_datagrams(self, on_datagram: Callable[[bytes, Address], object]) -> None:
+        for _ in range(_MAX_DATAGRAMS_PER_WAKEUP):
+            try:
+                data, source = self._socket.recvfrom(_MAX_UDP_PAYLOAD_BYTES)
+            except ConnectionError:  # Windows reports here that an earlier datagram met a closed port.
+                continue
+            except OSError:
+                return
+            host = source[0].removeprefix("::ffff:") if "." in source[0] else source[0]
+            on_datagram(data, (host, source[1]))

@@ -1,0 +1,131 @@
+"""The datagram format. Integers are big-endian.
+
+header      version (4 bits), introduce (1 bit), kind (3 bits); the sender's key prefix, or whole key if introduce
+tag         16 bytes; authenticates the header too
+encrypted   the message's sequence number (4 bytes); a body that depends on the kind
+"""
+
+from collections.abc import Iterable
+from enum import IntEnum
+from typing import NamedTuple
+
+from loom_mesh.network.cipher import TAG_BYTES
+from loom_mesh.network.interface import Address
+
+VERSION = 1
+INTRODUCE_FLAG = 0x08
+KIND_MASK = 0x07
+KEY_BYTES = 32
+KEY_PREFIX_BYTES = 4
+SEQUENCE_BYTES = 4
+TOKEN_BYTES = 8
+IPV4_UDP_HEADER_BYTES = 28
+IPV6_UDP_HEADER_BYTES = 48
+MAX_NACK_RANGES = 32  # Fits the smallest permitted datagram.
+_MAX_SHORT_FRAGMENT_COUNT = 255
+_MIN_FRAGMENT_BYTES = 64  # An even split into the smallest permitted datagrams never gives less.
+
+
+class Kind(IntEnum):
+    MESSAGE = 0  # The whole payload.
+    SHORT_FRAGMENT = 1  # Index (1 byte), fragment count (1 byte), data. Fragment sizes differ by at most one byte.
+    LONG_FRAGMENT = 2  # The same with 3-byte integers.
+    NACK = 3  # Sequence number, missing tail length (1 byte), ranges of start (3 bytes) and length (1 byte).
+    ABORT = 4  # Sequence number of a message that can no longer be repaired.
+    RESYNC = 5  # The highest sequence number received; answers a datagram that looked like a replay.
+    CHALLENGE = 6  # An address validation token.
+    RESPONSE = 7  # The same token.
+
+
+class MalformedDatagramError(ValueError):
+    """An authenticated datagram has an invalid body."""
+
+
+class Fragment(NamedTuple):
+    fragment_index: int
+    fragment_count: int
+    data: bytes
+
+
+class Nack(NamedTuple):
+    sequence: int
+    tail_count: int  # Number of final fragments that are missing, but may not have been sent yet.
+    lost_indices: list[int]
+
+
+def get_ip_header_bytes(address: Address) -> int:
+    return IPV6_UDP_HEADER_BYTES if ":" in address[0] else IPV4_UDP_HEADER_BYTES
+
+
+def compute_overhead_bytes(fragment_count: int, introduce: bool) -> int:
+    """Return the bytes that each datagram of a message adds to its data, without IP and UDP headers."""
+    fragment_header_bytes = 0 if fragment_count == 1 else 2 if fragment_count <= _MAX_SHORT_FRAGMENT_COUNT else 6
+    return 1 + (KEY_BYTES if introduce else KEY_PREFIX_BYTES) + TAG_BYTES + SEQUENCE_BYTES + fragment_header_bytes
+
+
+def count_fragments(payload_bytes: int, datagram_bytes: int, introduce: bool) -> int:
+    """Return the number of datagrams of a message. They fit `datagram_bytes` with either IP version."""
+    fragment_count = 1
+    while True:
+        capacity = datagram_bytes - IPV6_UDP_HEADER_BYTES - compute_overhead_bytes(fragment_count, introduce)
+        if payload_bytes <= fragment_count * capacity:
+            return fragment_count
+        fragment_count = -(-payload_bytes // capacity)
+
+
+def compute_wire_bytes(
+    payload_bytes: int, datagram_bytes: int, introduce: bool = False, ip_header_bytes: int = IPV4_UDP_HEADER_BYTES
+) -> int:
+    """Return the IP bytes of a message that suffers no loss."""
+    fragment_count = count_fragments(payload_bytes, datagram_bytes, introduce)
+    return payload_bytes + fragment_count * (ip_header_bytes + compute_overhead_bytes(fragment_count, introduce))
+
+
+def encode_header(kind: Kind, transport_key: bytes, introduce: bool) -> bytes:
+    if introduce:
+        return bytes([VERSION << 4 | INTRODUCE_FLAG | kind]) + transport_key
+    return bytes([VERSION << 4 | kind]) + transport_key[:KEY_PREFIX_BYTES]
+
+
+def encode_fragment(payload: bytes, fragment_index: int, fragment_count: int) -> tuple[Kind, bytes]:
+    kind, width = (Kind.SHORT_FRAGMENT, 1) if fragment_count <= _MAX_SHORT_FRAGMENT_COUNT else (Kind.LONG_FRAGMENT, 3)
+    start = fragment_index * len(payload) // fragment_count
+    end = (fragment_index + 1) * len(payload) // fragment_count
+    return kind, fragment_index.to_bytes(width) + fragment_count.to_bytes(width) + payload[start:end]
+
+
+def decode_fragment(kind: int, body: bytes) -> Fragment:
+    width = 1 if kind == Kind.SHORT_FRAGMENT else 3
+    index, count, data = int.from_bytes(body[:width]), int.from_bytes(body[width : 2 * width]), body[2 * width :]
+    if count < 2 or index >= count or len(data) < _MIN_FRAGMENT_BYTES:
+        raise MalformedDatagramError(f"invalid fragment with {index=}, {count=} and {len(data)} bytes")
+    return Fragment(index, count, data)
+
+
+def encode_nack(sequence: int, tail_count: int, lost_indices: Iterable[int]) -> tuple[bytes, int]:
+    """Return the body and how many of the ascending `lost_indices` fit in it."""
+    ranges: list[list[int]] = []
+    for index in lost_indices:
+        if ranges and sum(ranges[-1]) == index and ranges[-1][1] < 255:
+            ranges[-1][1] += 1
+        elif len(ranges) < MAX_NACK_RANGES:
+            ranges.append([index, 1])
+        else:
+            break
+    encoded_ranges = b"".join(start.to_bytes(3) + bytes([length]) for start, length in ranges)
+    return sequence.to_bytes(SEQUENCE_BYTES) + bytes([tail_count]) + encoded_ranges, sum(length for _, length in ranges)
+
+
+def decode_nack(body: bytes) -> Nack:
+    range_count, remainder = divmod(len(body) - SEQUENCE_BYTES - 1, 4)
+    if remainder or not 0 <= range_count <= MAX_NACK_RANGES:
+        raise MalformedDatagramError(f"invalid NACK of {len(body)} bytes")
+    lost_indices: list[int] = []
+    for offset in range(SEQUENCE_BYTES + 1, len(body), 4):
+        start = int.from_bytes(body[offset : offset + 3])
+        lost_indices.extend(range(start, start + body[offset + 3]))
+    return Nack(decode_sequence(body), body[SEQUENCE_BYTES], lost_indices)
+
+
+def decode_sequence(data: bytes) -> int:
+    return int.from_bytes(data[:SEQUENCE_BYTES])
