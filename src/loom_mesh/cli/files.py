@@ -1,0 +1,96 @@
+"""Reads users' TOML and JSON files into typed structures. Errors name the file, the field and its value."""
+
+import difflib
+import json
+import re
+import reprlib
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import msgspec.inspect
+
+from loom_mesh.storage.files import write_atomic_file
+
+Value = TypeVar("Value")
+
+
+def read_toml(path: Path, value_type: type[Value]) -> Value:
+    return convert_document(parse_file(path, tomllib.loads, "TOML"), value_type, path)
+
+
+def read_json(path: Path, value_type: type[Value]) -> Value:
+    return convert_document(parse_file(path, json.loads, "JSON"), value_type, path)
+
+
+def write_json(path: Path, value: object) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_atomic_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+
+
+def parse_file(path: Path, parse_text: Callable[[str], object], format_name: str) -> object:
+    try:
+        return parse_text(path.read_text(encoding="utf-8-sig"))
+    except UnicodeDecodeError as error:
+        raise ValueError(f"{path} is not UTF-8 text (invalid byte at offset {error.start}); save it as UTF-8") from None
+    except (ValueError, RecursionError) as error:
+        raise ValueError(f"{path} is not valid {format_name}: {error}") from None
+
+
+def convert_document(document: object, value_type: type[Value], path: Path) -> Value:
+    try:
+        return msgspec.convert(document, value_type, str_keys=True)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"{path}: {_describe_error(error, document, value_type)}") from None
+
+
+def _describe_error(error: msgspec.ValidationError, document: Any, value_type: type) -> str:
+    reason, _, location = str(error).partition(" - at `$")
+    field_path = location.strip(".`")
+    if unknown := re.fullmatch("Object contains unknown field `(.*)`", reason):
+        names = _list_field_names(value_type, field_path)
+        matches = difflib.get_close_matches(unknown[1], names, n=1)
+        advice = f"did you mean {matches[0]!r}?" if matches else f"expected one of {', '.join(names)}"
+        return f"unknown field {f'{field_path}.{unknown[1]}'.lstrip('.')!r}; {advice}"
+    if not field_path:
+        return reason
+    if error.__cause__ or "[...]" in field_path or reason.startswith("Object missing"):
+        return f"{field_path}: {reason}"
+    for name, index in re.findall(r"(\w+)|\[(\d+)\]", field_path):
+        document = document[name or int(index)]
+    for field_type in _find_field_types(value_type, field_path):
+        if isinstance(field_type, msgspec.inspect.LiteralType):
+            reason = "expected " + " or ".join(map(repr, field_type.values))
+    if field_path.endswith("version"):
+        reason += "; install the release of loom-mesh that the run's operator uses"
+    return f"{field_path}={reprlib.repr(document)} is invalid: {reason[0].lower()}{reason[1:]}"
+
+
+def _expand_type(schema: msgspec.inspect.Type) -> list[msgspec.inspect.Type]:
+    """Replace unions by their members and containers by their elements."""
+    match schema:
+        case msgspec.inspect.UnionType():
+            return [expanded for member in schema.types for expanded in _expand_type(member)]
+        case msgspec.inspect.CollectionType():
+            return _expand_type(schema.item_type)
+        case msgspec.inspect.DictType():
+            return _expand_type(schema.value_type)
+    return [schema]
+
+
+def _list_fields(schemas: list[msgspec.inspect.Type]) -> list[msgspec.inspect.Field]:
+    return [field for schema in schemas if isinstance(schema, msgspec.inspect.StructType) for field in schema.fields]
+
+
+def _find_field_types(value_type: type, field_path: str) -> list[msgspec.inspect.Type]:
+    schemas = _expand_type(msgspec.inspect.type_info(value_type))
+    for name in re.findall(r"[a-zA-Z_]\w*", field_path):
+        fields = [field for field in _list_fields(schemas) if field.encode_name == name]
+        schemas = [expanded for field in fields for expanded in _expand_type(field.type)]
+    return schemas
+
+
+def _list_field_names(value_type: type, field_path: str) -> list[str]:
+    return sorted({field.encode_name for field in _list_fields(_find_field_types(value_type, field_path))})

@@ -1,0 +1,70 @@
+"""Train one model on untrusted volunteer machines, with bit-exact replay and BFT checkpoints."""
+
+import argparse
+import importlib
+import os
+import sys
+from collections.abc import Sequence
+
+# Each command is the module `loom_mesh.cli.<name>`, with `add_arguments` and `run_command`. Only one is imported.
+COMMANDS = {
+    "demo": "train on a local mesh with hostile nodes and a crash, then verify the chain",
+    "data": "prepare training data",
+    "plan": "print the groups, byte budget, forgery bound and resource needs of a configuration",
+    "keygen": "create a node identity or an admission key",
+    "init": "create the genesis of a run",
+    "admit": "create an admission ticket for a volunteer",
+    "doctor": "check this machine before it joins a run",
+    "node": "run one node",
+    "status": "report a node's progress, credit and the reason for a stall",
+    "replay": "replay one update",
+    "verify": "check a whole chain, replaying every update",
+    "export": "write a finalized checkpoint as a Hugging Face model",
+    "cluster": "run a test scenario on real processes and check the promises",
+}
+EXIT_USAGE = 2
+EXIT_INTERRUPTED = 130
+EXIT_BROKEN_PIPE = 141
+
+
+def create_parser(selected_command: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="loom", description=__doc__)
+    parser.add_argument("--version", action="store_true", help="print the version and exit")
+    subparsers = parser.add_subparsers(dest="command", metavar="COMMAND")
+    for name, summary in COMMANDS.items():
+        subparser = subparsers.add_parser(name, help=summary)
+        if name == selected_command:
+            module = importlib.import_module(f"loom_mesh.cli.{name}")
+            subparser.description = module.__doc__
+            subparser.set_defaults(run_command=module.run_command)
+            module.add_arguments(subparser)
+    return parser
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    argv = sys.argv[1:] if argv is None else argv
+    parser = create_parser(argv[0] if argv else None)
+    arguments = parser.parse_args(argv)
+    if arguments.version:
+        from importlib.metadata import version
+
+        print(f"loom {version('loom-mesh')}")
+        return 0
+    if "run_command" not in arguments:
+        parser.print_help(sys.stderr)
+        return EXIT_USAGE
+    try:
+        exit_status: int = arguments.run_command(arguments)
+        sys.stdout.flush()
+    except KeyboardInterrupt:
+        return EXIT_INTERRUPTED
+    except BrokenPipeError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # The flush at exit would fail again.
+        return EXIT_BROKEN_PIPE
+    except (ValueError, OSError) as error:
+        if os.environ.get("LOOM_DEBUG"):
+            raise
+        message = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else error
+        print(f"loom {arguments.command}: error: {message}", file=sys.stderr)
+        return EXIT_USAGE
+    return exit_status
