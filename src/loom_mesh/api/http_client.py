@@ -1,0 +1,70 @@
+"""Size-bounded GET requests to a node that may be hostile. Redirects are not followed."""
+
+import contextlib
+import http.client
+from collections.abc import Iterator
+from typing import TypeVar
+from urllib.parse import quote, urlsplit
+
+import msgspec
+
+DEFAULT_API_PORT = 8470
+DEFAULT_TIMEOUT_SECONDS = 30.0
+MAX_JSON_BYTES = 32 << 20
+_READ_CHUNK_BYTES = 2**20
+
+Value = TypeVar("Value")
+
+
+class ApiError(OSError):
+    """A node is unreachable, refused a request or sent a malformed response."""
+
+
+class MissingDataError(ApiError):
+    """The node answered that it does not have the requested data."""
+
+
+def is_url(source: str) -> bool:
+    return source.startswith(("http://", "https://"))
+
+
+def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
+    parts = urlsplit(url)
+    if not is_url(url) or not parts.hostname:
+        raise ValueError(f"{url=} is invalid; expected http://HOST:PORT")
+    connection_type = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
+    error_type = ApiError
+    try:
+        with contextlib.closing(connection_type(parts.netloc, timeout=timeout_seconds)) as connection:
+            connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path)
+            with connection.getresponse() as response:
+                if response.status in (http.HTTPStatus.NOT_FOUND, http.HTTPStatus.SERVICE_UNAVAILABLE):
+                    error_type = MissingDataError
+                if response.status != http.HTTPStatus.OK:
+                    raise OSError(f"status {response.status}{_describe_failure(response.read(1024))}")
+                byte_count = 0
+                while chunk := response.read(_READ_CHUNK_BYTES):
+                    byte_count += len(chunk)
+                    if byte_count > max_bytes:
+                        raise OSError(f"the response exceeds {max_bytes=}")
+                    yield chunk
+                if response.length:
+                    raise OSError(f"the response ended {response.length} bytes early")
+    except (OSError, http.client.HTTPException) as error:
+        reason = (error.strerror or error) if isinstance(error, OSError) else repr(error)
+        raise error_type(f"GET {url.rstrip('/')}{path} failed: {reason}") from error
+
+
+def fetch_json(url: str, path: str, value_type: type[Value], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Value:
+    body = b"".join(stream_response(url, path, MAX_JSON_BYTES, timeout_seconds))
+    try:
+        return msgspec.json.decode(body, type=value_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ApiError(f"GET {url.rstrip('/')}{path} returned an unexpected response: {str(error)!r}") from None
+
+
+def _describe_failure(body: bytes) -> str:
+    try:
+        return f", {msgspec.json.decode(body, type=dict[str, str])['error']!r}"
+    except (msgspec.DecodeError, UnicodeDecodeError, KeyError):
+        return ""

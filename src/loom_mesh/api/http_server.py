@@ -1,0 +1,126 @@
+"""A read-only HTTP/1.1 server with bounds on connections, request size and time. Each connection has one request."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import TypeAlias
+
+import h11
+import msgspec
+
+from loom_mesh.network.interface import Address
+
+logger = logging.getLogger(__name__)
+
+MAX_CONNECTION_COUNT = 64
+MAX_REQUEST_BYTES = 16_384
+REQUEST_TIMEOUT_SECONDS = 10.0
+WRITE_TIMEOUT_SECONDS = 30.0  # For each `WRITE_CHUNK_BYTES` of a response.
+WRITE_CHUNK_BYTES = 2**18
+_COMMON_HEADERS = [
+    ("Connection", "close"),
+    ("Cache-Control", "no-store"),
+    ("X-Content-Type-Options", "nosniff"),
+    ("Content-Security-Policy", "default-src 'self'; img-src data:"),
+]
+
+
+@dataclass(frozen=True)
+class Response:
+    buffers: Sequence[bytes | memoryview]
+    content_type: str = "application/octet-stream"
+    status: HTTPStatus = HTTPStatus.OK
+
+
+class HttpError(Exception):
+    def __init__(self, status: HTTPStatus, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+# Receives the path, and a stack that is closed once the response has been sent.
+Handler: TypeAlias = Callable[[str, contextlib.AsyncExitStack], Awaitable[Response]]
+
+
+def create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> Response:
+    return Response([msgspec.json.encode(value) + b"\n"], "application/json", status)
+
+
+@contextlib.asynccontextmanager
+async def serve_http(handle_request: Handler, address: Address) -> AsyncIterator[Address]:
+    """Serve until the context exits, and yield the bound address."""
+    connections: set[asyncio.Task[None]] = set()
+
+    def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if len(connections) >= MAX_CONNECTION_COUNT:
+            writer.transport.abort()
+            return
+        task = asyncio.create_task(_serve_connection(handle_request, reader, writer))
+        connections.add(task)
+        task.add_done_callback(connections.discard)
+        task.add_done_callback(lambda _: writer.transport.abort())
+
+    try:
+        server = await asyncio.start_server(accept_connection, *address, limit=MAX_REQUEST_BYTES)
+    except OSError as error:
+        raise OSError(f"cannot serve the HTTP API: {error.strerror}; select another address with --api") from None
+    try:
+        yield server.sockets[0].getsockname()[:2]
+    finally:
+        server.close()
+        for task in connections:
+            task.cancel()
+        await asyncio.gather(*connections, return_exceptions=True)
+
+
+async def _serve_connection(
+    handle_request: Handler, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+) -> None:
+    connection = h11.Connection(h11.SERVER, max_incomplete_event_size=MAX_REQUEST_BYTES)
+    has_body = True
+    async with contextlib.AsyncExitStack() as resources:
+        try:
+            request = await _read_request(connection, reader)
+            has_body = request.method != b"HEAD"
+            response = await handle_request(request.target.decode("ascii").partition("?")[0], resources)
+        except HttpError as error:
+            response = create_json_response({"error": str(error)}, error.status)
+        except Exception:  # A failed request must not stop the node.
+            logger.exception("an HTTP request failed")
+            response = create_json_response({"error": "see the node's log"}, HTTPStatus.INTERNAL_SERVER_ERROR)
+        with contextlib.suppress(OSError, h11.LocalProtocolError):  # The client is gone or has stopped reading.
+            await _write_response(connection, writer, response, has_body)
+
+
+async def _read_request(connection: h11.Connection, reader: asyncio.StreamReader) -> h11.Request:
+    try:
+        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+            while (event := connection.next_event()) is h11.NEED_DATA:
+                connection.receive_data(await reader.read(MAX_REQUEST_BYTES))
+    except h11.RemoteProtocolError as error:
+        raise HttpError(HTTPStatus(error.error_status_hint), "the request is malformed or too large") from None
+    except OSError:
+        raise HttpError(HTTPStatus.REQUEST_TIMEOUT, f"no request within {REQUEST_TIMEOUT_SECONDS} seconds") from None
+    if not isinstance(event, h11.Request) or event.method not in (b"GET", b"HEAD"):
+        raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "the API is read-only; use GET or HEAD")
+    return event
+
+
+async def _write_response(
+    connection: h11.Connection, writer: asyncio.StreamWriter, response: Response, has_body: bool
+) -> None:
+    views = [memoryview(buffer).cast("B") for buffer in response.buffers]
+    headers = [("Content-Type", response.content_type), ("Content-Length", str(sum(map(len, views)))), *_COMMON_HEADERS]
+    if response.status == HTTPStatus.METHOD_NOT_ALLOWED:
+        headers.append(("Allow", "GET, HEAD"))
+    head = h11.Response(status_code=response.status.value, reason=response.status.phrase, headers=headers)
+    writer.transport.set_write_buffer_limits(0)  # `drain` then waits until the kernel has every byte.
+    for view in [memoryview(connection.send(head)), *(views if has_body else ())]:
+        for start in range(0, len(view), WRITE_CHUNK_BYTES):
+            writer.write(view[start : start + WRITE_CHUNK_BYTES])
+            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
+                await writer.drain()
+            await asyncio.sleep(0)  # With a fast client, `drain` never yields to the node's protocol timers.

@@ -1,0 +1,39 @@
+"""A node's metrics in the Prometheus text format. No label holds text from a peer."""
+
+from typing import get_args
+
+from loom_mesh.chain.state import ChainState
+from loom_mesh.node.status import NodeStatus, Phase
+
+METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+def format_metrics(status: NodeStatus, state: ChainState) -> str:
+    samples: list[tuple[str, float, str]] = [
+        ("finalized_epoch", status.finalized_epoch, "Latest finalized epoch on this node."),
+        ("sync_target_epoch", status.sync_target_epoch, "Latest epoch that this node knows to be finalized."),
+        ("finalization_age_seconds", status.seconds_since_finalization, "Time since the latest finalization."),
+        ("caught_up", int(status.is_caught_up), "1 if this node has caught up with the mesh."),
+        ("registered", int(status.is_registered), "1 if this node is in the registry."),
+        ("stalled", int(status.stall_reason is not None), "1 if this node reports a stall."),
+        ("view", status.view, "Consensus view of the epoch in progress."),
+        ("votes_held", status.votes_held, "Most votes seen on one topic of the current view."),
+        ("votes_needed", status.votes_needed, "Size of a quorum."),
+        ("registered_nodes", status.registry_size, "Nodes in the registry."),
+        ("banned_nodes", len(state.banned), "Nodes that the chain has banned."),
+        ("epoch_traffic_bytes", status.epoch_traffic_bytes, "IP bytes sent and received in the epoch in progress."),
+        ("traffic_cap_bytes", status.traffic_cap_bytes, "Traffic cap per epoch."),
+        ("sent_bytes_total", status.sent_bytes, "IP bytes sent to peers."),
+        ("received_bytes_total", status.received_bytes, "IP bytes received from peers."),
+        ("payload_bytes_total", status.payload_bytes, "Sketch and delta bytes sent and received."),
+        ("credited_updates_total", status.credit, "Updates credited to this node."),
+        ("pending_audits", status.pending_audit_count, "Audits without a verdict."),
+        ("passed_audits_total", state.audits.passed_count, "Audits that confirmed an update."),
+        ("audit_alarms", len(status.audit_alarm_epochs), "Merged updates that a jury found invalid."),
+    ]
+    lines = ["# HELP loom_phase 1 for the current phase of this node.", "# TYPE loom_phase gauge"]
+    lines += [f'loom_phase{{phase="{phase}"}} {int(phase == status.phase)}' for phase in get_args(Phase)]
+    for name, value, description in samples:
+        metric_type = "counter" if name.endswith("_total") else "gauge"
+        lines += [f"# HELP loom_{name} {description}", f"# TYPE loom_{name} {metric_type}", f"loom_{name} {value}"]
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,125 @@
+"""The routes of a node's read-only HTTP API. They serve finalized data only, and read the disk off the event loop."""
+
+import asyncio
+import contextlib
+import re
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
+from pathlib import Path
+
+from loom_mesh.api import views
+from loom_mesh.api.history import History, LossCurve, NodeView, ValidatingLearner
+from loom_mesh.api.http_server import HttpError, Response, create_json_response, serve_http
+from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.network.interface import Address
+
+MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
+MAX_WEIGHT_REQUEST_COUNT = 16  # Transfers and waiting requests together.
+_DASHBOARD_FILES = {
+    "": ("index.html", "text/html; charset=utf-8"),
+    "dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
+    "dashboard.js": ("dashboard.js", "text/javascript; charset=utf-8"),
+}
+
+
+@contextlib.asynccontextmanager
+async def serve_api(node: NodeView, learner: ValidatingLearner, address: Address) -> AsyncIterator[Address]:
+    """Serve on the node's event loop until the context exits, and yield the bound address."""
+    with contextlib.closing(_Routes(node, learner)) as routes:
+        async with serve_http(routes.handle_request, address) as bound_address:
+            yield bound_address
+
+
+class _Routes:
+    def __init__(self, node: NodeView, learner: ValidatingLearner) -> None:
+        self._node, self._learner, self._genesis = node, learner, node.archive.rules.genesis
+        self._history = History(node, learner)
+        self._loss_curve = LossCurve(node, learner, self._history)
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-read")
+        self._weight_transfers = asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT)
+        self._weight_requests = asyncio.Semaphore(MAX_WEIGHT_REQUEST_COUNT)
+
+    def close(self) -> None:
+        self._loss_curve.close()
+        self._history.close()
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def handle_request(self, path: str, resources: contextlib.AsyncExitStack) -> Response:
+        try:
+            return await self._route_request(path, resources)
+        except ChainError as error:
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{error}; ask another node") from None
+
+    async def _route_request(self, path: str, resources: contextlib.AsyncExitStack) -> Response:
+        state = self._node.tip.state
+        match path.split("/")[1:]:
+            case ["v1", "status"]:
+                return create_json_response(self._node.get_status())
+            case ["v1", "genesis"]:
+                return await self._build_response(lambda: create_json_response(self._genesis))
+            case ["v1", "checkpoints", epoch]:
+                return await self._build_response(lambda: self._read_checkpoint(_parse_epoch(epoch, state)))
+            case ["v1", "checkpoints", epoch, "weights"]:
+                return await self._load_weights(_parse_epoch(epoch, state), resources)
+            case ["v1", "blobs", digest]:
+                return await self._build_response(lambda: self._read_blob(digest))
+            case ["v1", "credits"]:
+                return await self._build_response(lambda: create_json_response(views.describe_credits(state)))
+            case ["v1", "overview"]:
+                return await self._build_response(lambda: self._read_overview(state))
+            case ["v1", "losses"]:
+                return create_json_response(self._loss_curve.poll_losses())
+            case ["metrics"]:
+                return Response([format_metrics(self._node.get_status(), state).encode()], METRICS_CONTENT_TYPE)
+            case [name] if name in _DASHBOARD_FILES:
+                return await self._build_response(lambda: _read_dashboard_file(*_DASHBOARD_FILES[name]))
+        raise HttpError(HTTPStatus.NOT_FOUND, f"path={path[:100]!r} is not a route of this API")
+
+    async def _build_response(self, build: Callable[[], Response]) -> Response:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, build)
+
+    async def _load_weights(self, epoch: int, resources: contextlib.AsyncExitStack) -> Response:
+        if self._weight_requests.locked():
+            message = f"{MAX_WEIGHT_REQUEST_COUNT} requests for weights are in progress; retry later"
+            raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, message)
+        await resources.enter_async_context(self._weight_requests)
+        await resources.enter_async_context(self._weight_transfers)
+        checkpoint = (await self._history.load_tip(epoch)).checkpoint
+        return await self._build_response(lambda: Response(list(self._learner.serialize_checkpoint(checkpoint))))
+
+    def _read_checkpoint(self, epoch: int) -> Response:
+        if epoch == 0:
+            return create_json_response(views.CheckpointView(0, self._genesis.run_id.hex()))
+        return create_json_response(views.describe_checkpoint(self._node.archive.read_entry(epoch)))
+
+    def _read_blob(self, digest: str) -> Response:
+        if not re.fullmatch("[0-9a-f]{64}", digest):
+            raise HttpError(HTTPStatus.BAD_REQUEST, f"digest={digest[:100]!r} is not 64 lowercase hexadecimal digits")
+        blob = self._node.archive.store.read_blob(bytes.fromhex(digest))
+        if blob is None:
+            raise HttpError(HTTPStatus.NOT_FOUND, f"this node has no intact blob with {digest=}")
+        return Response([blob])
+
+    def _read_overview(self, state: ChainState) -> Response:
+        entries = []
+        for epoch in range(state.epoch, 0, -1)[: views.MAX_OVERVIEW_ROW_COUNT]:
+            with contextlib.suppress(ChainError):
+                entries.append(self._node.archive.read_entry(epoch))
+        return create_json_response(views.describe_overview(self._genesis, state, entries))
+
+
+def _parse_epoch(text: str, state: ChainState) -> int:
+    if text == "latest":
+        return state.epoch
+    if not re.fullmatch("[0-9]{1,12}", text):
+        raise HttpError(HTTPStatus.BAD_REQUEST, f"epoch={text[:100]!r} is neither an epoch number nor 'latest'")
+    if int(text) > state.epoch:
+        raise HttpError(HTTPStatus.NOT_FOUND, f"epoch={text} is after this node's finalized_epoch={state.epoch}")
+    return int(text)
+
+
+def _read_dashboard_file(name: str, content_type: str) -> Response:
+    return Response([(Path(__file__).parent / "dashboard" / name).read_bytes()], content_type)

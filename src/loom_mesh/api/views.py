@@ -1,0 +1,108 @@
+"""The JSON documents of the API, as pure functions of finalized records. Hashes and bitmaps are hexadecimal."""
+
+import heapq
+
+import msgspec
+from msgspec import Struct
+
+from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.records import LedgerEntry, hash_block
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.thresholds import compute_quorum
+
+MAX_OVERVIEW_ROW_COUNT = 8
+
+
+class CertificateView(Struct, frozen=True):
+    view: int
+    signer_count: int
+    signers: str
+    signature: str
+
+
+class CheckpointView(Struct, frozen=True):
+    """Epoch 0 has a hash, the run id, and no block."""
+
+    epoch: int
+    hash: str
+    parent: str | None = None
+    weights_root: str | None = None
+    merged_groups: tuple[int, ...] = ()
+    slice_digests: tuple[str | None, ...] = ()
+    certificate: CertificateView | None = None
+    entry: bytes | None = None  # The LedgerEntry in MessagePack. A verifying client uses only this field.
+
+
+class CreditView(Struct, frozen=True):
+    node_id: int
+    name: str
+    credit: int
+    is_registered: bool
+    is_banned: bool
+
+
+class CreditsView(Struct, frozen=True):
+    epoch: int
+    nodes: list[CreditView]
+
+
+def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
+    block, aggregate = entry.block, entry.certificate.aggregate
+    signer_count = decode_mask(aggregate.signers).bit_count()
+    groups = range(len(entry.manifest))
+    contributors = [select_members(decode_mask(item.contributors), groups) for item in entry.manifest if item]
+    return CheckpointView(
+        epoch=block.epoch,
+        hash=hash_block(block).hex(),
+        parent=block.parent_hash.hex(),
+        weights_root=block.weights_root.hex(),
+        merged_groups=tuple(sorted(set().union(*contributors))),
+        slice_digests=tuple(item.digest.hex() if item else None for item in entry.manifest),
+        certificate=CertificateView(
+            entry.certificate.topic.index, signer_count, aggregate.signers.hex(), aggregate.signature.hex()
+        ),
+        entry=msgspec.msgpack.encode(entry),
+    )
+
+
+def describe_credits(state: ChainState) -> CreditsView:
+    registry, banned = set(state.registry), set(state.banned)
+    nodes = [
+        CreditView(node_id, account.identity.name, state.credits[node_id], node_id in registry, node_id in banned)
+        for node_id, account in enumerate(state.accounts)
+    ]
+    return CreditsView(state.epoch, nodes)
+
+
+def describe_overview(genesis: Genesis, state: ChainState, recent_entries: list[LedgerEntry]) -> dict[str, object]:
+    """Summarize the mesh for the dashboard, with at most `MAX_OVERVIEW_ROW_COUNT` nodes in each list."""
+    nodes, registry, era = describe_credits(state).nodes, set(state.registry), state.assignments[0].era
+    return {
+        "run_name": genesis.config.name,
+        "parameter_count": genesis.config.model.parameter_count,
+        "epoch": state.epoch,
+        "final_epoch": genesis.config.mesh.final_epoch,
+        "checkpoints": [msgspec.structs.replace(describe_checkpoint(entry), entry=None) for entry in recent_entries],
+        "membership": {
+            "account_count": len(nodes),
+            "registered_count": len(registry),
+            "quorum": compute_quorum(len(registry)),
+            "outbound_only_count": sum(state.accounts[node_id].address is None for node_id in registry),
+            "absent_count": len(state.missed_heartbeats),
+            "banned_count": len(state.banned),
+        },
+        "era": {
+            "start_epoch": era.start_epoch,
+            "threshold": era.threshold,
+            "groups": [{"size": len(group), "registered_count": len(registry & set(group))} for group in era.groups],
+        },
+        "audits": {
+            "pending_count": len(state.audits.pending),
+            "passed_count": state.audits.passed_count,
+            "dropped_count": state.audits.dropped_count,
+            "alarms": [{"epoch": case.epoch, "group": case.group} for case in state.audits.alarms],
+        },
+        "banned": [nodes[node_id] for node_id in state.banned[-MAX_OVERVIEW_ROW_COUNT:]],
+        "leaderboard": heapq.nlargest(MAX_OVERVIEW_ROW_COUNT, nodes, key=lambda node: node.credit),
+    }

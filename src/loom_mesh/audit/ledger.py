@@ -1,0 +1,53 @@
+"""Reads a chain from an untrusted source, checking certificates and weights roots. Nothing is replayed here."""
+
+from collections.abc import Iterator
+from typing import Protocol
+
+from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
+from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.learning.interface import Learner
+
+
+class ChainSource(Protocol):
+    """An `Archive` or a `RemoteArchive`. Reads raise ChainError for data that is missing or corrupt."""
+
+    rules: ChainRules
+
+    def read_latest_epoch(self) -> int: ...
+
+    def read_entry(self, epoch: int) -> LedgerEntry: ...
+
+    def read_blob(self, epoch: int, digest: bytes) -> bytes:
+        """Return the bytes that hash to `digest`."""
+
+
+def iterate_ledger(
+    source: ChainSource, last_epoch: int, start_state: ChainState | None = None
+) -> Iterator[tuple[LedgerEntry, ChainState]]:
+    """Yield each certified entry after `start_state`, by default the genesis, with the state that it produces."""
+    state = start_state or source.rules.create_initial_state()
+    while state.epoch < last_epoch:
+        entry = source.read_entry(state.epoch + 1)
+        source.rules.verify_entry(state, entry)
+        state = source.rules.apply_entry(state, entry)
+        yield entry, state
+
+
+def create_initial_tip(rules: ChainRules, learner: Learner) -> Tip:
+    return Tip(rules.create_initial_state(), learner.create_initial_checkpoint())
+
+
+def iterate_checkpoints(
+    source: ChainSource, learner: Learner, tip: Tip, last_epoch: int
+) -> Iterator[tuple[LedgerEntry, Tip]]:
+    """Apply each certified delta after `tip`, and compare the result with the block's `weights_root`."""
+    for entry, state in iterate_ledger(source, last_epoch, tip.state):
+        payloads = {item.digest: source.read_blob(state.epoch, item.digest) for item in entry.manifest if item}
+        tip = Tip(state, apply_manifest(learner, tip.checkpoint, state.epoch, entry.manifest, payloads))
+        root = compute_weights_root(learner, tip.checkpoint, source.rules.genesis.plan.chunk_bytes)
+        if root != entry.block.weights_root:
+            reason = f"the weights have root {root.hex()}, but the block has {entry.block.weights_root.hex()}"
+            raise ChainError(state.epoch, reason)
+        yield entry, tip

@@ -1,0 +1,24 @@
+"""Recomputes a slice of the delta from its contributors' sketches, along the gossip topology."""
+
+from collections.abc import Mapping, Sequence
+
+from loom_mesh.chain.topology import list_partners
+from loom_mesh.learning.interface import Learner, WeightedSlice
+
+
+def recompute_slice(
+    learner: Learner, fan_ins: Sequence[int], epoch: int, slice_index: int, sketch_slices: Mapping[int, bytes]
+) -> bytes | None:
+    """`sketch_slices` maps each contributing group to slice `slice_index` of its sketch."""
+
+    def compute_output(stage: int, group: int) -> WeightedSlice | None:
+        if stage == 0:
+            return WeightedSlice(sketch_slices[group], 1) if group in sketch_slices else None
+        outputs = [compute_output(stage - 1, partner) for partner in list_partners(fan_ins, stage, group)]
+        inputs = [output for output in outputs if output is not None]
+        if not inputs:
+            return None
+        return WeightedSlice(learner.merge_slices(epoch, slice_index, inputs), sum(item.weight for item in inputs))
+
+    output = compute_output(len(fan_ins), slice_index)
+    return None if output is None else output.payload
