@@ -1,0 +1,63 @@
+"""The layout of a node's data directory, and the lock that admits one process to it."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import filelock
+import msgspec
+
+from loom_mesh.storage.disk import DiskStore
+from loom_mesh.storage.files import write_atomic_file
+
+
+class RuntimeInfo(msgspec.Struct, frozen=True):
+    """Where a running node can be reached. A node that was killed leaves it behind."""
+
+    pid: int
+    listen_address: str
+    api_url: str | None
+
+
+class DataDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.genesis_path = path / "genesis.json"
+        self.key_path = path / "node.key"
+        self.ticket_path = path / "ticket.json"  # Absent on a node that the genesis registers.
+        self.store_path = path / "store"
+        self.event_log_path = path / "events.jsonl"
+        self.runtime_info_path = path / "runtime.json"
+
+    def read_runtime_info(self) -> RuntimeInfo | None:
+        try:
+            return msgspec.json.decode(self.runtime_info_path.read_bytes(), type=RuntimeInfo)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None
+
+    @contextlib.contextmanager
+    def publish_runtime_info(self, info: RuntimeInfo) -> Iterator[None]:
+        write_atomic_file(self.runtime_info_path, msgspec.json.encode(info))
+        try:
+            yield
+        finally:
+            self.runtime_info_path.unlink(missing_ok=True)
+
+    def open_store(self, *, read_only: bool = False) -> DiskStore:
+        """Open the store. Writing requires `hold_lock`; reading works beside a running node."""
+        return DiskStore(self.store_path, read_only=read_only)
+
+    @contextlib.contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        """Exclude other nodes. The operating system releases the lock when the process dies."""
+        if not self.path.is_dir():
+            raise FileNotFoundError(f"data directory {self.path} does not exist")
+        lock = filelock.FileLock(self.path / "node.lock")
+        try:
+            lock.acquire(timeout=0)
+        except filelock.Timeout:
+            raise OSError(f"data directory {self.path} is in use by another node process") from None
+        try:
+            yield
+        finally:
+            lock.release()

@@ -1,0 +1,41 @@
+"""What a volunteer chooses about one node. The settings of the run are in its genesis."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+from loom_mesh.network.interface import Address, Peer
+
+DEFAULT_PORT = 7400
+DEFAULT_API_ADDRESS = ("127.0.0.1", 7401)
+
+
+@dataclass(frozen=True)
+class NodeOptions:
+    data_directory: Path
+    # By default the name in the genesis, or else one derived from the public key.
+    name: str | None = None
+    # An empty host means all interfaces. By default the advertised port on all interfaces, or on loopback alone if the
+    # advertised host is loopback. An outbound-only node takes any free port.
+    listen_address: Address | None = None
+    # By default the address in the genesis, or else the listen address if it names a host. A node without any of
+    # these is outbound-only.
+    advertised_address: Address | None = None
+    outbound_only: bool = False
+    bootstrap_peers: tuple[Peer, ...] = ()
+    api_address: Address | None = DEFAULT_API_ADDRESS  # None disables the HTTP API.
+    uplink_bits_per_second: float | None = None  # By default the rate that the run was planned for.
+    cpu_share: float = 1.0  # Share of the time that the training thread and the audit thread each compute.
+    thread_count: int | None = None  # Threads of the CPU backend. By default the libraries choose.
+    device: str = "auto"
+    data_location: str | None = None  # Replaces the location of the training data that the genesis names.
+
+    def __post_init__(self) -> None:
+        if self.outbound_only and self.advertised_address is not None:
+            raise ValueError(f"outbound_only conflicts with advertised_address={self.advertised_address}")
+        if self.uplink_bits_per_second is not None and not 0 < self.uplink_bits_per_second < math.inf:
+            raise ValueError(f"uplink_bits_per_second={self.uplink_bits_per_second} must be positive and finite")
+        if not 0 < self.cpu_share <= 1:
+            raise ValueError(f"cpu_share={self.cpu_share} must be above 0 and at most 1")
+        if self.thread_count is not None and self.thread_count < 1:
+            raise ValueError(f"thread_count={self.thread_count} must be at least 1")

@@ -1,0 +1,284 @@
+"""The `Store` on disk: an SQLite database, with large blobs and snapshots in files beside it.
+
+A file is written and synced before the transaction that refers to it, so the database alone decides what exists, and
+a large write holds the database lock only for its index rows. Every read verifies a SHA-256 digest.
+"""
+
+import contextlib
+import itertools
+import logging
+import secrets
+import sqlite3
+from collections.abc import Iterable, Iterator, Mapping
+from hashlib import sha256
+from pathlib import Path
+from threading import Lock
+from typing import Any, Self
+
+from loom_mesh.storage.files import open_atomic_file, sync_directory, sync_file, write_atomic_file
+from loom_mesh.storage.interface import StorageError
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 1
+DATABASE_NAME = "index.sqlite3"
+MAX_INLINE_BLOB_BYTES = 128 << 10
+APPLICATION_ID_BASE = 0x4C4D0000  # The header repeats the version here, so that damage is not read as a newer format.
+_SNAPSHOT_SYNC_BYTES = 32 << 20  # On some file systems a vote's fsync waits for all unsynced data.
+_SCHEMA = f"""
+    BEGIN;
+    CREATE TABLE records (key TEXT PRIMARY KEY, checksum BLOB, value BLOB);
+    CREATE TABLE blobs (digest BLOB PRIMARY KEY, value BLOB);
+    CREATE INDEX blob_files ON blobs (digest) WHERE value IS NULL;
+    CREATE TABLE snapshots (epoch INTEGER PRIMARY KEY, file_id BLOB);
+    CREATE TABLE chunks (digest BLOB, epoch INTEGER, start INTEGER, size INTEGER, PRIMARY KEY (digest, epoch));
+    PRAGMA user_version = {FORMAT_VERSION};
+    PRAGMA application_id = {APPLICATION_ID_BASE + FORMAT_VERSION};
+    COMMIT;
+"""
+_LIST_SCHEMA = "SELECT CAST(sql AS BLOB) FROM sqlite_master ORDER BY name"
+
+
+class UnsupportedFormatError(ValueError):
+    """The store was written by a newer release."""
+
+
+class CorruptStoreError(ValueError):
+    """The database is damaged beyond single values."""
+
+
+class DiskStore:
+    """Only one process may open `directory` for writing. Any number may open it with `read_only`, at any time."""
+
+    def __init__(self, directory: Path, *, read_only: bool = False) -> None:
+        self.directory = directory
+        self.is_corrupt = False  # Set when SQLite finds structural damage while open. Reopening recovers.
+        self._read_only = read_only
+        self._files_directory = directory / "files"
+        self._write_lock, self._read_lock, self._blob_file_lock = Lock(), Lock(), Lock()
+        if read_only and not (directory / DATABASE_NAME).is_file():
+            raise FileNotFoundError(f"{directory} holds no node store: {DATABASE_NAME} is missing")
+        with self._translate_errors("open"):
+            try:
+                self._open_connections(read_only)
+            except CorruptStoreError as error:
+                if read_only:
+                    raise
+                candidates = (directory.with_name(f"{directory.name}.corrupt-{index}") for index in itertools.count(1))
+                target = directory.rename(next(path for path in candidates if not path.exists()))
+                logger.warning("%s; moved it to %s and starting with an empty store", error, target)
+                self._open_connections(read_only)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        with self._write_lock, self._read_lock:
+            self._reader.close()
+            self._writer.close()
+
+    def write_batch(self, records: Mapping[str, bytes], blobs: Iterable[bytes] = ()) -> None:
+        record_rows = [(key, _compute_checksum(key, value), value) for key, value in records.items()]
+        all_blobs = {sha256(blob).digest(): blob for blob in blobs}
+        large_blobs = {digest: blob for digest, blob in all_blobs.items() if len(blob) > MAX_INLINE_BLOB_BYTES}
+        blob_rows = [(digest, None if digest in large_blobs else blob) for digest, blob in all_blobs.items()]
+        with (
+            self._blob_file_lock if large_blobs else contextlib.nullcontext(),
+            self._guard_write(),
+            self._remove_new_files_on_error(large_blobs),
+        ):
+            for digest, blob in large_blobs.items():
+                write_atomic_file(self._get_file_path(digest), blob)
+            with self._write_lock, self._writer:
+                self._writer.executemany("REPLACE INTO records VALUES (?, ?, ?)", record_rows)
+                self._writer.executemany("REPLACE INTO blobs VALUES (?, ?)", blob_rows)
+
+    def read_record(self, key: str) -> bytes | None:
+        for checksum, value in self._query_rows("SELECT checksum, value FROM records WHERE key = ?", key):
+            if isinstance(value, bytes) and checksum == _compute_checksum(key, value):
+                return value
+            logger.warning("record %r in %s is corrupt", key, self.directory)
+        return None
+
+    def read_blob(self, digest: bytes) -> bytes | None:
+        for blob in self._read_blob_copies(digest):
+            if isinstance(blob, bytes) and sha256(blob).digest() == digest:
+                return blob
+            logger.warning("a copy of blob %s in %s is corrupt or missing", digest.hex(), self.directory)
+        return None
+
+    def delete_blobs(self, digests: Iterable[bytes]) -> None:
+        rows = [(digest,) for digest in digests]
+        query = "SELECT 1 FROM blobs WHERE digest = ? AND value IS NULL"
+        file_ids = [digest for (digest,) in rows if self._query_rows(query, digest)]
+        with self._blob_file_lock if file_ids else contextlib.nullcontext(), self._guard_write():
+            with self._write_lock, self._writer:
+                self._writer.executemany("DELETE FROM blobs WHERE digest = ?", rows)
+            self._remove_files(file_ids)
+
+    def write_snapshot(self, epoch: int, blobs: Iterable[bytes]) -> None:
+        file_id = secrets.token_bytes(8)
+        chunk_rows = []
+        with self._guard_write(), self._remove_new_files_on_error([file_id]):
+            with open_atomic_file(self._get_file_path(file_id)) as file:
+                for blob in blobs:
+                    start = file.tell()
+                    chunk_rows.append((sha256(blob).digest(), epoch, start, file.write(blob)))
+                    if file.tell() // _SNAPSHOT_SYNC_BYTES > start // _SNAPSHOT_SYNC_BYTES:
+                        sync_file(file)
+            with self._write_lock, self._writer:
+                old_file_ids = self._delete_snapshot_rows(epoch)
+                self._writer.execute("INSERT INTO snapshots VALUES (?, ?)", (epoch, file_id))
+                self._writer.executemany("REPLACE INTO chunks VALUES (?, ?, ?, ?)", chunk_rows)
+        self._remove_files(old_file_ids)
+
+    def list_snapshots(self) -> list[int]:
+        rows = self._query_rows("SELECT epoch, file_id FROM snapshots WHERE typeof(file_id) = 'blob' ORDER BY epoch")
+        return [epoch for epoch, file_id in rows if self._get_file_path(file_id).is_file()]
+
+    def delete_snapshot(self, epoch: int) -> None:
+        rows = self._query_rows("SELECT file_id FROM snapshots WHERE epoch = ?", epoch)
+        with self._guard_write():
+            # The file goes first, because a full disk has no room for the transaction.
+            self._remove_files(file_id for (file_id,) in rows)
+            with self._write_lock, self._writer:
+                self._delete_snapshot_rows(epoch)
+
+    def _delete_snapshot_rows(self, epoch: int) -> list[bytes]:
+        file_ids = [row[0] for row in self._writer.execute("SELECT file_id FROM snapshots WHERE epoch = ?", (epoch,))]
+        self._writer.execute("DELETE FROM snapshots WHERE epoch = ?", (epoch,))
+        self._writer.execute("DELETE FROM chunks WHERE epoch = ?", (epoch,))
+        return file_ids
+
+    def _read_blob_copies(self, digest: bytes) -> Iterator[object]:
+        for (value,) in self._query_rows("SELECT value FROM blobs WHERE digest = ?", digest):
+            yield self._read_file(digest, 0, None) if value is None else value
+        query = "SELECT file_id, start, size FROM chunks JOIN snapshots USING (epoch) WHERE digest = ?"
+        for file_id, start, size in self._query_rows(query, digest):
+            yield self._read_file(file_id, start, size)
+
+    def _read_file(self, file_id: bytes, start: int, size: int | None) -> bytes | None:
+        try:
+            path = self._get_file_path(file_id)
+            with path.open("rb") as file:
+                file.seek(start)
+                return file.read(-1 if size is None else min(size, path.stat().st_size))
+        except (OSError, AttributeError, TypeError, ValueError):  # A damaged row can hold values of any type.
+            return None
+
+    def _query_rows(self, query: str, *parameters: object) -> list[Any]:
+        try:
+            with self._translate_errors("read from"), self._read_lock:
+                return self._reader.execute(query, parameters).fetchall()
+        except StorageError as error:
+            logger.warning("%s", error)
+            return []
+
+    def _get_file_path(self, file_id: bytes) -> Path:
+        return self._files_directory / file_id.hex()
+
+    def _remove_files(self, file_ids: Iterable[object]) -> None:
+        for file_id in file_ids:
+            if isinstance(file_id, bytes):
+                with contextlib.suppress(OSError):  # The next start removes what is left.
+                    self._get_file_path(file_id).unlink()
+
+    @contextlib.contextmanager
+    def _remove_new_files_on_error(self, file_ids: Iterable[bytes]) -> Iterator[None]:
+        new_file_ids = [file_id for file_id in file_ids if not self._get_file_path(file_id).exists()]
+        try:
+            yield
+        except Exception:
+            self._remove_files(new_file_ids)
+            raise
+
+    def _guard_write(self) -> contextlib.AbstractContextManager[None]:
+        if self._read_only:
+            raise StorageError(f"the store in {self.directory} is open read-only")
+        return self._translate_errors("write to")
+
+    @contextlib.contextmanager
+    def _translate_errors(self, action: str) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, sqlite3.Error) as error:
+            self.is_corrupt |= _is_corruption(error)
+            raise StorageError(f"cannot {action} the store in {self.directory}: {error}") from error
+
+    def _open_connections(self, read_only: bool) -> None:
+        if not read_only:
+            self._files_directory.mkdir(parents=True, exist_ok=True)
+            self._verify_write_version()
+        with contextlib.ExitStack() as cleanup:
+            self._writer = cleanup.enter_context(contextlib.closing(self._connect(read_only)))
+            self._reader = cleanup.enter_context(contextlib.closing(self._connect(read_only=True)))
+            try:
+                is_new = self._verify_format()
+                if not read_only:
+                    self._prepare_for_writing(is_new)
+                for connection in (self._writer, self._reader):
+                    connection.execute("PRAGMA cache_size = -128")  # KiB; the operating system caches the file too.
+            except (sqlite3.Error, UnicodeDecodeError) as error:
+                if isinstance(error, UnicodeDecodeError) or _is_corruption(error):
+                    raise CorruptStoreError(f"the store in {self.directory} is corrupt: {error}") from error
+                raise
+            cleanup.pop_all()
+
+    def _connect(self, read_only: bool) -> sqlite3.Connection:
+        uri = (self.directory / DATABASE_NAME).absolute().as_uri() + ("?mode=ro" if read_only else "")
+        connection = sqlite3.connect(uri, uri=True, check_same_thread=False)
+        connection.text_factory = bytes
+        return connection
+
+    def _verify_write_version(self) -> None:
+        """SQLite silently opens a database read-only if this byte of its header is damaged."""
+        with contextlib.suppress(FileNotFoundError), (self.directory / DATABASE_NAME).open("rb") as file:
+            if file.read(19)[18:] > b"\x02":
+                raise CorruptStoreError(f"the store in {self.directory} is corrupt: its header is damaged")
+
+    def _verify_format(self) -> bool:
+        """Return whether the database is still empty."""
+        ((version, application_id),) = self._writer.execute("SELECT * FROM pragma_user_version, pragma_application_id")
+        if version > FORMAT_VERSION and application_id == APPLICATION_ID_BASE + version:
+            raise UnsupportedFormatError(
+                f"the store in {self.directory} has format version {version}, but this release reads version "
+                f"{FORMAT_VERSION}; upgrade loom-mesh"
+            )
+        schema = self._writer.execute(_LIST_SCHEMA).fetchall()
+        with contextlib.closing(sqlite3.connect(":memory:")) as reference:
+            if schema and schema != reference.executescript(_SCHEMA).execute(_LIST_SCHEMA).fetchall():
+                raise CorruptStoreError(f"the store in {self.directory} is corrupt: its schema is damaged")
+        return not schema
+
+    def _prepare_for_writing(self, is_new: bool) -> None:
+        self._writer.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
+            "PRAGMA wal_autocheckpoint = 256; PRAGMA journal_size_limit = 2097152;"
+        )
+        if is_new:
+            self._writer.executescript(_SCHEMA)
+            sync_directory(self.directory)
+            sync_directory(self.directory.parent)
+        ((result,),) = self._writer.execute("PRAGMA integrity_check(1)")
+        if result != b"ok":
+            raise CorruptStoreError(f"the store in {self.directory} is corrupt: {result.decode(errors='replace')!r}")
+        query = "SELECT digest FROM blobs WHERE value IS NULL UNION ALL SELECT file_id FROM snapshots"
+        referenced_names = {row[0].hex() for row in self._writer.execute(query) if isinstance(row[0], bytes)}
+        for path in self._files_directory.iterdir():
+            if path.name not in referenced_names and path.is_file():
+                path.unlink()
+
+
+def _compute_checksum(key: str, value: bytes) -> bytes:
+    hasher = sha256(key.encode() + b"\0")
+    hasher.update(value)
+    return hasher.digest()
+
+
+def _is_corruption(error: Exception) -> bool:
+    # The statements are constant, so the generic SQLITE_ERROR means a damaged header or schema.
+    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    return primary_code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)

@@ -1,0 +1,171 @@
+"""Forged, replayed, excessive and malformed datagrams on the in-memory network."""
+
+import random
+
+import pytest
+
+from loom_mesh.network import wire
+from loom_mesh.network.cipher import derive_ciphers
+from loom_mesh.network.endpoint import AMPLIFICATION_FACTOR
+from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.sessions import MAX_UNSOLICITED_SESSIONS
+from loom_mesh.network.wire import Kind
+
+OTHER_ADDRESS = ("192.0.2.1", 9)
+
+
+def inject_datagram(sender, receiver, kind, sequence, body, source=None):
+    header = wire.encode_header(kind, sender.key, introduce=True)
+    cipher, _ = derive_ciphers(sender.secret_key, receiver.key, sender.run_id)
+    data = header + cipher.encrypt(sequence.to_bytes(4) + body, [header])
+    receiver.endpoint.receive_datagram(data, source or sender.address)
+
+
+def test_datagram_is_bound_to_its_bytes_run_and_direction(network):
+    sender, receiver, other_run = network.add_host(), network.add_host(), network.add_host(run_id=b"other")
+    network.get_delays = lambda packet: []
+    for host in (receiver, other_run):
+        sender.endpoint.send_message(host.peer, b"vote", Priority.CONTROL)
+    data, other_run_data = (packet.data for packet in network.packets)
+    for offset in range(len(data)):
+        receiver.endpoint.receive_datagram(data[:offset], sender.address)
+        for bit in range(8):
+            modified = data[:offset] + bytes([data[offset] ^ 1 << bit]) + data[offset + 1 :]
+            receiver.endpoint.receive_datagram(modified, sender.address)
+    other_run.endpoint.receive_datagram(other_run_data, sender.address)
+    sender.endpoint.receive_datagram(data[:1] + receiver.key[:4] + data[5:], receiver.address)
+    for host in (sender, receiver, other_run):
+        assert (host.payloads, host.endpoint.received_bytes) == ([], 0)
+    assert receiver.endpoint.get_window_bytes() == receiver.get_counter("sessions") == 0
+
+
+@pytest.mark.parametrize("key", [bytes(32), b"short"])
+def test_invalid_peer_key_is_ignored(network, key):
+    host = network.add_host()
+    host.endpoint.send_message(Peer(key, OTHER_ADDRESS), b"vote", Priority.CONTROL)
+    host.endpoint.expect_bytes(key, 100)
+    host.endpoint.receive_datagram(wire.encode_header(Kind.MESSAGE, key, True) + bytes(60), OTHER_ADDRESS)
+    assert (network.packets, host.get_counter("sessions")) == ([], 0)
+
+
+def test_replays_change_neither_deliveries_nor_quota_nor_address(network):
+    client, server = network.add_host(), network.add_host()
+    client.endpoint.send_message(server.peer, bytes(1500), Priority.BULK)
+    client.endpoint.send_message(server.peer, b"vote", Priority.BULK)
+    network.advance_time(5)
+    recorded_packets = list(network.packets)
+    client.restart_endpoint()
+    for packet in recorded_packets * 100:
+        server.endpoint.receive_datagram(packet.data, OTHER_ADDRESS)
+    server.endpoint.send_message(Peer(client.key, None), b"reply", Priority.CONTROL)
+    client.endpoint.send_message(server.peer, bytes(2000), Priority.BULK)
+    network.advance_time(5)
+    assert (server.payloads, client.payloads) == ([bytes(1500), b"vote", bytes(2000)], [b"reply"])
+    assert sum(packet.destination == OTHER_ADDRESS for packet in network.packets) == 1
+
+
+def test_restarted_receiver_rejects_replays_after_one_current_datagram(network):
+    client, server = network.add_host(), network.add_host()
+    for payload in (b"first", b"second"):
+        client.endpoint.send_message(server.peer, payload, Priority.CONTROL)
+    network.advance_time(5)
+    server.restart_endpoint()
+    server.endpoint.receive_datagram(network.packets[0].data, OTHER_ADDRESS)
+    client.endpoint.send_message(server.peer, b"current", Priority.CONTROL)
+    network.advance_time(1)
+    server.endpoint.receive_datagram(network.packets[1].data, OTHER_ADDRESS)
+    server.endpoint.send_message(Peer(client.key, None), b"reply", Priority.CONTROL)
+    network.advance_time(1)
+    assert client.payloads == [b"reply"]
+
+
+def test_sender_whose_clock_was_set_back_loses_one_message(network):
+    sender, receiver = network.add_host(), network.add_host()
+    for payload in (b"before", b"lost", b"after"):
+        sender.endpoint.send_message(receiver.peer, payload, Priority.CONTROL)
+        network.advance_time(1)
+        if payload == b"before":
+            sender.restart_endpoint(clock_offset_seconds=-3600)
+    assert receiver.payloads == [b"before", b"after"]
+
+
+def test_bytes_beyond_the_quota_are_dropped_and_grants_outlive_the_window(network):
+    sender, receiver = network.add_host(), network.add_host()
+    for _ in range(20):
+        sender.endpoint.send_message(receiver.peer, bytes(447), Priority.BULK)
+    network.advance_time(10)
+    assert (len(receiver.payloads), receiver.endpoint.get_window_bytes()) == (8, 4000)
+    assert receiver.endpoint.received_bytes == 10_000
+    for starts_window in (False, True):
+        receiver.endpoint.expect_bytes(sender.key, 9000)
+        if starts_window:
+            receiver.endpoint.start_window()
+        for _ in range(2):
+            sender.endpoint.send_message(receiver.peer, bytes(9000), Priority.BULK)
+        network.advance_time(15)
+    assert receiver.payloads[8:] == [bytes(9000)] * 2
+
+
+@pytest.mark.parametrize(("is_registered", "max_share"), [(False, 0.12), (True, 0.54)])
+def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered, max_share):
+    receiver, honest = network.add_host(), network.add_host()
+    network.get_delays = lambda packet: [0.05] if honest.address in (packet.source, packet.destination) else []
+    for _ in range(300):
+        sender = network.add_host(is_registered)
+        inject_datagram(sender, receiver, Kind.SHORT_FRAGMENT, 1, bytes([1, 3]) + bytes(500))
+        inject_datagram(sender, receiver, Kind.MESSAGE, 2, bytes(500))
+        inject_datagram(sender, receiver, Kind.CHALLENGE, 3, bytes(8))
+    network.advance_time(50)
+    assert receiver.endpoint.get_window_bytes() <= max_share * 80_000
+    assert is_registered or receiver.get_counter("sessions") == MAX_UNSOLICITED_SESSIONS
+    honest.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
+    receiver.endpoint.send_message(honest.peer, bytes(3000), Priority.BULK)
+    network.advance_time(5)
+    assert (receiver.payloads[-1], honest.payloads) == (b"vote", [bytes(3000)])
+
+
+@pytest.mark.parametrize("reply_bytes", [10, 500, 20_000])
+def test_replies_to_an_unvalidated_address_are_bounded(network, reply_bytes):
+    server, client = network.add_host(), network.add_host(is_registered=False)
+    for sequence in range(0, 10, 2):
+        inject_datagram(client, server, Kind.MESSAGE, sequence, b"request", source=OTHER_ADDRESS)
+        for _ in range(10):
+            server.endpoint.send_message(server.senders[-1], bytes(reply_bytes), Priority.CONTROL)
+        inject_datagram(client, server, Kind.RESPONSE, sequence + 1, bytes(8), source=OTHER_ADDRESS)
+    network.advance_time(300)
+    assert 0 < server.endpoint.sent_bytes <= AMPLIFICATION_FACTOR * server.endpoint.received_bytes
+
+
+def test_false_nacks_obtain_a_bounded_number_of_repairs(network):
+    sender, receiver = network.add_host(), network.add_host()
+    network.get_delays = lambda packet: []
+    sender.endpoint.send_message(receiver.peer, bytes(12_000), Priority.BULK)
+    for sequence in range(50):
+        network.advance_time(1)
+        inject_datagram(receiver, sender, Kind.NACK, sequence, wire.encode_nack(0, 255, range(1000))[0])
+    assert len(sender.get_sent_packets()) == 20 + 14
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_authenticated_datagrams_leave_no_state_behind(network, seed):
+    generator = random.Random(seed)
+    receiver = network.add_host(peer_quota_bytes=10**6, window_seconds=5)
+    senders = [network.add_host(is_registered=index > 0) for index in range(3)]
+    network.get_delays = lambda packet: []
+    for step in range(2500):
+        sender = generator.choice(senders)
+        prefix = bytes(generator.choice([0, 0, 0, 1, 2, 3, 60, 255]) for _ in range(generator.randrange(14)))
+        body = prefix + bytes(generator.choice([0, 0, 100 - len(prefix), 600 - len(prefix)]))
+        sequence = (step // 4 + generator.randrange(-8, 8)) % 2**32
+        inject_datagram(sender, receiver, generator.choice(list(Kind)), sequence, body)
+        if step % 20 == 0:
+            priority = generator.choice(list(Priority))
+            receiver.endpoint.send_message(sender.peer, bytes(generator.randrange(3000)), priority, tag=step % 3)
+            receiver.endpoint.expect_bytes(sender.key, generator.randrange(3000))
+            receiver.endpoint.cancel_messages(generator.randrange(9))
+            network.advance_time(generator.expovariate(2))
+        assert receiver.get_counter("unrequested_partial_bytes") <= receiver.limits.buffer_bytes
+    assert all(receiver.get_counter(name) for name in ("malformed_bytes", "sent_nack_datagrams", "partial_messages"))
+    network.advance_time(300)
+    assert receiver.endpoint.get_queued_bytes(Priority.BACKGROUND) == 0
+    assert receiver.get_counter("partial_messages") == network.clock.count_timers() == 0
