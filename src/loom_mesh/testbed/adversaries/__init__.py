@@ -1,0 +1,1 @@
+"""Fault-injection behaviors that make a test node deviate from the protocol."""

@@ -1,0 +1,1 @@
+"""A seeded virtual-time simulator that drives the real node core and transport."""
