@@ -33,7 +33,8 @@ def draw_assignment(state: ChainState, epoch: int, era: Era) -> tuple[Assignment
     """Return the assignment of `epoch`, whose base is `state`, and the leader of the epoch after it."""
     seed = hash_values("epoch", state.beacon, epoch)
     reachable = [node_id for node_id in state.registry if state.accounts[node_id].address] or list(state.registry)
-    active = [node_id for node_id in reachable if node_id not in state.missed_heartbeats]
+    excluded = {*state.missed_heartbeats, *state.banned}
+    active = [node_id for node_id in reachable if node_id not in excluded]
     # A hostile leader can omit a third of the heartbeats; that must not concentrate the roles on few nodes.
     relays = shuffle_nodes(active if 2 * len(active) > len(reachable) else reachable, "relays", seed)
     leader = state.next_leader if state.next_leader in relays else relays[len(relays) // 2]

@@ -97,12 +97,12 @@ def _pin_group_count(config: RunConfig, group_count: int) -> RunConfig:
     return msgspec.structs.replace(config, mesh=mesh)
 
 
-def build_admission_message(run_id: bytes, public_key: bytes) -> bytes:
-    return hash_values("admission", run_id, public_key)
+def build_admission_message(run_id: bytes, identity: Identity) -> bytes:
+    return hash_values("admission", run_id, identity.public_key, identity.transport_key)
 
 
 def create_ticket(
-    run_id: bytes, admission_key: NodeKey, public_key: bytes, trusted_epoch: int, trusted_hash: bytes
+    run_id: bytes, admission_key: NodeKey, identity: Identity, trusted_epoch: int, trusted_hash: bytes
 ) -> Ticket:
-    admission = admission_key.sign_message(build_admission_message(run_id, public_key))
-    return Ticket(run_id, public_key, admission, trusted_epoch, trusted_hash)
+    admission = admission_key.sign_message(build_admission_message(run_id, identity))
+    return Ticket(run_id, identity.public_key, admission, trusted_epoch, trusted_hash)

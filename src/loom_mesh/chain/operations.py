@@ -114,7 +114,7 @@ class StateEditor:
             self._can_register()
             and is_valid_address(join.address)
             and not any(public_key == other.public_key or transport_key == other.transport_key for other in identities)
-            and verify([self._genesis.admission_key], build_admission_message(run_id, public_key), join.admission)
+            and verify([self._genesis.admission_key], build_admission_message(run_id, join.identity), join.admission)
             and verify([public_key], build_operation_message(run_id, join), join.signature)
         ):
             return False

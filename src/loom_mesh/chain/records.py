@@ -3,9 +3,10 @@
 from enum import IntEnum
 from typing import Annotated, TypeAlias
 
+import msgspec
 from msgspec import Meta, Struct
 
-from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -170,8 +171,8 @@ class LedgerEntry(Record, frozen=True):
 
 
 def hash_block(block: Block) -> bytes:
-    """Return the checkpoint hash of the block's epoch."""
-    return hash_values("block", block)
+    """Return the checkpoint hash of the block's epoch. It is also the digest of the block as a blob."""
+    return hash_bytes(msgspec.msgpack.encode(block))
 
 
 def hash_statement(base_hash: bytes, statement: Statement) -> bytes:

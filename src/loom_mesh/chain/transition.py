@@ -1,5 +1,7 @@
 """The state transition: pure functions from a state and a block to the next state."""
 
+from collections.abc import Iterable
+
 import msgspec
 from msgspec.structs import replace
 
@@ -8,7 +10,7 @@ from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.operations import RECENT_EPOCH_COUNT, StateEditor
-from loom_mesh.chain.records import Block, Body, Kind, LedgerEntry, Manifest, Topic, hash_block
+from loom_mesh.chain.records import Block, Body, Kind, LedgerEntry, Manifest, Operation, Topic, hash_block
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Account, AuditState, ChainState, Era, MergedEpoch
 from loom_mesh.chain.thresholds import compute_quorum
@@ -97,13 +99,20 @@ class ChainRules:
         if not self.create_verifier(state).verify_certificate(certificate, state.registry, quorum):
             raise ChainError(epoch, f"the certificate is not a valid signature of {quorum=} registered nodes")
 
+    def _apply_operations(self, state: ChainState, operations: Iterable[Operation]) -> ChainState:
+        editor = StateEditor(self.genesis, self.scheme, state)
+        for operation in operations:
+            editor.apply_operation(operation)
+        return editor.build_state()
+
+    def create_editor(self, state: ChainState, pending: Iterable[Operation]) -> StateEditor:
+        """Return an editor that tells which operations would still apply after a block with `pending`."""
+        return StateEditor(self.genesis, self.scheme, self._apply_operations(state, pending))
+
     def apply_entry(self, parent: ChainState, entry: LedgerEntry) -> ChainState:
         """Return the state after a verified entry."""
         block, mesh = entry.block, self.genesis.config.mesh
-        editor = StateEditor(self.genesis, self.scheme, parent)
-        for operation in entry.body:
-            editor.apply_operation(operation)
-        state = editor.build_state()
+        state = self._apply_operations(parent, entry.body)
         commitments = tuple(item.commitment if item else None for item in entry.manifest)
         merged = MergedEpoch(parent.assignments[0], commitments, (b"",) * len(commitments))
         state = replace(

@@ -1,5 +1,6 @@
 """The finalized chain in a Store: ledger entries, slices, snapshots, and the reconstruction of any old checkpoint."""
 
+import contextlib
 import itertools
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TypeVar
@@ -86,6 +87,14 @@ class Archive:
                 except ChainError:
                     continue
         return Tip(self.rules.create_initial_state(), learner.create_initial_checkpoint())
+
+    def read_latest_tip(self, learner: Learner) -> Tip:
+        """Return the latest tip that the stored snapshots and slices reach."""
+        tip = self.read_nearest_snapshot(learner, self.read_latest_epoch())
+        with contextlib.suppress(ChainError):
+            while True:
+                tip = self.advance_tip(learner, tip)
+        return tip
 
     def iterate_tips(self, learner: Learner, first_epoch: int) -> Iterator[Tip]:
         """Yield the tips from `first_epoch` on. Reading past the end of the chain raises ChainError."""

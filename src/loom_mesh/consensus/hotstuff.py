@@ -1,0 +1,267 @@
+"""HotStuff-2 (Malkhi and Nayak, 2023), run once per epoch by the registry of the parent block.
+
+Rules:
+1. The leader of a view proposes the block of its highest prepare certificate, or a new block if it knows none.
+2. A node casts at most one prepare vote per view: in its current view, for a block whose data it has verified and
+   synced, and only if its lock is empty or on that block. Its lock is the highest prepare certificate that it has seen.
+3. On a prepare certificate of its current view, it syncs the lock and casts a commit vote.
+4. A commit certificate finalizes the block.
+5. A node whose view makes no progress signs a timeout. A timeout certificate starts the next view. Certificates are
+   flooded and the new leader waits before it proposes, so under synchrony it knows the highest lock.
+
+Safety: a commit certificate in view v means that more than a third of the registry, all honest, hold a lock of view v
+or later before they vote in any later view. By induction every later prepare certificate is on the same block.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.records import Block, Certificate, Equivocation, Kind, Record, Topic, hash_block
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.gossip.aggregation import Aggregation
+from loom_mesh.gossip.aggregation_tree import AggregationTree
+from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.timing import Timers
+from loom_mesh.network.messages import Contribution, Poll, Proposal
+
+VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
+# Timeouts of view 0, as shares of the epoch latency.
+PROPOSAL_TIMEOUT = 0.2
+COMMIT_TIMEOUT = 0.5
+TIMEOUT_GROWTH = 1.3
+MAX_TIMEOUT_EXPONENT = 16
+FIRST_EMPTY_VIEW = 4  # From this view on, new blocks have no slices, so that unavailable data cannot block an epoch.
+
+
+class VoteLog(Record, frozen=True):
+    """Synced before any proposal or vote that depends on it is sent."""
+
+    epoch: int
+    timeout_certificate: Certificate | None = None
+    lock: Certificate | None = None
+    prepared_view: int = -1
+    prepared_digest: bytes = b""
+    proposed_view: int = -1
+
+    @property
+    def lock_view(self) -> int:
+        return self.lock.topic.index if self.lock else -1
+
+    @property
+    def view(self) -> int:
+        return max(self.lock_view, self.timeout_certificate.topic.index + 1 if self.timeout_certificate else 0)
+
+
+class BlockSource(Protocol):
+    def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None: ...
+
+    def check_proposed_block(self, block: Block, on_checked: Callable[[Block | None], None]) -> None:
+        """Call back with the block once its data is verified and synced, or with None if it is invalid."""
+
+    def fetch_certified_block(self, certificate: Certificate, on_fetched: Callable[[Block | None], None]) -> None:
+        """As `check_proposed_block`, for a block whose attestations a quorum has verified."""
+
+
+class ConsensusHost(Protocol):
+    def write_vote_log(self, log: VoteLog) -> bool:
+        """Return True once `log` is synced; False if this node may not sign now."""
+
+    def report_equivocation(self, evidence: Equivocation) -> None: ...
+
+    def handle_commit(self, certificate: Certificate) -> None: ...
+
+
+class Consensus:
+    def __init__(self, context: NodeContext, log: VoteLog, blocks: BlockSource, host: ConsensusHost) -> None:
+        self._context, self._blocks, self._host = context, blocks, host
+        self._parent, self._assignment = context.state, context.state.assignments[0]
+        self._timers = Timers(context.clock)
+        self._aggregations: dict[Topic, Aggregation] = {}
+        self._proposals: dict[int, Proposal] = {}
+        self._is_ready = False
+        # Nodes that registered after the assignment was drawn come last, so that the other leaves keep their relays.
+        members = [*dict.fromkeys((*self._assignment.registry, *self._parent.registry))]
+        self._flood_targets, _ = list_neighbors(members, self._assignment.relays, context.node_id)
+        self.quorum = compute_quorum(len(self._parent.registry))
+        self.log = log
+        self.commit_certificate: Certificate | None = None
+
+    def close(self) -> None:
+        self._timers.close()
+        for aggregation in self._aggregations.values():
+            aggregation.close()
+
+    def has_proposal(self) -> bool:
+        return self.log.view in self._proposals
+
+    def count_votes(self) -> int:
+        return max((aggregation.count_votes() for aggregation in self._aggregations.values()), default=0)
+
+    def start_proposing(self) -> None:
+        """The delta is complete or overdue: the leader proposes, and the others start their view timers."""
+        if not self._is_ready:
+            self._is_ready = True
+            self._restart_view_timer()
+            self._propose_block()
+
+    def resume_voting(self) -> None:
+        """Cast the votes that the current view allows. Repeated calls are harmless."""
+        view, lock = self.log.view, self.log.lock
+        if lock and self.log.lock_view == view:
+            self._blocks.fetch_certified_block(lock, functools.partial(self._vote_commit, view))
+        elif proposal := self._proposals.get(view):
+            vote = functools.partial(self._vote_prepare, view)
+            if lock is None:
+                self._blocks.check_proposed_block(proposal.block, vote)
+            elif lock.digest == hash_block(proposal.block):
+                self._blocks.fetch_certified_block(lock, vote)
+            else:
+                self._context.send_message(self._flood_targets, lock)
+
+    def list_missing_messages(self, poll: Poll) -> list[Certificate | Proposal]:
+        """Return what this node knows of the epoch and the sender of `poll` does not."""
+        if self.commit_certificate:
+            return [self.commit_certificate]
+        log, is_behind = self.log, poll.view < self.log.view
+        messages = [
+            log.timeout_certificate if is_behind else None,
+            self._proposals.get(log.view) if is_behind or not poll.has_proposal else None,
+            log.lock if poll.lock_view < log.lock_view else None,
+        ]
+        return [message for message in messages if message]
+
+    def handle_contribution(self, sender: int, contribution: Contribution) -> None:
+        topic = contribution.topic
+        if not self._timers.is_closed and self.log.view <= topic.index <= self.log.view + 1:
+            self._get_aggregation(topic.kind, topic.index).handle_contribution(sender, contribution)
+
+    def handle_certificate(self, certificate: Certificate) -> None:
+        if self._is_news(certificate.topic) and self._context.verifier.verify_certificate(
+            certificate, self._parent.registry, self.quorum
+        ):
+            self._accept_certificate(certificate)
+
+    def handle_proposal(self, proposal: Proposal) -> None:
+        view, block, context = proposal.view, proposal.block, self._context
+        known, digest = self._proposals.get(view), hash_block(block)
+        topic, leader = Topic(Kind.PROPOSE, self.log.epoch, view), self._assignment.get_leader(view)
+        if (
+            self._timers.is_closed
+            or not self.log.view <= view <= self.log.view + 1
+            or (known and known.block == block)
+            or not context.verifier.verify_vote([leader], topic, digest, proposal.signature)
+        ):
+            return
+        if known:
+            digests = hash_block(known.block), digest
+            self._host.report_equivocation(Equivocation(leader, topic, digests, (known.signature, proposal.signature)))
+            self._vote_timeout(view)
+            return
+        if proposal.lock:
+            self.handle_certificate(proposal.lock)
+        lock = self.log.lock if self.log.lock and self.log.lock.digest == digest else None
+        if (lock or block.view == view) and context.rules.is_valid_header(self._parent, block):
+            self._proposals[view] = replace(proposal, lock=lock if block.view < view else None)
+            context.send_message(self._flood_targets, self._proposals[view])
+            if view == self.log.view:
+                self._restart_view_timer()
+                self.resume_voting()
+
+    def _is_news(self, topic: Topic) -> bool:
+        if self._timers.is_closed or topic.epoch != self.log.epoch or topic.group or topic.kind not in VOTE_KINDS:
+            return False
+        first_views = {Kind.PREPARE: self.log.lock_view + 1, Kind.COMMIT: 0, Kind.TIMEOUT: self.log.view}
+        return topic.index >= first_views[topic.kind]
+
+    def _get_aggregation(self, kind: Kind, view: int) -> Aggregation:
+        topic, registry = Topic(kind, self.log.epoch, view), self._parent.registry
+        if topic not in self._aggregations:
+            role_index = 1 + len(VOTE_KINDS) * view + VOTE_KINDS.index(kind)
+            tree = AggregationTree(len(registry), self._assignment.relays, role_index)
+            self._aggregations[topic] = Aggregation(
+                self._context, topic, registry, tree, self.quorum, self._accept_certificate
+            )
+        return self._aggregations[topic]
+
+    def _accept_certificate(self, certificate: Certificate) -> None:
+        topic, previous_view, context = certificate.topic, self.log.view, self._context
+        if not self._is_news(topic):
+            return
+        context.send_message(self._flood_targets, certificate)
+        if topic.kind == Kind.COMMIT:
+            self.commit_certificate = certificate
+            self.close()
+            self._host.handle_commit(certificate)
+            return
+        self._get_aggregation(topic.kind, topic.index).close()
+        if topic.kind == Kind.PREPARE:
+            self.log = replace(self.log, lock=certificate)
+            context.record_event("locked", epoch=topic.epoch, view=topic.index)
+        else:
+            self.log = replace(self.log, timeout_certificate=certificate)
+        if (view := self.log.view) > previous_view:
+            context.record_event("view_changed", epoch=topic.epoch, view=view)
+            for stale in [stale for stale in self._aggregations if stale.index < view]:
+                self._aggregations.pop(stale).close()
+            self._proposals = {index: proposal for index, proposal in self._proposals.items() if index >= view}
+            self._is_ready = True
+            self._timers.schedule("proposal", (1 + view) * context.timing.hop_seconds, self._propose_block)
+        self._restart_view_timer()
+        self.resume_voting()
+
+    def _restart_view_timer(self) -> None:
+        view = self.log.view
+        share = COMMIT_TIMEOUT if self.has_proposal() or self.log.lock_view == view else PROPOSAL_TIMEOUT
+        timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
+        self._timers.cancel("view")
+        self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
+
+    def _is_current(self, view: int) -> bool:
+        return view == self.log.view and not self._timers.is_closed
+
+    def _sync_log(self, log: VoteLog) -> bool:
+        if not self._host.write_vote_log(log):
+            return False
+        self.log = log
+        return True
+
+    def _propose_block(self) -> None:
+        view = self.log.view
+        if self._assignment.get_leader(view) == self._context.node_id and self._is_current(view):
+            send = functools.partial(self._send_proposal, view)
+            if self.log.lock:
+                self._blocks.fetch_certified_block(self.log.lock, send)
+            else:
+                self._blocks.build_block(view, view >= FIRST_EMPTY_VIEW, send)
+
+    def _send_proposal(self, view: int, block: Block | None) -> None:
+        is_first = block and self._is_current(view) and self.log.proposed_view < view
+        if block and is_first and self._sync_log(replace(self.log, proposed_view=view)):
+            signature = self._context.sign_vote(Topic(Kind.PROPOSE, block.epoch, view), hash_block(block))
+            self.handle_proposal(Proposal(view, block, signature, None))
+
+    def _vote_prepare(self, view: int, block: Block | None) -> None:
+        if block is None:
+            self._vote_timeout(view)
+            return
+        log, digest = self.log, hash_block(block)
+        if (
+            self._is_current(view)
+            and (log.lock is None or log.lock.digest == digest)
+            and (log.prepared_view < view or (log.prepared_view, log.prepared_digest) == (view, digest))
+            and self._sync_log(replace(log, prepared_view=view, prepared_digest=digest))
+        ):
+            self._get_aggregation(Kind.PREPARE, view).cast_vote(digest)
+
+    def _vote_commit(self, view: int, block: Block | None) -> None:
+        if block and self._is_current(view) and self._sync_log(self.log):
+            self._get_aggregation(Kind.COMMIT, view).cast_vote(hash_block(block))
+
+    def _vote_timeout(self, view: int) -> None:
+        """A timeout only asks for the next view. It cannot conflict with another vote, so it needs no log entry."""
+        if self._is_current(view):
+            self._get_aggregation(Kind.TIMEOUT, view).cast_vote(b"")

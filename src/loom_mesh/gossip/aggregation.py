@@ -1,0 +1,166 @@
+"""Collects a committee's signatures on one topic over redundant trees. Attestations, votes and credit all use it."""
+
+import functools
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
+from loom_mesh.chain.records import Aggregate, Certificate, Topic
+from loom_mesh.gossip.aggregation_tree import AggregationTree
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.timing import Timers
+from loom_mesh.network.messages import Contribution
+
+MAX_DIGESTS_PER_SENDER = 3
+
+
+@dataclass
+class _Pool:
+    """The best aggregate of each child of one range, for one digest. Masks start at that range."""
+
+    children: dict[int, tuple[int, bytes]] = field(default_factory=dict)
+    sent_count: int = 0
+    flush_count: int = 0
+
+    def count_signers(self) -> int:
+        return sum(mask.bit_count() for mask, _ in self.children.values())
+
+
+class Aggregation:
+    """With `on_certificate`, it hurries to `threshold` and retries. Without, it gathers all it can at least cost.
+
+    `secret` is signed along with the digest but never sent, so only nodes that know it can contribute.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        topic: Topic,
+        committee: Sequence[int],
+        tree: AggregationTree,
+        threshold: int,
+        on_certificate: Callable[[Certificate], None] | None = None,
+        secret: bytes = b"",
+    ) -> None:
+        self._context, self._topic, self._committee, self._tree = context, topic, committee, tree
+        self._threshold, self._on_certificate, self._secret = threshold, on_certificate, secret
+        self._pools: dict[tuple[int, int], dict[bytes, _Pool]] = {}
+        self._digest_counts: Counter[tuple[int, int]] = Counter()
+        self._own_vote: Contribution | None = None
+        self._attempt = 0
+        self._timers = Timers(context.clock)
+
+    def close(self) -> None:
+        self._timers.close()
+
+    def cast_vote(self, digest: bytes) -> None:
+        if self._own_vote or self._timers.is_closed or self._context.node_id not in self._committee:
+            return
+        aggregate = Aggregate(b"\1", self._context.sign_vote(self._topic, digest + self._secret))
+        self._own_vote = Contribution(self._topic, digest, 0, self._committee.index(self._context.node_id), aggregate)
+        self._schedule_retry()
+        self._send_to_parents(self._own_vote)
+
+    def handle_contribution(self, sender: int, contribution: Contribution) -> None:
+        tree, level, index, digest = self._tree, contribution.level, contribution.index, contribution.digest
+        if self._timers.is_closed or level >= tree.root_level or index >= tree.count_ranges(level):
+            return
+        parent = level + 1, tree.get_parent_index(level, index)
+        members, mask = tree.get_range(level, index), decode_mask(contribution.aggregate.signers)
+        is_from_child = tree.is_aggregator(sender, level, index) if level else sender == self._committee[index]
+        if mask >> len(members) or not is_from_child or not tree.is_aggregator(self._context.node_id, *parent):
+            return
+        signers = select_members(mask, self._committee[members.start : members.stop])
+        mask <<= members.start - tree.get_range(*parent).start
+        pool = self._pools.get(parent, {}).get(digest, _Pool())
+        held_mask, held_signature = pool.children.get(index, (0, b""))
+        if mask & held_mask and mask.bit_count() <= held_mask.bit_count():
+            return
+        if not pool.children:
+            self._digest_counts[sender, level] += 1
+            if self._digest_counts[sender, level] > MAX_DIGESTS_PER_SENDER:
+                return
+        signature = contribution.aggregate.signature
+        is_own = sender == self._context.node_id
+        if not (is_own or self._context.verifier.verify_vote(signers, self._topic, digest + self._secret, signature)):
+            return
+        if held_mask and not mask & held_mask:
+            mask, signature = mask | held_mask, self._context.key.scheme.combine_signatures([signature, held_signature])
+        pool.children[index] = mask, signature
+        self._pools.setdefault(parent, {})[digest] = pool
+        self._handle_improvement(*parent, digest)
+
+    def count_votes(self) -> int:
+        return max((pool.count_signers() for pools in self._pools.values() for pool in pools.values()), default=0)
+
+    def build_root_aggregate(self, digest: bytes) -> Aggregate | None:
+        """Return all signatures on `digest`, if this node aggregates the whole committee."""
+        pool = self._pools.get((self._tree.root_level, 0), {}).get(digest)
+        return self._combine_pool(pool) if pool else None
+
+    def list_single_votes(self) -> list[tuple[int, bytes, bytes]]:
+        """Return the signer, digest and signature of the unaggregated votes that this node holds."""
+        return [
+            (self._committee[index], digest, signature)
+            for (level, _), pools in self._pools.items()
+            if level == 1
+            for digest, pool in pools.items()
+            for index, (_, signature) in pool.children.items()
+        ]
+
+    def _combine_pool(self, pool: _Pool) -> Aggregate:
+        masks, signatures = zip(*pool.children.values(), strict=True)
+        return Aggregate(encode_mask(sum(masks)), self._context.key.scheme.combine_signatures(signatures))
+
+    def _handle_improvement(self, level: int, index: int, digest: bytes) -> None:
+        pool, timing = self._pools[level, index][digest], self._context.timing
+        count, size = pool.count_signers(), len(self._tree.get_range(level, index))
+        if level == self._tree.root_level:
+            if self._on_certificate and count >= self._threshold:
+                self.close()
+                self._on_certificate(Certificate(self._topic, digest, self._combine_pool(pool)))
+            return
+        # No timer lies on the usual path: a range reports as soon as it holds its share of the threshold.
+        share = self._threshold * size / len(self._committee)
+        if count == size or (self._on_certificate and pool.sent_count < share <= count):
+            hop_count = 0.0
+        elif self._on_certificate and count >= 0.6 * share:
+            hop_count = 1.6**pool.flush_count
+        else:
+            hop_count = 8 * 1.6**pool.flush_count
+        flush = functools.partial(self._flush_range, level, index)
+        self._timers.schedule((level, index), min(hop_count, 16) * timing.hop_seconds, flush)
+        self._schedule_retry()
+
+    def _flush_range(self, level: int, index: int) -> None:
+        digest, pool = max(self._pools[level, index].items(), key=lambda item: item[1].count_signers())
+        if pool.count_signers() > pool.sent_count:
+            pool.sent_count = pool.count_signers()
+            pool.flush_count += 1
+            self._send_to_parents(Contribution(self._topic, digest, level, index, self._combine_pool(pool)))
+
+    def _send_to_parents(self, contribution: Contribution) -> None:
+        parent = contribution.level + 1, self._tree.get_parent_index(contribution.level, contribution.index)
+        aggregators, node_id = self._tree.list_aggregators(*parent, self._attempt), self._context.node_id
+        self._context.send_message(aggregators, contribution)
+        if node_id in aggregators:
+            self.handle_contribution(node_id, contribution)
+
+    def _schedule_retry(self) -> None:
+        if self._on_certificate:
+            delay = self._context.timing.latency_seconds * min(0.6, 0.3 + 0.05 * self._attempt)
+            self._timers.schedule("retry", delay, self._retry_contributions)
+
+    def _retry_contributions(self) -> None:
+        self._attempt += 1
+        self._schedule_retry()
+        if self._own_vote:
+            self._send_to_parents(self._own_vote)
+        for (level, index), pools in list(self._pools.items()):
+            # Only this attempt's aggregators repeat themselves, so the traffic of a retry does not grow.
+            is_current = self._context.node_id in self._tree.list_aggregators(level, index, self._attempt)
+            if level < self._tree.root_level and (is_current or self._attempt == 1):
+                for pool in pools.values():
+                    pool.sent_count = 0
+                self._flush_range(level, index)

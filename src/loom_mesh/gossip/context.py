@@ -1,0 +1,77 @@
+"""What all state machines of one node share: identity, finalized chain state, time and the way to send."""
+
+import random
+from collections.abc import Callable, Hashable, Iterable
+from typing import TypeVar
+
+import msgspec
+
+from loom_mesh.chain.records import Join, Presence, Topic, Verdict
+from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.gossip.timing import LatencyEstimator
+from loom_mesh.network.interface import Clock, Peer, Priority, Transport
+from loom_mesh.network.messages import Message
+
+Signed = TypeVar("Signed", Join, Presence, Verdict)
+
+
+class NodeContext:
+    def __init__(
+        self,
+        rules: ChainRules,
+        key: NodeKey,
+        state: ChainState,
+        clock: Clock,
+        transport: Transport,
+        record_event: Callable[[str, dict[str, object]], None],
+    ) -> None:
+        self.rules, self.key, self.clock, self.transport = rules, key, clock, transport
+        self.plan, self.config, self.run_id = rules.genesis.plan, rules.genesis.config.mesh, rules.genesis.run_id
+        self.timing = LatencyEstimator(self.plan.roofline_epoch_seconds)
+        self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
+        self._record_event = record_event
+        self.storage_error: str | None = None  # The latest failed write since the last finalization.
+        self.set_state(state)
+
+    def set_state(self, state: ChainState) -> None:
+        self.state = state
+        self.verifier = self.rules.create_verifier(state)
+        self.node_id = state.find_node_id(self.key.transport_key)
+
+    def record_event(self, name: str, **fields: object) -> None:
+        self._record_event(name, fields)
+
+    def report_storage_error(self, error: Exception) -> None:
+        self.storage_error = str(error)
+        self.record_event("storage_error", reason=self.storage_error)
+
+    def sign_vote(self, topic: Topic, digest: bytes) -> bytes:
+        return self.key.sign_message(build_vote_message(self.run_id, topic, digest))
+
+    def sign_operation(self, operation: Signed) -> Signed:
+        signature = self.key.sign_message(build_operation_message(self.run_id, operation))
+        return msgspec.structs.replace(operation, signature=signature)
+
+    def get_peer(self, node_id: int) -> Peer:
+        account = self.state.accounts[node_id]
+        return Peer(account.identity.transport_key, account.address)
+
+    def is_reachable(self, node_id: int | None) -> bool:
+        return node_id is not None and self.state.accounts[node_id].address is not None
+
+    def send_message(
+        self, node_ids: Iterable[int], message: Message, priority: Priority = Priority.CONTROL, tag: Hashable = None
+    ) -> None:
+        payload = msgspec.msgpack.encode(message)
+        for node_id in dict.fromkeys(node_ids):
+            if node_id != self.node_id:
+                peer = self.get_peer(node_id)
+                self.transport.send_message(peer, payload, priority, tag=tag, introduce=self.node_id is None)
+
+    def send_to_peer(
+        self, peer: Peer, message: Message, priority: Priority = Priority.CONTROL, introduce: bool = False
+    ) -> None:
+        self.transport.send_message(peer, msgspec.msgpack.encode(message), priority, introduce=introduce)

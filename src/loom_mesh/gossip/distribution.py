@@ -1,0 +1,249 @@
+"""Moves large items by offer and request, so that each node downloads each item once and controls its own traffic.
+
+A holder offers an item to its next receiver whenever its uplink is about to run idle: first to its primary receivers,
+then to those for which it is a backup. A receiver accepts the first offer. Fast links thus take over from slow and
+silent ones without any timeout. A transfer that stalls moves to another source.
+"""
+
+import functools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.timing import Timers
+from loom_mesh.network.interface import Priority
+from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
+
+BULK_CAP_SHARE = 0.86  # Transfers stop at this share of the traffic cap; the rest is reserved for votes.
+FRAMING = 1.1
+MAX_UNSOLICITED_REQUESTS = 2  # Per item.
+MIN_SOURCE_SPEED = 0.4  # Share of the typical uplink below which a source is replaced, and a node makes no offers.
+DISTRUST_EPOCHS = 32
+
+
+@dataclass
+class _Upload:
+    message: Part | SignedBody
+    size: int
+    offered: dict[int, Priority] = field(default_factory=dict)
+    served: set[int] = field(default_factory=set)
+
+
+@dataclass
+class _Download:
+    size: int
+    accept: Callable[[Part | SignedBody], bool]  # Verifies and consumes the item.
+    offers: list[int] = field(default_factory=list)
+    holders: Sequence[int] = ()  # Nodes to ask at random once offers are overdue.
+    request_count: int = 0
+    source: int | None = None
+    start_time: float = 0
+    start_progress: int = 0
+    last_progress: int = 0
+
+
+def _count_payload_bytes(message: Part | SignedBody) -> int:
+    return sum(map(len, message.slices)) if isinstance(message, Part) else 0
+
+
+class Distributor:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._timers = Timers(context.clock)
+        self._uploads: dict[ItemId, _Upload] = {}
+        self._downloads: dict[ItemId, _Download] = {}
+        self._pending_offers: list[tuple[int, ItemId, int]] = []  # Rank, item and receiver.
+        self._open_offer: tuple[ItemId, int] | None = None
+        self._next_offer_time = 0.0
+        self._distrusted: dict[int, int] = {}  # Sources that failed to deliver, with the epoch.
+        self.payload_bytes = 0
+
+    def hold_item(self, message: Part | SignedBody, size: int) -> None:
+        self._uploads.setdefault(message.item, _Upload(message, size))
+        self.cancel_download(message.item)
+
+    def offer_urgently(self, item: ItemId, receivers: Sequence[int]) -> None:
+        self._uploads[item].offered.update(dict.fromkeys(receivers, Priority.URGENT))
+        self._context.send_message(receivers, Offer(item))
+
+    def queue_offers(self, item: ItemId, receivers_by_rank: Sequence[Sequence[int]]) -> None:
+        context = self._context
+        if context.transport.uplink_bytes_per_second < MIN_SOURCE_SPEED * context.plan.uplink_bytes_per_second:
+            return
+        is_reachable = context.is_reachable(context.node_id)
+        self._pending_offers += [
+            (rank, item, receiver)
+            for rank, receivers in enumerate(receivers_by_rank)
+            for receiver in receivers
+            if is_reachable or context.is_reachable(receiver)
+        ]
+        self._pending_offers.sort(key=lambda offer: (offer[1].epoch, offer[1].stage, offer[0]))
+        self._timers.schedule("offer", 0, self._send_offers)
+
+    def expect_item(self, item: ItemId, size: int, accept: Callable[[Part | SignedBody], bool]) -> None:
+        self._downloads[item] = _Download(size, accept)
+
+    def pursue_item(self, item: ItemId, holders: Sequence[int]) -> None:
+        """Stop waiting for an offer of an expected item, and ask `holders` for it."""
+        download, context = self._downloads.get(item), self._context
+        if download and not download.holders:
+            download.holders = [node for node in holders if context.is_reachable(node) and node != context.node_id]
+            self._request_item(item)
+
+    def cancel_download(self, item: ItemId) -> None:
+        download = self._downloads.pop(item, None)
+        self._timers.cancel(item)
+        if download and download.source is not None:
+            self._context.send_message([download.source], Cancellation(item))
+
+    def handle_finalization(self, epoch: int) -> None:
+        """Drop what is obsolete, and resume what waited for the new traffic window.
+
+        A third of the nodes may still lack the delta and body of `epoch`, so those stay on offer for one more epoch.
+        """
+        last_stage = len(self._context.plan.fan_ins)
+        for item in [item for item in self._uploads if (item.epoch, item.stage) < (epoch, last_stage)]:
+            for receiver in self._uploads.pop(item).served:
+                self._context.transport.cancel_messages((item, receiver))
+        self._pending_offers = [offer for offer in self._pending_offers if offer[1] in self._uploads]
+        self._distrusted = {node: start for node, start in self._distrusted.items() if epoch - start < DISTRUST_EPOCHS}
+        for item in [item for item in self._downloads if item.epoch <= epoch]:
+            self.cancel_download(item)
+        for item, download in self._downloads.items():
+            if download.offers:
+                self._request_item(item)
+        self._send_offers()
+
+    def handle_message(self, sender: int, message: TransferMessage) -> None:
+        item = message.item
+        download = self._downloads.get(item)
+        match message:
+            case Offer() if download and sender not in download.offers and sender != download.source:
+                download.offers.append(sender)
+                if sender not in self._distrusted:
+                    self._request_item(item)
+                elif download.source is None:
+                    self._schedule_request(item, 12)
+            case Request():
+                self._serve_request(sender, item)
+            case Cancellation():
+                self._context.transport.cancel_messages((item, sender))
+                if download and download.source == sender:
+                    download.source = None
+                    self._timers.cancel(item)
+                    self._schedule_request(item, 0 if download.offers else min(24, 1.5**download.request_count - 1))
+            case Part() | SignedBody() if download:
+                is_from_source = download.source == sender
+                if is_from_source:
+                    download.source = None
+                if download.accept(message):
+                    self.payload_bytes += _count_payload_bytes(message)
+                    self.cancel_download(item)
+                elif is_from_source:
+                    self._distrusted[sender] = item.epoch
+                    self._request_item(item)
+
+    def _fits_budget(self, item: ItemId, size: int) -> bool:
+        """Return whether a transfer leaves room for running transfers and for the epoch that is finalized next."""
+        context, transport = self._context, self._context.transport
+        next_epoch = context.state.epoch + 1
+        reserved = 0
+        for other, download in self._downloads.items():
+            if other.epoch <= next_epoch < item.epoch and download.source is None:
+                reserved += 2 * download.size  # This node will also send about as much.
+            elif download.source is not None:
+                reserved += max(0, download.size - self._get_progress(download))
+            elif other.epoch <= next_epoch:
+                reserved += download.size
+        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK)
+        return used + FRAMING * (size + reserved) <= BULK_CAP_SHARE * context.plan.traffic_cap_bytes
+
+    def _send_offers(self) -> None:
+        context, transport, hop_seconds = self._context, self._context.transport, self._context.timing.hop_seconds
+        while self._pending_offers:
+            now = context.clock.time()
+            backlog_seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
+            delay = max(backlog_seconds - 1.5 * hop_seconds, self._next_offer_time - now)
+            rank, item, receiver = self._pending_offers[0]
+            upload = self._uploads[item]
+            if delay < hop_seconds / 16 and not self._fits_budget(item, upload.size):
+                delay = 4 * hop_seconds
+            if delay >= hop_seconds / 16:
+                self._timers.schedule("offer", delay, self._send_offers)
+                return
+            del self._pending_offers[0]
+            if receiver in upload.offered or receiver in upload.served:
+                continue
+            upload.offered[receiver] = Priority.BULK
+            context.send_message([receiver], Offer(item))
+            if rank == 0:  # Backup offers are mostly ignored, so only a primary one is worth waiting for.
+                self._open_offer, self._next_offer_time = (item, receiver), now + 1.5 * hop_seconds
+
+    def _serve_request(self, receiver: int, item: ItemId) -> None:
+        upload = self._uploads.get(item)
+        if (
+            upload is None
+            or receiver in upload.served
+            or (receiver not in upload.offered and len(upload.served - set(upload.offered)) >= MAX_UNSOLICITED_REQUESTS)
+            or not self._fits_budget(item, upload.size)
+        ):
+            self._context.send_message([receiver], Cancellation(item))
+            return
+        upload.served.add(receiver)
+        priority = upload.offered.get(receiver, Priority.BULK)
+        self._context.send_message([receiver], upload.message, priority, tag=(item, receiver))
+        self.payload_bytes += _count_payload_bytes(upload.message)
+        if self._open_offer == (item, receiver):
+            self._next_offer_time = 0
+            self._send_offers()
+
+    def _schedule_request(self, item: ItemId, hop_count: float) -> None:
+        delay = hop_count * self._context.timing.hop_seconds
+        self._timers.schedule(item, delay, functools.partial(self._request_item, item))
+
+    def _request_item(self, item: ItemId) -> None:
+        context, download = self._context, self._downloads[item]
+        if download.source is not None or not (download.offers or download.holders):
+            return
+        self._timers.cancel(item)
+        if item.epoch > context.state.epoch + 1 and not self._fits_budget(item, download.size):
+            self._schedule_request(item, 4)
+            return
+        if download.offers:
+            source = min(download.offers, key=self._distrusted.__contains__)
+            download.offers.remove(source)
+        else:
+            source = context.random.choice(download.holders)
+        transport_key = context.get_peer(source).transport_key
+        download.source, download.start_time, download.last_progress = source, context.clock.time(), 0
+        download.start_progress = context.transport.get_inbound_progress(transport_key)
+        download.request_count = min(16, download.request_count + 1)
+        context.transport.expect_bytes(transport_key, download.size)
+        context.send_message([source], Request(item))
+        self._schedule_check(item)
+
+    def _get_progress(self, download: _Download) -> int:
+        if download.source is None:
+            return 0
+        transport_key = self._context.get_peer(download.source).transport_key
+        return self._context.transport.get_inbound_progress(transport_key) - download.start_progress
+
+    def _schedule_check(self, item: ItemId) -> None:
+        self._timers.schedule(item, 6 * self._context.timing.hop_seconds, functools.partial(self._check_transfer, item))
+
+    def _check_transfer(self, item: ItemId) -> None:
+        context, download = self._context, self._downloads[item]
+        if download.source is None:
+            return
+        progress, elapsed = self._get_progress(download), context.clock.time() - download.start_time
+        is_stalled, download.last_progress = progress == download.last_progress, progress
+        expected = MIN_SOURCE_SPEED * context.plan.uplink_bytes_per_second * (elapsed - 4 * context.timing.hop_seconds)
+        is_overdue = elapsed > context.timing.latency_seconds / 4
+        # Switching discards the bytes received so far.
+        if (is_stalled or progress < expected) and (is_overdue or (download.offers and 2 * progress < download.size)):
+            context.send_message([download.source], Cancellation(item))
+            self._distrusted[download.source] = item.epoch
+            download.source = None
+            self._request_item(item)
+        else:
+            self._schedule_check(item)

@@ -1,0 +1,139 @@
+"""Everything that a registered node does for one epoch besides consensus: exchange, body, credit and heartbeat."""
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.checkpoints import create_commitment
+from loom_mesh.chain.records import Attendance, Body, Forgery, Kind, Operation, Receipt, Topic
+from loom_mesh.chain.signing import build_operation_message
+from loom_mesh.chain.state import Assignment
+from loom_mesh.chain.transition import hash_body
+from loom_mesh.crypto.keys import sign_with_update
+from loom_mesh.gossip.aggregation import Aggregation
+from loom_mesh.gossip.aggregation_tree import AggregationTree
+from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.distribution import Distributor
+from loom_mesh.gossip.exchange import Exchange, ExchangeHost
+from loom_mesh.gossip.parts import build_attestation, build_result
+from loom_mesh.gossip.timing import Timers
+from loom_mesh.learning.interface import Update
+from loom_mesh.network.messages import BODY_STAGE, Contribution, ItemId, Keepalive, Part, SignedBody
+
+HEARTBEAT_INTERVAL_EPOCHS = 2
+KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
+BODY_HEADER_BYTES = 80
+
+
+class EpochSession:
+    def __init__(
+        self, context: NodeContext, node_id: int, assignment: Assignment, distributor: Distributor, host: ExchangeHost
+    ) -> None:
+        self._context, self.assignment, self._distributor, self._host = context, assignment, distributor, host
+        self._timers = Timers(context.clock)
+        self.start_time = context.clock.time()
+        self.exchange = Exchange(context, assignment, distributor, host)
+        self.body: Body = ()
+        self._body_item = ItemId(assignment.epoch, BODY_STAGE)
+        self._flood_targets, flood_sources = list_neighbors(assignment.registry, assignment.relays, node_id)
+        self._change_hash = b""
+        self._aggregations: dict[Kind, Aggregation] = {}
+        self._early_claims: dict[tuple[int, bool], Contribution] = {}
+        distributor.expect_item(self._body_item, context.plan.body_bytes + BODY_HEADER_BYTES, self._accept_body)
+        if assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
+            tree = AggregationTree(len(assignment.registry), assignment.relays, role_index=0)
+            self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, tree, b"")
+        if not context.is_reachable(node_id) and node_id in assignment.registry:
+            sources = self.exchange.matching.list_sources(node_id, self.exchange.group)
+            self._send_keepalives([*flood_sources, *self.exchange.flood_sources, *sources])
+
+    def close(self) -> None:
+        self.end_exchange()
+        for aggregation in self._aggregations.values():
+            aggregation.close()
+
+    def end_exchange(self) -> None:
+        """The epoch is finalized. Late credit claims and heartbeats are still collected."""
+        self._timers.close()
+        self.exchange.close()
+
+    def submit_update(self, group: int, update: Update) -> None:
+        exchange = self.exchange
+        exchange.submit_result(
+            0, build_result(self._context.plan, 0, update.slices, 1 << group, create_commitment(update))
+        )
+        # A claim is a signature over the hash of the weight change, which is never sent: copying earns nothing.
+        self._change_hash = update.change_hash
+        topic = Topic(Kind.CREDIT, self.assignment.epoch, 0, group)
+        tree = AggregationTree(len(exchange.members), exchange.group_relays, role_index=0)
+        self._start_aggregation(topic, exchange.members, tree, update.change_hash)
+        for (sender, _), claim in self._early_claims.items():
+            self.handle_contribution(sender, claim)
+
+    def handle_contribution(self, sender: int, contribution: Contribution) -> None:
+        kind = contribution.topic.kind
+        if kind == Kind.ATTEST:
+            self.exchange.handle_contribution(sender, contribution)
+        elif contribution.digest:
+            return
+        elif kind in self._aggregations:
+            self._aggregations[kind].handle_contribution(sender, contribution)
+        elif kind == Kind.CREDIT:
+            self._early_claims[sender, contribution.level == 0] = contribution
+
+    def list_operations(self) -> list[Operation]:
+        """Return what this node has collected for the chain."""
+        operations: list[Operation] = list(self.exchange.evidence.values())
+        for kind, aggregation in self._aggregations.items():
+            if (aggregate := aggregation.build_root_aggregate(b"")) is None:
+                continue
+            if kind == Kind.HEARTBEAT:
+                operations.append(Attendance(self.assignment.epoch, aggregate))
+            else:
+                receipt = Receipt(self.assignment.epoch, self.exchange.group or 0, aggregate.signers, b"")
+                message = build_operation_message(self._context.run_id, receipt)
+                operations.append(replace(receipt, signature=sign_with_update(self._change_hash, message)))
+        return operations
+
+    def list_training_attestations(self) -> list[Forgery]:
+        """Return the records that would name the signers if an audit found one of the epoch's updates invalid."""
+        parts = {item.group: part for item, part in self.exchange.parts.items() if item.stage == 0}
+        return [Forgery(part.statement, build_attestation(self.assignment, part)) for part in parts.values()]
+
+    def publish_body(self, body: Body) -> None:
+        """The leader's operations travel while the epoch trains, off the finalization path."""
+        signature = self._context.sign_vote(Topic(Kind.BODY, self.assignment.epoch), hash_body(body))
+        self._accept_body(SignedBody(self._body_item, body, signature))
+
+    def pursue_body(self, delay: float) -> None:
+        self._timers.schedule(
+            "body", delay, lambda: self._distributor.pursue_item(self._body_item, self.assignment.relays)
+        )
+
+    def _accept_body(self, message: Part | SignedBody) -> bool:
+        context, size = self._context, len(msgspec.msgpack.encode(message))
+        topic = Topic(Kind.BODY, self.assignment.epoch)
+        if not (
+            isinstance(message, SignedBody)
+            and size <= context.plan.body_bytes + BODY_HEADER_BYTES
+            and context.verifier.verify_vote(
+                [self.assignment.leader], topic, hash_body(message.body), message.signature
+            )
+        ):
+            return False
+        self.body = message.body
+        self._distributor.hold_item(message, size)
+        self._distributor.offer_urgently(message.item, self._flood_targets)
+        self._host.handle_delta_progress(self.assignment.epoch)
+        return True
+
+    def _start_aggregation(
+        self, topic: Topic, committee: tuple[int, ...], tree: AggregationTree, secret: bytes
+    ) -> None:
+        aggregation = Aggregation(self._context, topic, committee, tree, len(committee), secret=secret)
+        self._aggregations[topic.kind] = aggregation
+        aggregation.cast_vote(b"")
+
+    def _send_keepalives(self, node_ids: list[int]) -> None:
+        self._context.send_message(filter(self._context.is_reachable, node_ids), Keepalive())
+        self._timers.schedule("keepalive", KEEPALIVE_SECONDS, lambda: self._send_keepalives(node_ids))

@@ -1,0 +1,255 @@
+"""One node's part in turning the groups' sketches of one epoch into the delta.
+
+At each stage a group's members compute the same result, sign it once, and offer its parts when it is attested. They
+need no agreement on a merge's inputs: an attested input reaches all of them, and one without an attestation reaches
+none. Each member therefore merges when it holds all inputs, or those that it holds at the deadline.
+"""
+
+import functools
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.records import Certificate, FalseResult, Kind, Topic, hash_statement
+from loom_mesh.chain.state import Assignment
+from loom_mesh.chain.topology import get_part_index, list_partners
+from loom_mesh.gossip.aggregation import Aggregation
+from loom_mesh.gossip.aggregation_tree import AggregationTree
+from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.distribution import Distributor
+from loom_mesh.gossip.matching import Matching
+from loom_mesh.gossip.parts import StageResult, get_part_size, verify_part
+from loom_mesh.gossip.timing import Timers
+from loom_mesh.network.messages import Contribution, ItemId, Part, SignedBody
+
+# Waits, as shares of the epoch latency, from the arrival of the first of a stage's outputs.
+PURSUIT_DELAY = 0.3
+INPUT_DEADLINE = 0.75
+DELTA_DEADLINE = 1.0
+
+
+class ExchangeHost(Protocol):
+    def start_merge(self, group: int, inputs: Sequence[Part], on_done: Callable[[StageResult], None]) -> None: ...
+
+    def is_training(self, epoch: int) -> bool:
+        """Return whether this node is on course to finish the task of `epoch`."""
+
+    def handle_delta_progress(self, epoch: int) -> None:
+        """A slice of the delta has arrived, or the wait for them has ended."""
+
+
+class Exchange:
+    def __init__(
+        self, context: NodeContext, assignment: Assignment, distributor: Distributor, host: ExchangeHost
+    ) -> None:
+        self._context, self._assignment, self._distributor, self._host = context, assignment, distributor, host
+        self._epoch, self._last_stage = assignment.epoch, len(context.plan.fan_ins)
+        self._timers = Timers(context.clock)
+        self.matching = Matching(assignment)
+        self.group = assignment.era.find_group(context.node_id)
+        self.members = () if self.group is None else assignment.era.groups[self.group]
+        self.group_relays = list(filter(set(self.members).__contains__, reversed(assignment.relays)))
+        self._flood_targets, self.flood_sources = list_neighbors(self.members, self.group_relays, context.node_id)
+        self.parts: dict[ItemId, Part] = {}
+        self.is_delta_ready = False
+        self.evidence: dict[int, FalseResult] = {}
+        self._results: dict[int, StageResult] = {}
+        self._attestations: dict[int, Certificate] = {}
+        self._closed_stages: set[int] = set()  # Stages whose outputs are no longer needed as inputs.
+        self._aggregations = [self._create_aggregation(stage) for stage in range(self._last_stage + 1) if self.members]
+        # Element s lists the outputs of stage s that this node needs.
+        self._inputs = [self._list_inputs(stage) for stage in range(self._last_stage + 1)]
+        for items in self._inputs:
+            for item in items:
+                distributor.expect_item(item, self._get_size(item), self._accept_part)
+        self._restart_idle_timer(1 if self.members else 2)
+
+    def close(self) -> None:
+        self._timers.close()
+        for aggregation in self._aggregations:
+            aggregation.close()
+
+    def list_delta_parts(self) -> list[Part | None]:
+        return [self.parts.get(item) for item in self._inputs[-1]]
+
+    def pursue_delta(self, slice_mask: int, delay: float) -> None:
+        """A block names these slices, so they exist."""
+        items = select_members(slice_mask, self._inputs[-1])
+        self._timers.schedule("delta", delay, functools.partial(self._pursue_items, items))
+
+    def submit_result(self, stage: int, result: StageResult) -> None:
+        self._results[stage] = result
+        self._restart_idle_timer(1.5)
+        self._aggregations[stage].cast_vote(hash_statement(self._assignment.base_hash, result.statement))
+        self._publish_result(stage)
+
+    def handle_contribution(self, sender: int, contribution: Contribution) -> None:
+        stage = contribution.topic.index
+        if contribution.topic.group == self.group and stage <= self._last_stage:
+            self._aggregations[stage].handle_contribution(sender, contribution)
+            if stage == contribution.level == 0:
+                self._check_vote(sender, contribution.digest, contribution.aggregate.signature)
+
+    def handle_attestation(self, attestation: Certificate) -> None:
+        stage = attestation.topic.index
+        if (
+            attestation.topic.group == self.group
+            and stage <= self._last_stage
+            and stage not in self._attestations
+            and self._context.verifier.verify_certificate(attestation, self.members, self._assignment.era.threshold)
+        ):
+            self._accept_attestation(attestation)
+
+    def _create_aggregation(self, stage: int) -> Aggregation:
+        topic = Topic(Kind.ATTEST, self._epoch, stage, self.group or 0)
+        tree = AggregationTree(len(self.members), self.group_relays, role_index=stage + 1)
+        threshold = self._assignment.era.threshold
+        return Aggregation(self._context, topic, self.members, tree, threshold, self._accept_attestation)
+
+    def _list_inputs(self, stage: int) -> list[ItemId]:
+        fan_ins = self._context.plan.fan_ins
+        if stage == self._last_stage:
+            return [ItemId(self._epoch, stage, group) for group in range(self._context.plan.group_count)]
+        if self.group is None:
+            return []
+        part_index = get_part_index(fan_ins, stage + 1, self.group)
+        return [
+            ItemId(self._epoch, stage, group, part_index) for group in list_partners(fan_ins, stage + 1, self.group)
+        ]
+
+    def _get_size(self, item: ItemId) -> int:
+        return get_part_size(self._context.plan, item.stage, len(self._assignment.era.groups[item.group]))
+
+    def _get_deadline(self, latency_share: float) -> float:
+        """Deadlines grow while blocks are incomplete, since such blocks give no latency sample."""
+        context = self._context
+        return latency_share * context.timing.latency_seconds * 1.2 ** min(context.state.incomplete_streak, 8)
+
+    def _check_vote(self, node_id: int, digest: bytes, signature: bytes) -> None:
+        attestation = self._attestations.get(0)
+        if (
+            attestation
+            and digest != attestation.digest
+            and len(digest) == len(attestation.digest)
+            and node_id not in self.evidence
+            and self._context.verifier.verify_vote([node_id], attestation.topic, digest, signature)
+        ):
+            self.evidence[node_id] = FalseResult(node_id, digest, signature, attestation)
+
+    def _accept_attestation(self, attestation: Certificate) -> None:
+        stage = attestation.topic.index
+        self._attestations[stage] = attestation
+        self._aggregations[stage].close()
+        self._context.send_message(self._flood_targets, attestation)
+        self._context.record_event("attested", epoch=self._epoch, stage=stage)
+        if stage == 0:
+            for vote in self._aggregations[0].list_single_votes():
+                self._check_vote(*vote)
+        is_working = stage not in self._results and (stage > 0 or self._host.is_training(self._epoch))
+        self._publish_result(stage)
+        delay = 0.2 * self._context.timing.latency_seconds if is_working else 0
+        self._timers.schedule(("own", stage), delay, functools.partial(self._fetch_own_output, stage))
+
+    def _fetch_own_output(self, stage: int) -> None:
+        """Take the group's output from its signers, if this node has not computed it."""
+        self._close_stages(stage)
+        signers = select_members(decode_mask(self._attestations[stage].aggregate.signers), self.members)
+        for item in self._inputs[stage]:
+            if item.group == self.group:
+                self._distributor.pursue_item(item, signers)
+
+    def _close_stages(self, stage_count: int) -> None:
+        for stage in range(stage_count):
+            self._closed_stages.add(stage)
+            for item in self._inputs[stage]:
+                self._distributor.cancel_download(item)
+
+    def _publish_result(self, stage: int) -> None:
+        result, attestation = self._results.get(stage), self._attestations.get(stage)
+        if (
+            result
+            and attestation
+            and attestation.digest == hash_statement(self._assignment.base_hash, result.statement)
+        ):
+            for index in self._rotate_indices(len(result.parts), stage):
+                item = ItemId(self._epoch, stage, attestation.topic.group, index)
+                self._add_part(
+                    Part(item, result.statement, attestation.aggregate, result.proofs[index], result.parts[index])
+                )
+
+    def _rotate_indices(self, count: int, stage: int) -> list[int]:
+        """Groups serve their partners in different orders, so that all partners receive at the same rate."""
+        own = self._inputs[stage][0].part_index if stage < self._last_stage else self.group or 0
+        return [(own + 1 + offset) % count for offset in range(count)]
+
+    def _offer_part(self, item: ItemId, node_id: int) -> None:
+        plan, leader = self._context.plan, self._assignment.leader
+        if item.stage < self._last_stage:
+            targets = [list_partners(plan.fan_ins, item.stage + 1, item.group)[item.part_index]]
+        else:
+            targets = self._rotate_indices(plan.group_count, item.stage)
+        for target in targets:
+            receivers = self.matching.list_receivers(node_id, item.group, target, item.stage == self._last_stage)
+            # The leader gets the delta first, so that its proposal travels while the others still receive.
+            if item.stage == self._last_stage and any(leader in ranked for ranked in receivers):
+                self._distributor.offer_urgently(item, [leader])
+            self._distributor.queue_offers(item, receivers)
+
+    def _accept_part(self, part: Part | SignedBody) -> bool:
+        context = self._context
+        if not (isinstance(part, Part) and verify_part(context.verifier, context.plan, self._assignment, part)):
+            return False
+        self._add_part(part)
+        return True
+
+    def _add_part(self, part: Part) -> None:
+        item, stage = part.item, part.item.stage
+        if item in self.parts or self._timers.is_closed:
+            return
+        self.parts[item] = part
+        self._distributor.hold_item(part, self._get_size(item))
+        if item.group == self.group and self._context.node_id is not None:
+            self._offer_part(item, self._context.node_id)
+        if item not in self._inputs[stage]:
+            return
+        self._restart_idle_timer(2)
+        pursue = functools.partial(self._pursue_items, self._inputs[stage])
+        self._timers.schedule(("pursuit", stage), PURSUIT_DELAY * self._context.timing.latency_seconds, pursue)
+        missing = [item.group for item in self._inputs[stage] if item not in self.parts]
+        if stage < self._last_stage:
+            delay = self._get_deadline(INPUT_DEADLINE) if missing else 0
+            self._timers.schedule(("merge", stage), delay, functools.partial(self._merge_outputs, stage))
+            return
+        # A group whose sketch reached no other group is unlikely to attest a slice.
+        masks = [decode_mask(held.statement.contributors) for held in self.list_delta_parts() if held]
+        is_waiting = any(mask >> group & 1 for mask in masks for group in missing)
+        self._timers.schedule("ready", self._get_deadline(DELTA_DEADLINE) if is_waiting else 0, self._end_wait)
+        self._host.handle_delta_progress(self._epoch)
+
+    def _pursue_items(self, items: Sequence[ItemId]) -> None:
+        for item in items:
+            self._distributor.pursue_item(item, self._assignment.era.groups[item.group])
+
+    def _merge_outputs(self, stage: int) -> None:
+        if stage not in self._closed_stages and self.group is not None:
+            self._close_stages(stage + 1)
+            inputs = [self.parts[item] for item in self._inputs[stage] if item in self.parts]
+            self._host.start_merge(self.group, inputs, functools.partial(self.submit_result, stage + 1))
+
+    def _restart_idle_timer(self, latency_share: float) -> None:
+        self._timers.cancel("idle")
+        self._timers.schedule("idle", self._get_deadline(latency_share), self._handle_idle_timeout)
+
+    def _handle_idle_timeout(self) -> None:
+        if self._host.is_training(self._epoch):
+            self._restart_idle_timer(1)
+        else:
+            self._end_wait()
+
+    def _end_wait(self) -> None:
+        if not self.is_delta_ready:
+            self.is_delta_ready = True
+            slice_count = sum(part is not None for part in self.list_delta_parts())
+            self._context.record_event("delta_ready", epoch=self._epoch, slice_count=slice_count)
+            self._host.handle_delta_progress(self._epoch)

@@ -1,0 +1,66 @@
+"""Timers, and the one measured quantity from which every timeout derives. Only the local monotonic clock is used."""
+
+import statistics
+from collections import deque
+from collections.abc import Callable, Hashable
+
+from loom_mesh.network.interface import Clock, Timer
+
+SAMPLE_COUNT = 7
+MIN_SAMPLE_COUNT = 3
+MIN_LATENCY_SECONDS = 0.5
+HOPS_PER_LATENCY = 64
+
+
+class LatencyEstimator:
+    """Estimates the time from the start of an epoch's task to its finalization."""
+
+    def __init__(self, roofline_epoch_seconds: float) -> None:
+        self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self.latency_seconds = max(MIN_LATENCY_SECONDS, 2.2 * roofline_epoch_seconds)
+
+    @property
+    def hop_seconds(self) -> float:
+        """About the time that a short message needs to cross a busy link."""
+        return self.latency_seconds / HOPS_PER_LATENCY
+
+    def record_training(self, seconds: float) -> None:
+        if len(self._samples) < MIN_SAMPLE_COUNT:
+            self.latency_seconds = max(self.latency_seconds, 2.5 * seconds)
+
+    def record_latency(self, seconds: float) -> None:
+        # The epochs in flight during a pause measure the pause, so one sample can at most triple the estimate.
+        self._samples.append(min(seconds, 3 * self.latency_seconds))
+        floor = self.latency_seconds if len(self._samples) < MIN_SAMPLE_COUNT else MIN_LATENCY_SECONDS
+        self.latency_seconds = max(floor, statistics.median_low(self._samples))
+
+
+class Timers:
+    """Named timers that end together."""
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._timers: dict[Hashable, tuple[float, Timer]] = {}
+        self.is_closed = False
+
+    def schedule(self, name: Hashable, delay: float, callback: Callable[[], object]) -> None:
+        """Start the timer `name`, unless it is already due earlier."""
+        deadline = self._clock.time() + delay
+        if self.is_closed or (name in self._timers and self._timers[name][0] <= deadline):
+            return
+        self.cancel(name)
+
+        def handle_expiry() -> None:
+            del self._timers[name]
+            callback()
+
+        self._timers[name] = deadline, self._clock.call_later(delay, handle_expiry)
+
+    def cancel(self, name: Hashable) -> None:
+        if name in self._timers:
+            self._timers.pop(name)[1].cancel()
+
+    def close(self) -> None:
+        self.is_closed = True
+        for name in list(self._timers):
+            self.cancel(name)

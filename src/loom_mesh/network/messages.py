@@ -1,0 +1,136 @@
+"""The messages that nodes exchange. The genesis gives their version, and transport keys are bound to it."""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+from msgspec import Meta
+
+from loom_mesh.chain.records import (
+    Aggregate,
+    Block,
+    Body,
+    Certificate,
+    Digest,
+    Index,
+    LedgerEntry,
+    Operation,
+    OptionalDigest,
+    Record,
+    Signature,
+    Statement,
+    Topic,
+)
+
+BODY_STAGE = 127
+
+
+class ItemId(Record, frozen=True):
+    """Names a Part, or with `stage == BODY_STAGE` the epoch's SignedBody."""
+
+    epoch: Index
+    stage: Index
+    group: Index = 0
+    part_index: Index = 0
+
+
+class Contribution(Record, frozen=True, tag=1):
+    """Signatures from range `index` at `level` of an aggregation tree. The bitmap starts at that range."""
+
+    topic: Topic
+    digest: OptionalDigest
+    level: Index
+    index: Index
+    aggregate: Aggregate
+
+
+class Proposal(Record, frozen=True, tag=2):
+    view: Index
+    block: Block
+    signature: Signature
+    lock: Certificate | None  # The prepare certificate of a block that is proposed again.
+
+
+class Offer(Record, frozen=True, tag=3):
+    item: ItemId
+
+
+class Request(Record, frozen=True, tag=4):
+    item: ItemId
+
+
+class Cancellation(Record, frozen=True, tag=5):
+    """Either side ends a transfer."""
+
+    item: ItemId
+
+
+class Part(Record, frozen=True, tag=6):
+    item: ItemId
+    statement: Statement
+    attestation: Aggregate
+    proof: tuple[OptionalDigest, ...]
+    slices: Annotated[tuple[bytes, ...], Meta(max_length=256)]
+
+
+class SignedBody(Record, frozen=True, tag=7):
+    item: ItemId
+    body: Body
+    signature: Signature
+
+
+class Submission(Record, frozen=True, tag=8):
+    operation: Operation
+
+
+class Poll(Record, frozen=True, tag=9):
+    """Asks for whatever the sender lacks: ledger entries, or the consensus messages of its next epoch."""
+
+    nonce: Index
+    latest_epoch: Index
+    view: Index = 0
+    has_proposal: bool = False
+    lock_view: Annotated[int, Meta(ge=-1)] = -1
+
+
+class PollReply(Record, frozen=True, tag=10):
+    nonce: Index
+    latest_epoch: Index
+    entries: tuple[LedgerEntry, ...]
+
+
+class BlobRequest(Record, frozen=True, tag=11):
+    digest: Digest
+
+
+class BlobReply(Record, frozen=True, tag=12):
+    digest: Digest
+    blob: bytes | None  # None if the sender lacks the blob or the traffic budget.
+
+
+class Keepalive(Record, frozen=True, tag=13):
+    """Opens the sender's NAT for the receiver."""
+
+
+TransferMessage: TypeAlias = Offer | Request | Cancellation | Part | SignedBody
+Message: TypeAlias = (
+    Certificate
+    | Contribution
+    | Proposal
+    | TransferMessage
+    | Submission
+    | Poll
+    | PollReply
+    | BlobRequest
+    | BlobReply
+    | Keepalive
+)
+
+_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+
+
+def decode_message(payload: bytes) -> Message | None:
+    """Return None for a malformed payload."""
+    try:
+        return _DECODER.decode(payload)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None

@@ -1,0 +1,237 @@
+"""Turns blocks of one epoch into checkpoints: gathers their data, applies the delta, compares the hash and syncs."""
+
+import functools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask
+from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
+from loom_mesh.chain.records import Block, Body, Certificate, LedgerEntry, Manifest, SliceEntry, hash_block
+from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
+from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.epoch_session import EpochSession
+from loom_mesh.gossip.timing import Timers
+from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.node.environment import Environment, JobQueue
+from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.fetcher import BlobFetcher
+
+BLOCK_BYTES = 300
+SLICE_ENTRY_BYTES = 150
+# Shares of the epoch latency for which the exchange may still deliver a block's data by itself.
+PROPOSED_GRACE = 0.25
+CERTIFIED_GRACE = 0.25
+
+BlockCallback = Callable[[Block | None], None]
+
+
+class AssembledBlock(NamedTuple):
+    block: Block
+    body: Body
+    manifest: Manifest
+    checkpoint: Checkpoint
+
+
+@dataclass
+class _Target:
+    """The one block that consensus is waiting for."""
+
+    digest: bytes
+    is_certified: bool = False
+    may_fetch: bool = False
+    is_applying: bool = False
+    callbacks: list[BlockCallback] = field(default_factory=list)
+
+
+class BlockAssembler:
+    def __init__(
+        self,
+        context: NodeContext,
+        environment: Environment,
+        parent: Tip,
+        session: EpochSession | None,
+        fetcher: BlobFetcher,
+    ) -> None:
+        self._context, self._environment, self._parent = context, environment, parent
+        self._session, self._fetcher = session, fetcher
+        self._epoch = parent.state.epoch + 1
+        self._timers = Timers(context.clock)
+        self._blobs: dict[bytes, bytes] = {}
+        self._entries: list[SliceEntry | None] = [None] * context.plan.group_count
+        self._target: _Target | None = None
+        self.assembled: AssembledBlock | None = None
+
+    def close(self) -> None:
+        self._timers.close()
+        self._fetcher.cancel_fetches(self._handle_blob)
+        self._target = self.assembled = None
+
+    def add_entry(self, entry: LedgerEntry) -> None:
+        for value in (entry.block, entry.body, entry.manifest):
+            self._add_value(value)
+
+    def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
+        self._collect_session_data()
+        body = self._session.body if self._session and view == 0 else ()
+        manifest = tuple(None if is_empty else entry for entry in self._entries)
+        block = Block(
+            epoch=self._epoch,
+            view=view,
+            parent_hash=self._parent.state.block_hash,
+            beacon_signature=self._context.key.sign_message(build_beacon_message(self._context.run_id, self._epoch)),
+            body_digest=hash_body(body),
+            slices=encode_mask(build_mask(index for index, entry in enumerate(manifest) if entry)),
+            manifest_digest=hash_manifest(manifest),
+            weights_root=b"",
+        )
+
+        def handle_result(result: AssembledBlock | None) -> None:
+            if result and not (self._target and self._target.is_certified):
+                self.assembled = result
+                on_built(result.block)
+
+        self._apply_block(block, body, manifest, handle_result)
+
+    def check_proposed_block(self, block: Block, on_checked: BlockCallback) -> None:
+        self._add_value(block)
+        self._set_target(hash_block(block)).callbacks.append(on_checked)
+        self.continue_assembly()
+
+    def fetch_certified_block(self, certificate: Certificate, on_fetched: BlockCallback) -> None:
+        target = self._set_target(certificate.digest)
+        target.is_certified = True
+        target.callbacks.append(on_fetched)
+        self._collect_session_data()
+        delay = CERTIFIED_GRACE * self._context.timing.latency_seconds if any(self._entries) else 0
+        self._timers.schedule("fetch", delay, self._allow_fetching)
+        self.continue_assembly()
+
+    def continue_assembly(self) -> None:
+        """Call when data has arrived."""
+        target = self._target
+        if target is None or target.is_applying or not target.callbacks:
+            return
+        if self.assembled and hash_block(self.assembled.block) == target.digest:
+            self._report_result(target, self.assembled.block)
+            return
+        self._collect_session_data()
+        if (encoded := self._get_blob(target.digest, BLOCK_BYTES, may_fetch=True)) is None:
+            return
+        block = msgspec.msgpack.decode(encoded, type=Block)
+        mask = decode_mask(block.slices)
+        if mask >> len(self._entries) or block.slices != encode_mask(mask):
+            self._report_result(target, None)
+        elif content := self._gather_content(target, block):
+            target.is_applying = True
+            self._apply_block(block, *content, functools.partial(self._handle_applied, target))
+        elif self._session:
+            delay = 0 if target.is_certified else PROPOSED_GRACE * self._context.timing.latency_seconds
+            self._session.exchange.pursue_delta(mask, delay)
+            if block.body_digest:
+                self._session.pursue_body(delay / 4)
+
+    def _gather_content(self, target: _Target, block: Block) -> tuple[Body, Manifest] | None:
+        """Without a certificate, only attested slices and the leader's signed body from the session qualify."""
+        plan, mask = self._context.plan, decode_mask(block.slices)
+        body: Body | None = self._session.body if self._session and block.body_digest else ()
+        if hash_body(body or ()) != block.body_digest:
+            encoded = target.is_certified and self._get_blob(block.body_digest, plan.body_bytes, target.may_fetch)
+            body = msgspec.msgpack.decode(encoded, type=Body) if encoded else None
+        manifest = tuple(entry if mask >> index & 1 else None for index, entry in enumerate(self._entries))
+        if hash_manifest(manifest) != block.manifest_digest or sum(map(bool, manifest)) != mask.bit_count():
+            size = SLICE_ENTRY_BYTES * plan.group_count
+            if not (encoded := target.is_certified and self._get_blob(block.manifest_digest, size, target.may_fetch)):
+                return None
+            manifest = msgspec.msgpack.decode(encoded, type=Manifest)
+        payloads = [
+            self._get_blob(entry.digest, plan.delta_slice_bytes, target.may_fetch) for entry in manifest if entry
+        ]
+        return None if body is None or None in payloads else (body, manifest)
+
+    def _set_target(self, digest: bytes) -> _Target:
+        if self._target is None or self._target.digest != digest:
+            self._target = _Target(digest)
+            self._fetcher.cancel_fetches(self._handle_blob)
+        return self._target
+
+    def _add_value(self, value: object) -> None:
+        blob = msgspec.msgpack.encode(value)
+        self._blobs[hash_bytes(blob)] = blob
+
+    def _collect_session_data(self) -> None:
+        for index, part in enumerate(self._session.exchange.list_delta_parts() if self._session else ()):
+            if part and self._entries[index] is None:
+                digest = hash_bytes(part.slices[0])
+                self._blobs[digest] = part.slices[0]
+                self._entries[index] = SliceEntry(digest, part.statement.contributors, part.statement.commitment)
+
+    def _get_blob(self, digest: bytes, size: int, may_fetch: bool) -> bytes | None:
+        if digest not in self._blobs:
+            if (blob := self._environment.store.read_blob(digest)) is not None:
+                self._blobs[digest] = blob
+            elif may_fetch:
+                self._fetcher.fetch_blob(digest, size, self._handle_blob)
+        return self._blobs.get(digest)
+
+    def _handle_blob(self, digest: bytes) -> None:
+        self.continue_assembly()
+
+    def _allow_fetching(self) -> None:
+        if self._target and self._target.is_certified:
+            self._target.may_fetch = True
+            self.continue_assembly()
+
+    def _apply_block(
+        self, block: Block, body: Body, manifest: Manifest, on_done: Callable[[AssembledBlock | None], None]
+    ) -> None:
+        """Compute the checkpoint and `weights_root` of `block`, and sync its data. Gives None if the write fails."""
+        context, learner, parent = self._context, self._environment.learner, self._parent.checkpoint
+        payloads = {entry.digest: self._blobs[entry.digest] for entry in manifest if entry}
+        start_time = context.clock.time()
+
+        def run_job() -> AssembledBlock | StorageError:
+            checkpoint = apply_manifest(learner, parent, block.epoch, manifest, payloads)
+            computed = replace(block, weights_root=compute_weights_root(learner, checkpoint, context.plan.chunk_bytes))
+            try:
+                records = map(msgspec.msgpack.encode, (computed, body, manifest))
+                self._environment.store.write_batch({}, [*payloads.values(), *records])
+            except StorageError as error:
+                return error
+            return AssembledBlock(computed, body, manifest, checkpoint)
+
+        def handle_result(result: AssembledBlock | StorageError) -> None:
+            if self._timers.is_closed:
+                return
+            if isinstance(result, StorageError):
+                context.report_storage_error(result)
+                on_done(None)
+            else:
+                context.record_event("applied", epoch=block.epoch, seconds=context.clock.time() - start_time)
+                on_done(result)
+
+        self._environment.jobs.submit_job(JobQueue.MERGING, run_job, handle_result)
+
+    def _handle_applied(self, target: _Target, result: AssembledBlock | None) -> None:
+        target.is_applying = False
+        if target is not self._target:
+            return
+        if result is None:
+            self._timers.schedule("storage", self._context.timing.latency_seconds / 2, self.continue_assembly)
+        elif hash_block(result.block) == target.digest:
+            self.assembled = result
+            self._report_result(target, result.block)
+        elif target.is_certified:
+            raise ChainError(self._epoch, "this machine computes other weights than the quorum; run `loom doctor`")
+        else:
+            self._report_result(target, None)
+
+    def _report_result(self, target: _Target, block: Block | None) -> None:
+        callbacks, target.callbacks = target.callbacks, []
+        for callback in callbacks:
+            callback(block)

@@ -1,0 +1,99 @@
+"""Chooses between deltas and a snapshot when the weights are behind the ledger, and back-fills skipped history."""
+
+import contextlib
+from collections.abc import Callable
+
+from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.planner import BYTES_PER_PARAMETER
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.node.environment import Environment, JobQueue
+from loom_mesh.storage.archive import RETAINED_SNAPSHOT_COUNT, Archive
+from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.downloads import SliceDownload, SnapshotDownload
+from loom_mesh.sync.fetcher import BlobFetcher
+from loom_mesh.sync.ledger import Ledger
+
+MAX_PARALLEL_FETCHES = 64
+BACKFILL_SCAN_EPOCHS = 16  # Per finalization.
+BACKFILL_KEY = "backfilled_epoch"
+
+
+class Resync:
+    def __init__(
+        self,
+        context: NodeContext,
+        environment: Environment,
+        archive: Archive,
+        ledger: Ledger,
+        fetcher: BlobFetcher,
+        on_snapshot: Callable[[Tip | None], None],
+    ) -> None:
+        """`on_snapshot` receives the downloaded snapshot, or None if the node must use deltas after all."""
+        self._context, self._environment, self._archive = context, environment, archive
+        self._ledger, self._fetcher, self._on_snapshot = ledger, fetcher, on_snapshot
+        self._slices = SliceDownload(archive, fetcher, self._handle_progress)
+        self._snapshot: SnapshotDownload | None = None
+        self._is_loading_snapshot = self._has_snapshot_failed = False
+        self._backfill = SliceDownload(archive, fetcher, lambda: None)
+        self._backfill.next_epoch = (archive.read_value(BACKFILL_KEY, int) or 0) + 1
+
+    def continue_download(self) -> bool:
+        """Request more of what the ledger is ahead by. Return whether deltas should be applied meanwhile."""
+        plan, interval = self._context.plan, self._context.config.snapshot_interval_epochs
+        tip_epoch, latest_epoch = self._context.state.epoch, self._ledger.state.epoch
+        fetch_count = min(MAX_PARALLEL_FETCHES, 1 + len(self._ledger.state.registry) // 2)
+        if self._is_loading_snapshot:
+            return False
+        if self._snapshot and latest_epoch >= self._snapshot.epoch + RETAINED_SNAPSHOT_COUNT * interval:
+            self._end_snapshot(None)  # Its holders have deleted it: this mesh cannot serve one in time.
+            return False
+        if self._snapshot is None:
+            if not self._ledger.is_caught_up and latest_epoch - tip_epoch > 2:
+                return False  # The length of the gap decides, and it is not known yet.
+            snapshot_epoch = latest_epoch - latest_epoch % interval
+            delta_bytes = (snapshot_epoch - tip_epoch) * plan.group_count * plan.delta_slice_bytes
+            model_bytes = BYTES_PER_PARAMETER * self._context.rules.genesis.config.model.parameter_count
+            if delta_bytes <= model_bytes or self._has_snapshot_failed:
+                self._slices.next_epoch = max(self._slices.next_epoch, tip_epoch + 2)
+                self._slices.request_slices(latest_epoch, fetch_count)
+                return True
+            self._snapshot = SnapshotDownload(self._archive, self._fetcher, snapshot_epoch, self._handle_progress)
+        snapshot = self._snapshot
+        snapshot.request_chunks(fetch_count)
+        if snapshot.is_complete():
+            self._is_loading_snapshot = True
+            self._environment.jobs.submit_job(
+                JobQueue.SNAPSHOT, lambda: self._load_snapshot(snapshot.epoch), self._end_snapshot
+            )
+        return False
+
+    def backfill_history(self) -> None:
+        """Fetch one slice that a snapshot skipped, so that old epochs outlive the nodes that finalized them."""
+        epoch = self._context.state.epoch
+        self._backfill.request_slices(min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS), 1)
+        if epoch % self._context.config.snapshot_interval_epochs == 0:
+            with contextlib.suppress(StorageError):
+                self._archive.write_values({BACKFILL_KEY: self._backfill.get_complete_epoch()})
+
+    def _handle_progress(self) -> None:
+        if self._ledger.state.epoch > self._context.state.epoch:
+            # The download counts against the epochs that it covers, not against the current window.
+            self._context.transport.start_window()
+            self.continue_download()
+
+    def _load_snapshot(self, epoch: int) -> Tip | None:
+        try:
+            tip = self._archive.read_snapshot(self._environment.learner, epoch)
+            self._archive.write_snapshot(self._environment.learner, tip)
+        except (ChainError, StorageError):
+            return None
+        return tip
+
+    def _end_snapshot(self, tip: Tip | None) -> None:
+        if self._snapshot:
+            self._snapshot.cancel()
+            with contextlib.suppress(StorageError):
+                self._archive.store.delete_blobs(self._snapshot.stored_digests)
+        self._snapshot, self._is_loading_snapshot, self._has_snapshot_failed = None, False, tip is None
+        self._on_snapshot(tip)

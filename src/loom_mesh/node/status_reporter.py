@@ -1,0 +1,123 @@
+"""Explains a node's state: its phase, why finalization stalls, and why work earned no credit."""
+
+from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
+from loom_mesh.chain.state import MergedEpoch
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.consensus.hotstuff import Consensus
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.node.environment import NodeSettings
+from loom_mesh.node.status import NodeStatus, Phase
+from loom_mesh.node.vote_store import VoteStore
+from loom_mesh.sync.ledger import Ledger
+
+STALL_LATENCY_SHARE = 1.5
+
+
+class StatusReporter:
+    def __init__(self, context: NodeContext, settings: NodeSettings, ledger: Ledger, votes: VoteStore) -> None:
+        self._context, self._settings, self._ledger, self._votes = context, settings, ledger, votes
+        self._tasks: dict[int, bool] = {}  # By epoch: whether the task was finished before the epoch was finalized.
+        self._sync_start = context.clock.time(), context.state.epoch
+
+    def record_task(self, epoch: int) -> None:
+        self._tasks[epoch] = epoch > self._context.state.epoch
+
+    def handle_finalization(self) -> None:
+        tip_epoch = self._context.state.epoch
+        self._tasks = {epoch: value for epoch, value in self._tasks.items() if tip_epoch - epoch < RECENT_EPOCH_COUNT}
+        if self._ledger.state.epoch == tip_epoch:
+            self._sync_start = self._context.clock.time(), tip_epoch
+
+    def build_status(
+        self, consensus: Consensus | None, is_training: bool, idle_seconds: float, payload_bytes: int
+    ) -> NodeStatus:
+        context, state, node_id = self._context, self._context.state, self._context.node_id
+        view = consensus.log.view if consensus else 0
+        target_epoch = max(self._ledger.state.epoch, self._ledger.reported_epoch)
+        phase = self._get_phase(consensus, is_training)
+        synced_count, sync_seconds = state.epoch - self._sync_start[1], context.clock.time() - self._sync_start[0]
+        has_eta = phase == "syncing" and synced_count > 0
+        settled = [
+            merged
+            for merged in state.recent
+            if state.epoch - merged.assignment.epoch > context.config.pipeline_depth + 1
+        ]
+        refusals = {merged.assignment.epoch: self._explain_refusal(merged) for merged in settled}
+        return NodeStatus(
+            name=self._settings.name if node_id is None else state.accounts[node_id].identity.name,
+            node_id=node_id,
+            run_id=context.run_id.hex(),
+            phase=phase,
+            finalized_epoch=state.epoch,
+            finalized_hash=state.block_hash.hex(),
+            is_caught_up=phase != "syncing",
+            is_registered=node_id in state.registry,
+            registry_size=len(state.registry),
+            group=state.assignments[0].era.find_group(node_id),
+            view=view,
+            leader_id=state.assignments[0].get_leader(view),
+            votes_held=consensus.count_votes() if consensus else 0,
+            votes_needed=compute_quorum(len(state.registry)),
+            stall_reason=self._explain_stall(phase, consensus, idle_seconds),
+            seconds_since_finalization=idle_seconds,
+            sync_target_epoch=target_epoch,
+            sync_eta_seconds=(target_epoch - state.epoch) * sync_seconds / synced_count if has_eta else None,
+            epoch_traffic_bytes=context.transport.get_window_bytes(),
+            traffic_cap_bytes=context.plan.traffic_cap_bytes,
+            sent_bytes=context.transport.sent_bytes,
+            received_bytes=context.transport.received_bytes,
+            payload_bytes=payload_bytes,
+            credit=0 if node_id is None else state.credits[node_id],
+            credit_refusals={epoch: reason for epoch, reason in refusals.items() if reason},
+            pending_audit_count=len(state.audits.pending),
+            audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
+        )
+
+    def _get_phase(self, consensus: Consensus | None, is_training: bool) -> Phase:
+        state, node_id = self._context.state, self._context.node_id
+        if state.epoch == self._context.config.final_epoch:
+            return "finished"
+        if node_id in state.banned:
+            return "banned"
+        if consensus is None or not self._ledger.is_caught_up:
+            return "syncing"
+        if node_id not in state.registry:
+            return "registering"
+        return "training" if is_training else "voting" if consensus.has_proposal() else "exchanging"
+
+    def _explain_stall(self, phase: Phase, consensus: Consensus | None, idle_seconds: float) -> str | None:
+        context = self._context
+        if context.storage_error:
+            return f"a write to the data directory failed: {context.storage_error}"
+        if phase == "registering" and context.node_id is None and self._settings.ticket is None:
+            return "this key is not in the registry and has no ticket, so the node only observes"
+        if phase == "finished" or idle_seconds < STALL_LATENCY_SHARE * context.timing.latency_seconds:
+            return None
+        if context.transport.received_bytes == 0:
+            return "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked"
+        if consensus is None or phase == "syncing":
+            return f"waiting for peers to supply or confirm the chain after epoch {context.state.epoch}"
+        epoch, view = consensus.log.epoch, consensus.log.view
+        if consensus.commit_certificate:
+            return f"epoch {epoch} is finalized; waiting for peers to supply its delta"
+        if not self._votes.may_sign(epoch):
+            return f"the vote log was lost, so this node abstains until the others finalize epoch {epoch}"
+        missing = "quorum" if consensus.has_proposal() else "proposal, and no quorum for the next view,"
+        return f"no {missing} in view {view} of epoch {epoch}: {consensus.quorum} nodes must be reachable"
+
+    def _explain_refusal(self, merged: MergedEpoch) -> str | None:
+        node_id, era, epoch = self._context.node_id, merged.assignment.era, merged.assignment.epoch
+        if node_id in self._context.state.banned:
+            return "this node is banned"
+        if node_id is None or (group := era.find_group(node_id)) is None:
+            return "this node registered after the groups were drawn; it gets a group in the next era"
+        if decode_mask(merged.credited[group]) >> era.groups[group].index(node_id) & 1:
+            return None
+        if merged.commitments[group] is None:
+            return f"the update of group {group} was not merged"
+        if epoch not in self._tasks:
+            return "this node did not run the task: it was offline, behind, or recomputing its group's residual"
+        if not self._tasks[epoch]:
+            return "the task was finished after the epoch had been finalized"
+        return "no receipt that lists this node has reached the chain"

@@ -1,0 +1,128 @@
+"""Runs this node's tasks in order, and recomputes its group's residual after it has missed some."""
+
+import itertools
+import threading
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from loom_mesh.chain.checkpoints import Tip, create_task
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.learning.interface import Residual, TaskCancelledError, Update
+from loom_mesh.node.environment import Environment, JobQueue
+from loom_mesh.storage.archive import Archive
+
+
+class _Step(NamedTuple):
+    era_start_epoch: int
+    epoch: int
+    group: int
+
+
+class Trainer:
+    def __init__(
+        self,
+        context: NodeContext,
+        environment: Environment,
+        archive: Archive,
+        is_base_current: Callable[[int], bool],
+        on_update: Callable[[int, int, Update], None],
+    ) -> None:
+        """`on_update` receives the epoch, group and update of each task that was started before its finalization."""
+        self._context, self._environment, self._archive = context, environment, archive
+        self._is_base_current, self._on_update = is_base_current, on_update
+        self._tips: dict[int, Tip] = {}
+        self._history: tuple[int, Iterator[Tip]] | None = None  # Yields old tips from the given epoch on.
+        self._finished = _Step(0, 0, 0)
+        self._residual: Residual | None = None
+        self._running: _Step | None = None
+        self._cancellation = threading.Event()
+        self._task_seconds = 0.0
+        self._is_stopped = False
+
+    def stop(self) -> None:
+        self._is_stopped = True
+        self._cancellation.set()
+
+    def is_training(self, epoch: int) -> bool:
+        return self._running is not None and self._context.state.epoch < self._running.epoch <= epoch
+
+    def add_tip(self, tip: Tip) -> None:
+        first_epoch = tip.state.epoch + 1 - self._context.config.pipeline_depth
+        self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= first_epoch}
+        self._tips[tip.state.epoch] = tip
+        if self._running and self._running.era_start_epoch < tip.state.assignments[0].era.start_epoch:
+            self._cancellation.set()
+
+    def start_next_task(self) -> None:
+        context = self._context
+        if self._is_stopped or self._running or (step := self._select_step()) is None:
+            return
+        base_epoch = max(0, step.epoch - context.config.pipeline_depth)
+        is_replay = step.epoch <= context.state.epoch
+        if not is_replay and not self._is_base_current(base_epoch):
+            return
+        if step.era_start_epoch != self._finished.era_start_epoch:
+            self._finished, self._residual = _Step(step.era_start_epoch, step.epoch - 1, step.group), None
+        if not is_replay:
+            context.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
+        self._running = step
+        self._cancellation.clear()
+        tip, residual, start_time = self._tips.get(base_epoch), self._residual, context.clock.time()
+        if tip:
+            self._history = None
+
+        def run_job() -> Update | None:
+            try:
+                base = tip or self._read_old_tip(base_epoch)
+                task = create_task(base.state, step.epoch, step.group, self._cancellation.is_set)
+                return self._environment.learner.compute_update(base.checkpoint, task, residual)
+            except (TaskCancelledError, ChainError):
+                self._history = None
+                return None
+
+        def handle_result(update: Update | None) -> None:
+            self._running = None
+            if update:
+                self._task_seconds = context.clock.time() - start_time
+                self._finished, self._residual = step, update.residual
+                self._report_update(step, update, is_replay)
+            if update or self._cancellation.is_set():
+                self.start_next_task()
+
+        self._environment.jobs.submit_job(JobQueue.TRAINING, run_job, handle_result)
+
+    def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
+        context, seconds = self._context, self._task_seconds
+        context.timing.record_training(seconds)
+        if is_replay:
+            context.record_event("residual_replayed", epoch=step.epoch)
+            return
+        in_time = step.epoch > context.state.epoch
+        context.record_event("task_finished", epoch=step.epoch, group=step.group, seconds=seconds, in_time=in_time)
+        self._on_update(step.epoch, step.group, update)
+
+    def _select_step(self) -> _Step | None:
+        """Return the next task towards the first open epoch that this node can still contribute to."""
+        context, config = self._context, self._context.config
+        spare_seconds = context.timing.latency_seconds / config.pipeline_depth - self._task_seconds
+        last_era = context.state.assignments[-1].era
+        for assignment in context.state.assignments:
+            era, group = assignment.era, assignment.era.find_group(context.node_id)
+            if group is None or not self._finished.epoch < assignment.epoch <= (config.final_epoch or assignment.epoch):
+                continue
+            epoch = max(era.start_epoch, self._finished.epoch + 1)
+            is_last_era = era.start_epoch == last_era.start_epoch
+            end_epoch = era.start_epoch + config.era_epochs if is_last_era else last_era.start_epoch
+            backlog_seconds = (assignment.epoch - epoch) * self._task_seconds
+            remaining_count = max(0, end_epoch - config.pipeline_depth - assignment.epoch)
+            if epoch == assignment.epoch or backlog_seconds < remaining_count * spare_seconds:
+                return _Step(era.start_epoch, epoch, group)
+        return None
+
+    def _read_old_tip(self, epoch: int) -> Tip:
+        if self._history is None or self._history[0] > epoch:
+            self._history = epoch, self._archive.iterate_tips(self._environment.learner, epoch)
+        next_epoch, tips = self._history
+        self._history = epoch + 1, tips
+        return next(itertools.islice(tips, epoch - next_epoch, None))

@@ -1,0 +1,52 @@
+"""The durable vote log, and the rule for a node whose log is lost or older than the chain's record of its votes.
+
+Such a node may already have voted in the epoch in progress, so it signs nothing until that epoch is finalized.
+"""
+
+from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.state import ChainState
+from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.storage.archive import Archive
+
+LOG_KEY = "vote_log"
+
+
+class VoteStore:
+    """Methods that write raise StorageError."""
+
+    def __init__(self, archive: Archive, transport_key: bytes) -> None:
+        self._archive, self._transport_key = archive, transport_key
+        self._log = archive.read_value(LOG_KEY, VoteLog)
+        self._first_signable_epoch: int | None = None  # None until the node has caught up.
+
+    def get_log(self, epoch: int) -> VoteLog:
+        return self._log if self._log and self._log.epoch == epoch else VoteLog(epoch)
+
+    def may_sign(self, epoch: int) -> bool:
+        return self._first_signable_epoch is not None and epoch >= self._first_signable_epoch
+
+    def write_log(self, log: VoteLog) -> None:
+        if log != self._log:
+            self._archive.write_values({LOG_KEY: log})
+            self._log = log
+
+    def inspect_entry(self, parent: ChainState, entry: LedgerEntry) -> None:
+        """Discard the log if `entry` holds a vote of this node that the log lacks."""
+        node_id = parent.find_node_id(self._transport_key)
+        if self._log and self._log.epoch < entry.block.epoch and node_id in parent.registry:
+            signers = decode_mask(entry.certificate.aggregate.signers)
+            if signers >> parent.registry.index(node_id) & 1:
+                self._first_signable_epoch = None
+                self._archive.write_values({LOG_KEY: None})
+                self._log = None
+
+    def handle_caught_up(self, mesh_epoch: int, has_account: bool) -> None:
+        """`mesh_epoch` is the latest finalized epoch that peers have just reported."""
+        if self._first_signable_epoch is not None:
+            return
+        if self._log is None:
+            # An empty disk in epoch 1 cannot be told from a first start.
+            may_have_voted = has_account and mesh_epoch > 0
+            self.write_log(VoteLog(mesh_epoch + 1 + may_have_voted))
+        self._first_signable_epoch = self._log.epoch if self._log else None

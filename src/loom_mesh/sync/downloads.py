@@ -1,0 +1,74 @@
+"""Bulk downloads for a node that is behind: the slices of many epochs, or a snapshot. Both resume from the store."""
+
+from collections.abc import Callable
+
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.crypto.blob_tree import parse_index_blob
+from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.fetcher import BlobFetcher
+
+
+class SliceDownload:
+    """Fetches the missing slices of stored entries in epoch order."""
+
+    def __init__(self, archive: Archive, fetcher: BlobFetcher, on_progress: Callable[[], None]) -> None:
+        self._archive, self._fetcher, self._on_progress = archive, fetcher, on_progress
+        self._pending: dict[bytes, int] = {}
+        self.next_epoch = 1
+
+    def get_complete_epoch(self) -> int:
+        """Return the epoch up to which every requested slice is stored."""
+        return min(self._pending.values(), default=self.next_epoch) - 1
+
+    def request_slices(self, last_epoch: int, max_pending_count: int) -> None:
+        size = self._archive.rules.genesis.plan.delta_slice_bytes
+        while self.next_epoch <= last_epoch:
+            try:
+                manifest = self._archive.read_entry(self.next_epoch).manifest
+            except ChainError:
+                manifest = ()
+            for entry in filter(None, manifest):
+                if entry.digest not in self._pending and self._archive.store.read_blob(entry.digest) is None:
+                    if len(self._pending) >= max_pending_count:
+                        return
+                    self._pending[entry.digest] = self.next_epoch
+                    self._fetcher.fetch_blob(entry.digest, size, self._handle_blob)
+            self.next_epoch += 1
+
+    def _handle_blob(self, digest: bytes) -> None:
+        del self._pending[digest]
+        self._on_progress()
+
+
+class SnapshotDownload:
+    """Fetches the blob tree under the `weights_root` of a finalized block."""
+
+    def __init__(self, archive: Archive, fetcher: BlobFetcher, epoch: int, on_progress: Callable[[], None]) -> None:
+        self._archive, self._fetcher, self._on_progress = archive, fetcher, on_progress
+        self._queue = [(archive.read_entry(epoch).block.weights_root, False)]  # Digest, and whether it is a leaf.
+        self._pending: dict[bytes, bool] = {}
+        self.epoch = epoch
+        self.stored_digests: list[bytes] = []
+
+    def is_complete(self) -> bool:
+        return not self._queue and not self._pending
+
+    def cancel(self) -> None:
+        self._fetcher.cancel_fetches(self._handle_blob)
+
+    def request_chunks(self, max_pending_count: int) -> None:
+        while self._queue and len(self._pending) < max_pending_count:
+            digest, is_leaf = self._queue.pop()
+            blob = self._archive.store.read_blob(digest)
+            if blob is None:
+                self._pending[digest] = is_leaf
+                self._fetcher.fetch_blob(digest, self._archive.rules.genesis.plan.chunk_bytes, self._handle_blob)
+                continue
+            self.stored_digests.append(digest)
+            if not is_leaf:
+                has_leaves, children = parse_index_blob(blob)
+                self._queue += [(child, has_leaves) for child in children]
+
+    def _handle_blob(self, digest: bytes) -> None:
+        self._queue.append((digest, self._pending.pop(digest)))
+        self._on_progress()
