@@ -8,7 +8,6 @@ from urllib.parse import quote, urlsplit
 
 import msgspec
 
-DEFAULT_API_PORT = 8470
 DEFAULT_TIMEOUT_SECONDS = 30.0
 MAX_JSON_BYTES = 32 << 20
 _READ_CHUNK_BYTES = 2**20

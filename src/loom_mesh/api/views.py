@@ -5,7 +5,8 @@ import heapq
 import msgspec
 from msgspec import Struct
 
-from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.audit.merges import list_merged_groups
+from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
@@ -50,14 +51,12 @@ class CreditsView(Struct, frozen=True):
 def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
     block, aggregate = entry.block, entry.certificate.aggregate
     signer_count = decode_mask(aggregate.signers).bit_count()
-    groups = range(len(entry.manifest))
-    contributors = [select_members(decode_mask(item.contributors), groups) for item in entry.manifest if item]
     return CheckpointView(
         epoch=block.epoch,
         hash=hash_block(block).hex(),
         parent=block.parent_hash.hex(),
         weights_root=block.weights_root.hex(),
-        merged_groups=tuple(sorted(set().union(*contributors))),
+        merged_groups=list_merged_groups(entry.manifest),
         slice_digests=tuple(item.digest.hex() if item else None for item in entry.manifest),
         certificate=CertificateView(
             entry.certificate.topic.index, signer_count, aggregate.signers.hex(), aggregate.signature.hex()

@@ -2,8 +2,16 @@
 
 from collections.abc import Mapping, Sequence
 
+from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.records import Manifest
 from loom_mesh.chain.topology import list_partners
 from loom_mesh.learning.interface import Learner, WeightedSlice
+
+
+def list_merged_groups(manifest: Manifest) -> tuple[int, ...]:
+    """Return the groups that contribute to at least one slice."""
+    masks = {decode_mask(item.contributors) for item in manifest if item}
+    return tuple(group for group in range(len(manifest)) if any(mask >> group & 1 for mask in masks))
 
 
 def recompute_slice(

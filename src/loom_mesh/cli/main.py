@@ -11,7 +11,7 @@ COMMANDS = {
     "demo": "train on a local mesh with hostile nodes and a crash, then verify the chain",
     "data": "prepare training data",
     "plan": "print the groups, byte budget, forgery bound and resource needs of a configuration",
-    "keygen": "create a node identity or an admission key",
+    "keygen": "create a node identity",
     "init": "create the genesis of a run",
     "admit": "create an admission ticket for a volunteer",
     "doctor": "check this machine before it joins a run",

@@ -1,0 +1,65 @@
+"""Sign a volunteer's key into a run. The ticket file also holds the genesis, a recent hash and current peers."""
+
+import argparse
+
+from loom_mesh.audit.ledger import iterate_ledger
+from loom_mesh.chain.genesis import Genesis, Member, create_ticket
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.files import read_json, write_json
+from loom_mesh.cli.formatting import print_fields
+from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
+from loom_mesh.cli.node_files import PeerList, TicketFile
+from loom_mesh.cli.options import parse_path
+from loom_mesh.cli.sources import open_source
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.node.key_file import read_key_file
+
+MAX_TICKET_PEER_COUNT = 64
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "members",
+        type=parse_path,
+        nargs="+",
+        metavar="MEMBER",
+        help="file from `loom keygen`; the ticket for NAME.json is written beside it as NAME.ticket.json",
+    )
+    parser.add_argument(
+        "--source",
+        metavar="SOURCE",
+        help="a node's URL or data directory, for the recent hash and peers (default: those of the genesis)",
+    )
+    parser.add_argument(
+        "--run-directory", type=parse_path, default=".", metavar="DIR", help="output of `loom init` (default: .)"
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    genesis = read_json(arguments.run_directory / GENESIS_FILE_NAME, Genesis)
+    key_path = arguments.run_directory / ADMISSION_KEY_FILE_NAME
+    key = NodeKey(read_key_file(key_path)) if key_path.exists() else None
+    if key is None or key.public_key != genesis.admission_key:
+        raise ValueError(f"{key_path} is missing or is not the admission key of run {genesis.run_id.hex()}")
+    members = {path: read_json(path, Member) for path in arguments.members}
+    state = _read_latest_state(genesis, arguments.source)
+    relays = [state.accounts[node_id] for node_id in state.assignments[0].relays[:MAX_TICKET_PEER_COUNT]]
+    peers = PeerList(tuple((relay.identity.transport_key, relay.address) for relay in relays if relay.address))
+    fields = [("Trusted epoch", f"{state.epoch}, hash {state.block_hash.hex()}"), ("Peers", str(len(peers.entries)))]
+    for path, member in members.items():
+        ticket = create_ticket(genesis.run_id, key, member.identity.public_key, state.epoch, state.block_hash)
+        ticket_path = path.with_suffix(".ticket.json")
+        write_json(ticket_path, TicketFile(ticket, peers, genesis))
+        fields.append(("Ticket", f"{ticket_path} (send it to {member.identity.name})"))
+    print_fields(fields)
+    return 0
+
+
+def _read_latest_state(genesis: Genesis, location: str | None) -> ChainState:
+    latest_state = ChainRules(genesis).create_initial_state()
+    if location:
+        with open_source(location, genesis.run_id.hex()) as source:
+            for _, state in iterate_ledger(source, source.read_latest_epoch()):
+                latest_state = state
+    return latest_state

@@ -1,0 +1,44 @@
+"""Text for the terminal."""
+
+from collections.abc import Iterable
+
+from loom_mesh.network.interface import Address
+
+
+def format_bytes(byte_count: float) -> str:
+    return _format_decimal(byte_count, "B")
+
+
+def format_rate(bytes_per_second: float) -> str:
+    return _format_decimal(8 * bytes_per_second, "bit/s")
+
+
+def format_duration(seconds: float) -> str:
+    for unit_seconds, unit in ((86_400, "days"), (3600, "h"), (60, "min")):
+        if seconds >= 2 * unit_seconds:
+            return f"{seconds / unit_seconds:.1f} {unit}"
+    return f"{seconds:.1f} s"
+
+
+def format_address(address: Address) -> str:
+    host, port = address
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def escape_text(text: str) -> str:
+    """Escape control characters, so that text from a peer cannot control the terminal."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+
+
+def print_fields(fields: Iterable[tuple[str, object]]) -> None:
+    rows = list(fields)
+    width = max(len(label) for label, _ in rows)
+    for label, value in rows:
+        print(escape_text(f"{label:<{width}}  {value}").rstrip(), flush=True)
+
+
+def _format_decimal(value: float, unit: str) -> str:
+    for scale, prefix in ((1e12, "T"), (1e9, "G"), (1e6, "M"), (1e3, "k")):
+        if value >= scale:
+            return f"{value / scale:.1f} {prefix}{unit}"
+    return f"{value:.0f} {unit}"

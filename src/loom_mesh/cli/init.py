@@ -1,0 +1,67 @@
+"""Create a run's genesis and admission key from a TOML configuration and the first nodes' member files."""
+
+import argparse
+import secrets
+
+import msgspec
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.genesis import Member, create_genesis
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.cli.files import read_json, read_toml, write_json
+from loom_mesh.cli.formatting import format_address, print_fields
+from loom_mesh.cli.options import parse_path
+from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
+from loom_mesh.learning.data.dataset import open_dataset, pin_data_config
+from loom_mesh.node.key_file import create_key_file, read_key_file
+
+GENESIS_FILE_NAME = "genesis.json"
+ADMISSION_KEY_FILE_NAME = "admission.key"
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("config", type=parse_path, metavar="CONFIG", help="the run's settings, in TOML")
+    parser.add_argument("members", type=parse_path, nargs="+", metavar="MEMBER", help="file from `loom keygen`")
+    parser.add_argument(
+        "--output-directory",
+        type=parse_path,
+        default=".",
+        metavar="DIR",
+        help=f"receives {GENESIS_FILE_NAME} and {ADMISSION_KEY_FILE_NAME}; an existing key is reused (default: .)",
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    genesis_path = arguments.output_directory / GENESIS_FILE_NAME
+    key_path = arguments.output_directory / ADMISSION_KEY_FILE_NAME
+    if genesis_path.exists():
+        raise FileExistsError(f"{genesis_path} already exists; select another --output-directory for a new run")
+    config = read_toml(arguments.config, RunConfig)
+    members = [read_json(path, Member) for path in arguments.members]
+    _check_distinct_addresses(members)
+    config = msgspec.structs.replace(config, data=pin_data_config(config.data))
+    # Data that does not fit the model must fail here, not on every node.
+    open_dataset(config.data, config.model.vocabulary_size).sample_batch(b"", 1, config.model.sequence_length)
+
+    secret = read_key_file(key_path) if key_path.exists() else secrets.token_bytes(SECRET_BYTES)
+    genesis = create_genesis(config, NodeKey(secret).public_key, members, secrets.token_bytes(SECRET_BYTES))
+    if not key_path.exists():
+        create_key_file(key_path, secret)
+    write_json(genesis_path, genesis)
+    print_fields(
+        [
+            ("Run id", genesis.run_id.hex()),
+            ("Members", f"{len(members)}; finalization needs {compute_quorum(len(members))} of them running"),
+            ("Genesis", f"{genesis_path} (public; copy it to every member)"),
+            ("Admission key", f"{key_path} (secret; back it up and keep it off the nodes)"),
+        ]
+    )
+    return 0
+
+
+def _check_distinct_addresses(members: list[Member]) -> None:
+    owners = {member.address: member.identity for member in members}
+    for member in members:
+        if member.address and (owner := owners[member.address]) != member.identity:
+            address = format_address(member.address)
+            raise ValueError(f"members {member.identity.name!r} and {owner.name!r} both have {address=}")

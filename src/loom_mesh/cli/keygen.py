@@ -1,0 +1,47 @@
+"""Create a node's secret key, and the public member file to send to the run's operator."""
+
+import argparse
+import secrets
+
+from loom_mesh.chain.genesis import create_member
+from loom_mesh.cli.files import write_json
+from loom_mesh.cli.formatting import format_address, print_fields
+from loom_mesh.cli.node_files import get_member_path, parse_advertised_address
+from loom_mesh.cli.options import add_data_directory_option
+from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.key_file import create_key_file, read_key_file
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--name", help="public name, up to 32 characters (default: derived from the key)")
+    parser.add_argument(
+        "--advertise",
+        type=parse_advertised_address,
+        metavar="HOST:PORT",
+        help="UDP address at which peers reach this node (default: none, an outbound-only node)",
+    )
+    parser.add_argument("--reuse-key", action="store_true", help="keep the existing key and rewrite the member file")
+    add_data_directory_option(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    directory = DataDirectory(arguments.data_directory.absolute())
+    secret = read_key_file(directory.key_path) if arguments.reuse_key else secrets.token_bytes(SECRET_BYTES)
+    key = NodeKey(secret)
+    member = create_member(key, arguments.name or f"node-{key.transport_key[:4].hex()}", arguments.advertise)
+    if not arguments.reuse_key:
+        try:
+            create_key_file(directory.key_path, secret)
+        except FileExistsError as error:
+            raise FileExistsError(f"{error}. Pass --reuse-key or another --data-directory") from None
+    write_json(get_member_path(directory), member)
+    print_fields(
+        [
+            ("Name", member.identity.name),
+            ("Address", format_address(member.address) if member.address else "none (outbound-only)"),
+            ("Secret key", f"{directory.key_path} (back it up; it cannot be recovered)"),
+            ("Member file", f"{get_member_path(directory)} (public; send it to the operator)"),
+        ]
+    )
+    return 0

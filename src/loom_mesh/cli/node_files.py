@@ -1,0 +1,161 @@
+"""The ticket file, and the options and files from which `loom node` and `loom doctor` learn a node's run."""
+
+import argparse
+import ipaddress
+import re
+import socket
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from loom_mesh.chain.genesis import Genesis, Member, Ticket, build_admission_message, is_valid_address
+from loom_mesh.chain.records import Digest, NodeAddress
+from loom_mesh.cli.files import read_json, write_json
+from loom_mesh.cli.formatting import format_address
+from loom_mesh.cli.options import add_data_directory_option, parse_address, parse_path
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.network.interface import Address, Peer
+from loom_mesh.node.data_directory import DataDirectory
+
+
+class PeerList(Struct, frozen=True, forbid_unknown_fields=True):
+    entries: tuple[tuple[Digest, NodeAddress], ...] = ()  # Transport key and address.
+    version: Literal[1] = 1
+
+
+class TicketFile(Struct, frozen=True, forbid_unknown_fields=True):
+    """All that a volunteer needs to join, besides the key. It holds no secret."""
+
+    ticket: Ticket
+    peers: PeerList
+    genesis: Genesis
+    version: Literal[1] = 1
+
+
+class RunFiles(NamedTuple):
+    genesis: Genesis
+    ticket: Ticket | None
+    peers: PeerList
+
+
+def add_node_options(parser: argparse.ArgumentParser) -> None:
+    run_options = parser.add_mutually_exclusive_group()
+    run_options.add_argument("--ticket", type=parse_path, metavar="FILE", help="first start of an admitted volunteer")
+    run_options.add_argument("--genesis", type=parse_path, metavar="FILE", help="first start of a genesis member")
+    add_data_directory_option(parser)
+    parser.add_argument(
+        "--listen",
+        type=parse_address,
+        metavar="HOST:PORT",
+        help="local UDP address (default: all interfaces, at the advertised port or else at a free one)",
+    )
+    address_options = parser.add_mutually_exclusive_group()
+    address_options.add_argument(
+        "--advertise",
+        type=parse_advertised_address,
+        metavar="HOST:PORT",
+        help="UDP address at which peers reach this node (default: the one given to `loom keygen`)",
+    )
+    address_options.add_argument("--outbound-only", action="store_true", help="advertise no address, as behind NAT")
+
+
+def parse_advertised_address(text: str) -> Address:
+    address = parse_address(text)
+    if not is_valid_address(address) or address[1] == 0:
+        raise argparse.ArgumentTypeError(f"peers cannot send to {text!r}; expected a unicast host and a port above 0")
+    return address
+
+
+def get_member_path(directory: DataDirectory) -> Path:
+    return directory.path / "member.json"
+
+
+def read_member(directory: DataDirectory, key: NodeKey) -> Member:
+    path = get_member_path(directory)
+    member = read_json(path, Member) if path.exists() else None
+    if member is None or member.identity.public_key != key.public_key:
+        raise ValueError(f"{path} is missing or belongs to another key; recreate it with `loom keygen --reuse-key`")
+    return member
+
+
+def select_addresses(arguments: argparse.Namespace, member: Member | None) -> tuple[Address, Address | None]:
+    """Return the listen address and the advertised one."""
+    advertised = None if arguments.outbound_only else arguments.advertise or (member.address if member else None)
+    if arguments.listen:
+        return arguments.listen, advertised
+    if advertised and ipaddress.ip_address(advertised[0]).is_loopback:
+        return advertised, advertised
+    return ("::" if socket.has_dualstack_ipv6() else "0.0.0.0", advertised[1] if advertised else 0), advertised
+
+
+def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> RunFiles | None:
+    """Return the run that the options name, else the one in `directory`, else None."""
+    stored_genesis = read_json(directory.genesis_path, Genesis) if directory.genesis_path.exists() else None
+    if arguments.ticket:
+        ticket_file = read_json(arguments.ticket, TicketFile)
+        files = RunFiles(ticket_file.genesis, ticket_file.ticket, ticket_file.peers)
+    elif genesis := read_json(arguments.genesis, Genesis) if arguments.genesis else stored_genesis:
+        ticket = read_json(directory.ticket_path, Ticket) if directory.ticket_path.exists() else None
+        peers_path = _get_peers_path(directory)
+        files = RunFiles(genesis, ticket, read_json(peers_path, PeerList) if peers_path.exists() else PeerList())
+    else:
+        return None
+    if stored_genesis and stored_genesis.run_id != files.genesis.run_id:
+        raise ValueError(
+            f"{directory.path} holds run {stored_genesis.run_id.hex()}, but {arguments.ticket or arguments.genesis} "
+            f"is for run {files.genesis.run_id.hex()}; use another --data-directory"
+        )
+    return files
+
+
+def check_admission(files: RunFiles, key: NodeKey) -> None:
+    """Raise ValueError unless the genesis or the ticket admits `key`."""
+    genesis, ticket = files.genesis, files.ticket
+    if ticket is None:
+        if all(member.identity.public_key != key.public_key for member in genesis.members):
+            raise ValueError("this node's key is not in the genesis; get a ticket from the operator and pass --ticket")
+    elif ticket.run_id != genesis.run_id:
+        raise ValueError(f"ticket.run_id={ticket.run_id.hex()} differs from the genesis hash {genesis.run_id.hex()}")
+    elif ticket.public_key != key.public_key:
+        raise ValueError(
+            f"ticket.public_key={ticket.public_key[:8].hex()}... differs from this node's {key.public_key[:8].hex()}"
+            "...; check --data-directory, or get a ticket for this node's member.json"
+        )
+    elif not key.scheme.verify_signature(
+        [genesis.admission_key], build_admission_message(genesis.run_id, key.public_key), ticket.admission
+    ):
+        raise ValueError("ticket.admission is not a signature of the run's admission key; get a new ticket")
+
+
+def store_run_files(files: RunFiles, directory: DataDirectory) -> None:
+    write_json(directory.genesis_path, files.genesis)
+    if files.ticket:
+        write_json(directory.ticket_path, files.ticket)
+        write_json(_get_peers_path(directory), files.peers)
+
+
+def parse_peer(text: str) -> tuple[bytes | None, Address]:
+    key, separator, address = text.rpartition("@")
+    if separator and not re.fullmatch("[0-9a-fA-F]{64}", key):
+        raise argparse.ArgumentTypeError(f"the transport key {key!r} is not 64 hexadecimal digits")
+    return bytes.fromhex(key) or None, parse_advertised_address(address)
+
+
+def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, Address]]) -> tuple[Peer, ...]:
+    """Return `named_peers`, with missing transport keys looked up by address, followed by the ticket's peers."""
+    known_keys = {member.address: member.identity.transport_key for member in files.genesis.members}
+    known_keys |= {address: key for key, address in files.peers.entries}
+    peers = []
+    for key, address in [*named_peers, *files.peers.entries]:
+        if key is None and address not in known_keys:
+            raise ValueError(
+                f"peer={format_address(address)} is in neither the ticket nor the genesis, so its key is unknown; "
+                "pass KEY@HOST:PORT, which that node prints when it starts"
+            )
+        peers.append(Peer(key or known_keys[address], address))
+    return tuple(peer for peer in dict.fromkeys(peers) if is_valid_address(peer.address))
+
+
+def _get_peers_path(directory: DataDirectory) -> Path:
+    return directory.path / "peers.json"

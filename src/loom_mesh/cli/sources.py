@@ -1,0 +1,40 @@
+"""Opens the SOURCE argument of a command: a node's URL or its data directory."""
+
+import contextlib
+from collections.abc import Iterator
+
+from loom_mesh.api.client import RemoteArchive
+from loom_mesh.api.http_client import is_url
+from loom_mesh.audit.ledger import ChainSource
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.cli.files import read_json
+from loom_mesh.cli.options import parse_path
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.storage.archive import Archive
+
+
+@contextlib.contextmanager
+def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
+    with contextlib.ExitStack() as resources:
+        source: ChainSource
+        if is_url(location):
+            source = RemoteArchive(location)
+        else:
+            directory = DataDirectory(parse_path(location))
+            if not directory.genesis_path.is_file():
+                raise ValueError(f"source={location!r} is neither an http:// URL nor a directory with a genesis.json")
+            rules = ChainRules(read_json(directory.genesis_path, Genesis))
+            source = Archive(rules, resources.enter_context(directory.open_store(read_only=True)))
+        actual_run_id = source.rules.genesis.run_id.hex()
+        if run_id is not None and run_id.lower() != actual_run_id:
+            raise ChainError(0, f"{location} holds run {actual_run_id}, expected {run_id=}")
+        yield source
+
+
+def select_epoch(source: ChainSource, epoch: int | None) -> int:
+    """Return `epoch` if the source has finalized it, or the latest epoch for None."""
+    finalized_epoch = source.read_latest_epoch()
+    if epoch is not None and epoch > finalized_epoch:
+        raise ValueError(f"{epoch=} is after the source's {finalized_epoch=}")
+    return finalized_epoch if epoch is None else epoch

@@ -1,0 +1,59 @@
+"""Report a running node's phase, votes, traffic and credit, and the reason for a stall or a refusal of credit."""
+
+import argparse
+
+import msgspec
+
+from loom_mesh.api.http_client import ApiError, fetch_json
+from loom_mesh.cli.formatting import format_bytes, format_duration, print_fields
+from loom_mesh.cli.options import DEFAULT_API_ADDRESS
+from loom_mesh.node.status import NodeStatus
+
+TIMEOUT_SECONDS = 10.0
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "url", nargs="?", default=f"http://{DEFAULT_API_ADDRESS}", metavar="URL", help="default: %(default)s"
+    )
+    parser.add_argument("--json", action="store_true", help="print the document of /v1/status")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    try:
+        status = fetch_json(arguments.url, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
+    except ApiError as error:
+        raise ApiError(f"{error}; check that `loom node` is running with this --api address") from None
+    if arguments.json:
+        print(msgspec.json.format(msgspec.json.encode(status)).decode())
+    else:
+        print_fields(list_status_fields(status))
+    return 0
+
+
+def describe_phase(status: NodeStatus) -> str:
+    if status.phase != "syncing":
+        return status.phase + ("" if status.group is None else f" in group {status.group}")
+    if status.sync_target_epoch <= status.finalized_epoch:
+        return "syncing, waiting for peers to confirm the latest epoch"
+    eta = "" if status.sync_eta_seconds is None else f", about {format_duration(status.sync_eta_seconds)} left"
+    return f"syncing to epoch {status.sync_target_epoch}{eta}"
+
+
+def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
+    registration = f"node {status.node_id}, registered" if status.is_registered else "not registered"
+    traffic, cap = status.epoch_traffic_bytes, status.traffic_cap_bytes
+    return [
+        *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
+        ("Node", f"{status.name} ({registration})"),
+        ("Run id", status.run_id),
+        ("Phase", describe_phase(status)),
+        ("Finalized", f"epoch {status.finalized_epoch}, {format_duration(status.seconds_since_finalization)} ago"),
+        ("Hash", status.finalized_hash),
+        ("Votes", f"{status.votes_held} held, {status.votes_needed} needed, {status.registry_size} nodes registered"),
+        ("Leader", f"node {status.leader_id} in view {status.view}"),
+        ("Stall", status.stall_reason or "none"),
+        ("Traffic", f"{format_bytes(traffic)} of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"),
+        ("Credited updates", status.credit),
+        *(("Not credited", f"epoch {epoch}: {reason}") for epoch, reason in sorted(status.credit_refusals.items())),
+    ]
