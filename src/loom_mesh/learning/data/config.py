@@ -40,3 +40,10 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise DataError(f"data.content_hash={self.content_hash!r} is not 64 lowercase hexadecimal digits")
         if not 0 <= self.seed < 2**63:
             raise DataError(f"data.seed={self.seed} is outside [0, 2**63)")
+
+    def check_content_hash(self, location: str, content_hash: str) -> None:
+        if self.content_hash and content_hash != self.content_hash:
+            raise DataError(
+                f"the data at {location} has hash {content_hash}, but the run requires "
+                f"data.content_hash={self.content_hash}; get an unmodified copy from the run's operator"
+            )

@@ -9,18 +9,15 @@ import numpy as np
 from loom_mesh.learning.data.config import DataError
 from loom_mesh.learning.data.sampling import TokenArray, TokenStreamDataset
 from loom_mesh.learning.data.source_files import find_files, read_source_file
+from loom_mesh.learning.data.tokenizer import BYTE_SEPARATOR
 
-BYTE_VOCABULARY_SIZE = 256
-DOCUMENT_SEPARATOR = b"\0"
 MAX_DIRECTORY_BYTES = 2**30
 
 
 class DirectoryDataset(TokenStreamDataset):
     """Distinct files are concatenated in the order of their hashes, so file names affect neither split."""
 
-    def __init__(self, directory: Path, file_suffixes: Sequence[str], vocabulary_size: int) -> None:
-        if vocabulary_size < BYTE_VOCABULARY_SIZE:
-            raise DataError(f"data.source='directory' has {BYTE_VOCABULARY_SIZE} tokens, but {vocabulary_size=}")
+    def __init__(self, directory: Path, file_suffixes: Sequence[str]) -> None:
         paths = find_files(directory, file_suffixes)
         byte_count = sum(path.stat().st_size for path in paths)
         if byte_count > MAX_DIRECTORY_BYTES:
@@ -29,7 +26,7 @@ class DirectoryDataset(TokenStreamDataset):
                 f"{MAX_DIRECTORY_BYTES} in memory; run `loom data prepare` and set data.source='shards'"
             )
         documents = {hashlib.sha256(content).digest(): content for content in map(read_source_file, paths) if content}
-        stream = DOCUMENT_SEPARATOR.join(documents[digest] for digest in sorted(documents))
+        stream = BYTE_SEPARATOR.encode().join(documents[digest] for digest in sorted(documents))
         super().__init__(len(stream))
         self.content_hash = hashlib.sha256(stream).hexdigest()
         self._tokens = np.frombuffer(stream, dtype=np.uint8)

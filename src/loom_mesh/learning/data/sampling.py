@@ -20,7 +20,7 @@ MAX_VALIDATION_TOKEN_COUNT = 2**26
 def generate_random_integers(seed: bytes, *shape: int) -> NDArray[np.int64]:
     """Return uniform integers in [0, 2**63). A larger first dimension extends the result and keeps its first rows."""
     stream = hashlib.shake_128(seed).digest(8 * int(np.prod(shape)))
-    return (np.frombuffer(stream, dtype="<u8") >> np.uint64(1)).astype(np.int64).reshape(shape)
+    return np.array(np.frombuffer(stream, dtype="<u8") >> np.uint64(1), dtype=np.int64).reshape(shape)
 
 
 class Dataset(ABC):

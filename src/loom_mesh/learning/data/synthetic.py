@@ -27,7 +27,7 @@ TRANSITIONS = np.array([0] * 7 + [1] * 3 + [2] * 2 + [INDEPENDENT_WORD] * 3 + [R
 def sample_zipf(random_integers: NDArray[np.int64], value_count: int) -> NDArray[np.int64]:
     """Map uniform integers to [0, value_count), with probabilities proportional to 1 / (value + 2)."""
     cumulative_weights = np.cumsum(2**40 // np.arange(2, value_count + 2, dtype=np.int64))
-    return np.searchsorted(cumulative_weights, random_integers % cumulative_weights[-1], side="right").astype(np.int64)
+    return np.searchsorted(cumulative_weights, random_integers % int(cumulative_weights[-1]), side="right")
 
 
 class SyntheticDataset(Dataset):

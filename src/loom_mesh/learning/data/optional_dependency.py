@@ -1,0 +1,13 @@
+"""Imports of the packages in the `data` extra."""
+
+import importlib
+from types import ModuleType
+
+from loom_mesh.learning.data.config import DataError
+
+
+def import_data_dependency(module_name: str) -> ModuleType:
+    try:
+        return importlib.import_module(module_name)
+    except ImportError as error:
+        raise DataError(f"cannot import {module_name} ({error}); run: pip install 'loom-mesh[data]'") from error

@@ -1,0 +1,120 @@
+"""Prepared token shards. Only the sampled ranges are read, and each is verified against the manifest."""
+
+import bisect
+import functools
+import hashlib
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from tqdm import tqdm
+
+from loom_mesh.learning.data.config import DataConfig, DataError
+from loom_mesh.learning.data.file_store import HTTP_CONNECTION_COUNT, FileStore, is_url
+from loom_mesh.learning.data.sampling import TokenArray, TokenStreamDataset
+from loom_mesh.learning.data.shard_format import (
+    BLOCK_BYTES,
+    HASH_BYTES,
+    HASH_LEVEL_COUNT,
+    MANIFEST_FILE_NAME,
+    TOKENIZER_FILE_NAME,
+    Manifest,
+    Shard,
+    compute_level_sizes,
+    decode_manifest,
+    hash_blocks,
+)
+from loom_mesh.learning.data.tokenizer import TokenizerDefinition
+
+MAX_METADATA_BYTES = 2**26
+CACHED_HASH_BLOCK_COUNT = 4096  # 16 MiB
+
+
+def read_manifest(store: FileStore, config: DataConfig) -> tuple[Manifest, str]:
+    """Return the manifest and its hash. The hash is checked against `config` before any byte is parsed."""
+    content = store.read_range(MANIFEST_FILE_NAME, 0, MAX_METADATA_BYTES).content
+    content_hash = hashlib.sha256(content).hexdigest()
+    config.check_content_hash(store.location, content_hash)
+    return decode_manifest(content), content_hash
+
+
+def read_tokenizer_definition(store: FileStore, manifest: Manifest) -> TokenizerDefinition:
+    content = store.read_range(TOKENIZER_FILE_NAME, 0, MAX_METADATA_BYTES).content
+    if hashlib.sha256(content).hexdigest() != manifest.tokenizer_hash:
+        raise DataError(f"{store.location}/{TOKENIZER_FILE_NAME} differs from {manifest.tokenizer_hash=}")
+    return TokenizerDefinition(content, manifest.separator_token, manifest.separator_token_id)
+
+
+class ShardDataset(TokenStreamDataset):
+    def __init__(self, store: FileStore, manifest: Manifest) -> None:
+        self._store, self._manifest = store, manifest
+        self._shard_offsets = [0, *itertools.accumulate(shard.token_count for shard in manifest.shards)]
+        super().__init__(self._shard_offsets[-1])
+        self._read_cached_blocks = functools.lru_cache(CACHED_HASH_BLOCK_COUNT)(self._read_blocks)
+        # Every read checks its shard's size. A mirror may hold 100,000 shards, so only one is probed in advance.
+        for shard in manifest.shards[-1:] if is_url(store.location) else manifest.shards:
+            self._read_level(shard, HASH_LEVEL_COUNT, 0, HASH_BYTES)
+
+    def read_windows(self, offsets: list[int], length: int) -> TokenArray:
+        read_window = functools.partial(self._read_window, length=length)
+        if not is_url(self._store.location):
+            return np.stack([read_window(offset) for offset in offsets])
+        with ThreadPoolExecutor(HTTP_CONNECTION_COUNT) as executor:
+            return np.stack(list(executor.map(read_window, offsets)))
+
+    def verify_shards(self, show_progress: bool = False) -> None:
+        """Read all data, and raise `DataError` for a corrupt block or an out-of-range token."""
+
+        def verify_shard(shard: Shard) -> int:
+            return len(self._read_tokens(shard, 0, shard.token_count))
+
+        progress = tqdm(desc="verify", total=self.token_count, unit="token", unit_scale=True, disable=not show_progress)
+        with progress, ThreadPoolExecutor(2) as executor:
+            for token_count in executor.map(verify_shard, self._manifest.shards):
+                progress.update(token_count)
+
+    def _read_window(self, offset: int, length: int) -> TokenArray:
+        parts, stop = [], offset + length
+        while offset < stop:
+            shard_index = bisect.bisect_right(self._shard_offsets, offset) - 1
+            shard, shard_offset = self._manifest.shards[shard_index], self._shard_offsets[shard_index]
+            parts.append(self._read_tokens(shard, offset - shard_offset, min(stop - shard_offset, shard.token_count)))
+            offset += len(parts[-1])
+        return np.concatenate(parts, dtype=np.int64)
+
+    def _read_tokens(self, shard: Shard, start: int, stop: int) -> NDArray[Any]:
+        width, vocabulary_size = self._manifest.token_width_bytes, self._manifest.vocabulary_size
+        tokens = np.frombuffer(self._read_level(shard, 0, start * width, stop * width), dtype=f"<u{width}")
+        if tokens.max() >= vocabulary_size:
+            raise DataError(
+                f"{self._store.location}/{shard.file_name} has token {tokens.max()} at index "
+                f"{start + tokens.argmax()}, which is out of range for {vocabulary_size=}"
+            )
+        return tokens
+
+    def _read_level(self, shard: Shard, level: int, start: int, stop: int) -> bytes:
+        """Return verified bytes [start, stop) of one level of the shard's Merkle tree; level 0 holds the tokens."""
+        if level > HASH_LEVEL_COUNT:
+            return bytes.fromhex(shard.root_hash)
+        start_block, padding = divmod(start, BLOCK_BYTES)
+        stop_block = -(-stop // BLOCK_BYTES)
+        read_blocks = self._read_cached_blocks if level > 0 and stop_block == start_block + 1 else self._read_blocks
+        return read_blocks(shard, level, start_block, stop_block)[padding : padding + stop - start]
+
+    def _read_blocks(self, shard: Shard, level: int, start_block: int, stop_block: int) -> bytes:
+        path, token_width_bytes = f"{self._store.location}/{shard.file_name}", self._manifest.token_width_bytes
+        level_sizes = compute_level_sizes(shard.token_count * token_width_bytes)
+        expected_hashes = self._read_level(shard, level + 1, start_block * HASH_BYTES, stop_block * HASH_BYTES)
+        offset = sum(level_sizes[:level]) + start_block * BLOCK_BYTES
+        length = min(stop_block * BLOCK_BYTES, level_sizes[level]) - start_block * BLOCK_BYTES
+        content, file_size = self._store.read_range(shard.file_name, offset, length)
+        if file_size != sum(level_sizes):
+            raise DataError(
+                f"{path} has {file_size} bytes, but token_count={shard.token_count} at {token_width_bytes=} requires "
+                f"{sum(level_sizes)}: the shard is truncated or has another token width"
+            )
+        if hash_blocks(content) != expected_hashes:
+            raise DataError(f"{path} is corrupt: bytes {offset} to {offset + length} do not match their hashes")
+        return content
