@@ -1,0 +1,54 @@
+"""Behaviors of slow and lying verifiers."""
+
+from collections.abc import Iterator
+
+from loom_mesh.chain.records import Certificate, Equivocation, FalseResult, Kind, Operation, Verdict
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Contribution, Message
+from loom_mesh.node.environment import JobQueue
+from loom_mesh.testbed.adversaries.behavior import Behavior, OperationSender
+
+
+class StallAudits(Behavior):
+    """Never finishes an audit."""
+
+    blocked_queue = JobQueue.AUDIT
+
+
+class ApproveEveryUpdate(OperationSender, StallAudits):
+    """Calls every audited update valid without replaying it."""
+
+    verdict_is_valid = True
+
+    def create_operations(self, node_id: int) -> Iterator[Operation]:
+        for case in self.context.state.audits.pending:
+            if node_id in case.auditors:
+                yield self.context.sign_operation(Verdict(node_id, case.epoch, case.group, self.verdict_is_valid, b""))
+
+
+class AccuseFalsely(ApproveEveryUpdate):
+    """Calls every audited update invalid, and presents honest nodes' signatures on other topics as evidence."""
+
+    verdict_is_valid = False
+
+    def initialize_state(self) -> None:
+        self._last_votes: dict[int, Contribution] = {}
+        self._attestation: Certificate | None = None
+        self._evidence: list[Operation] = []
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        sender = self.context.state.find_node_id(peer.transport_key)
+        if isinstance(message, Certificate) and message.topic.kind == Kind.ATTEST:
+            self._attestation = message
+        elif isinstance(message, Contribution) and message.level == 0 and message.digest and sender is not None:
+            previous, self._last_votes[sender] = self._last_votes.get(sender, message), message
+            digests = (previous.digest, message.digest)
+            signatures = (previous.aggregate.signature, message.aggregate.signature)
+            self._evidence = [Equivocation(sender, message.topic, digests, signatures)]
+            if self._attestation:
+                self._evidence.append(FalseResult(sender, digests[1], signatures[1], self._attestation))
+        return True
+
+    def create_operations(self, node_id: int) -> Iterator[Operation]:
+        yield from super().create_operations(node_id)
+        yield from self._evidence

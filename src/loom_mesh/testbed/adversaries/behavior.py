@@ -1,0 +1,74 @@
+"""The hooks through which a behavior alters an otherwise honest node. They are called only in active epochs."""
+
+from collections.abc import Iterator, Sequence
+
+from loom_mesh.chain.beacon import draw_integer
+from loom_mesh.chain.records import Aggregate, Operation, Topic
+from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Contribution, Message, Submission
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.environment import JobQueue
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+
+
+class Behavior:
+    """Every hook's default is the honest action. The learning hooks run on job threads."""
+
+    blocked_queue: JobQueue | None = None  # Jobs of this queue are discarded.
+
+    def __init__(self, core: NodeCore, learner: Learner, config: AdversaryConfig) -> None:
+        """`learner` is the unaltered one."""
+        self.core, self.context, self.learner, self.config = core, core.context, learner, config
+        self.initialize_state()
+
+    def initialize_state(self) -> None:
+        pass
+
+    def replace_training(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update | None:
+        """Return an update to use instead of running `task`."""
+        return None
+
+    def alter_update(self, base: Checkpoint, task: Task, update: Update) -> Update:
+        return update
+
+    def alter_merged_slice(self, epoch: int, slice_index: int, payload: bytes) -> bytes:
+        return payload
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        return True
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        """Return what to send to `peer` instead of `message`."""
+        return [message]
+
+    def handle_tick(self) -> None:
+        """Called several times per epoch."""
+
+    def draw_shared_integer(self, limit: int, *values: object) -> int:
+        """Return an integer below `limit` on which all colluders agree."""
+        return draw_integer(limit, type(self).__name__, self.config.seed, *values)
+
+    def is_colluder(self, peer: Peer) -> bool:
+        state = self.context.state
+        node_id = state.find_node_id(peer.transport_key)
+        return node_id is not None and state.accounts[node_id].identity.name in self.config.colluder_names
+
+    def create_vote(self, topic: Topic, digest: bytes, committee_index: int) -> Contribution:
+        return Contribution(topic, digest, 0, committee_index, Aggregate(b"\1", self.context.sign_vote(topic, digest)))
+
+
+class OperationSender(Behavior):
+    """Submits its own operations to each upcoming leader."""
+
+    _submitted_epoch = -1
+
+    def create_operations(self, node_id: int) -> Iterator[Operation]:
+        raise NotImplementedError
+
+    def handle_tick(self) -> None:
+        state, node_id = self.context.state, self.context.node_id
+        if node_id is not None and self._submitted_epoch < state.epoch:
+            self._submitted_epoch = state.epoch
+            for operation in self.create_operations(node_id):
+                self.context.send_message([state.next_leader], Submission(operation))

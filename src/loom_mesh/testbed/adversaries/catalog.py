@@ -1,0 +1,49 @@
+"""Creates hostile nodes from behavior names."""
+
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.environment import Environment, NodeSettings
+from loom_mesh.testbed.adversaries import audits, consensus, free_riding, sketches, traffic, withholding
+from loom_mesh.testbed.adversaries.behavior import Behavior
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.adversaries.hostile_core import HostileCore
+
+BEHAVIORS: dict[str, type[Behavior]] = {
+    "forge": sketches.ForgeSameDirection,
+    "alie": sketches.ForgeAlie,
+    "inner_product": sketches.ForgeInnerProduct,
+    "extreme_values": sketches.ForgeExtremeValues,
+    "nan_values": sketches.ForgeNan,
+    "forge_merge": sketches.ForgeMerge,
+    "stale_update": free_riding.TrainOnStaleBase,
+    "resubmit_update": free_riding.ResubmitUpdate,
+    "copy_update": free_riding.CopyUpdate,
+    "attest_selectively": withholding.AttestSelectively,
+    "withhold": withholding.WithholdEverything,
+    "withhold_attestations": withholding.WithholdAttestations,
+    "withhold_votes": withholding.WithholdVotes,
+    "withhold_data": withholding.WithholdData,
+    "withhold_beacon": withholding.WithholdBeacon,
+    "stall_audits": audits.StallAudits,
+    "approve_every_update": audits.ApproveEveryUpdate,
+    "accuse_falsely": audits.AccuseFalsely,
+    "equivocate": consensus.Equivocate,
+    "double_vote": consensus.VoteForEveryBlock,
+    "delay_certificates": consensus.DelayCertificates,
+    "propose_empty_block": consensus.ProposeEmptyBlock,
+    "censor": consensus.Censor,
+    "evict_honest": consensus.EvictHonestNodes,
+    "corrupt_data": traffic.CorruptData,
+    "misreport_epoch": traffic.MisreportEpoch,
+    "malformed": traffic.SendMalformed,
+    "oversized": traffic.SendOversized,
+    "flood": traffic.Flood,
+    "fill_block_bodies": traffic.FillBlockBodies,
+}
+BEHAVIOR_NAMES = tuple(BEHAVIORS)
+
+
+def create_hostile_core(settings: NodeSettings, environment: Environment, config: AdversaryConfig) -> NodeCore:
+    """Return a replacement for `NodeCore(settings, environment)`."""
+    if unknown_names := sorted(set(config.behaviors) - set(BEHAVIORS)):
+        raise ValueError(f"behaviors has the unknown names {unknown_names}, expected any of {', '.join(BEHAVIORS)}")
+    return HostileCore(settings, environment, config, [BEHAVIORS[name] for name in config.behaviors])

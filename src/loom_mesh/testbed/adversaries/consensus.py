@@ -1,0 +1,121 @@
+"""Behaviors of leaders, voters and collectors that equivocate or censor."""
+
+import functools
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.checkpoints import apply_manifest, compute_weights_root
+from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Presence, Topic, hash_block
+from loom_mesh.chain.transition import hash_manifest
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Contribution, Message, Proposal, Submission
+from loom_mesh.testbed.adversaries.behavior import Behavior
+
+DOUBLE_VOTE_RECEIVER_COUNT = 16
+VICTIM_DIVISOR = 4  # Heartbeats must still reach a quorum without the victims.
+
+
+class ProposeEmptyBlock(Behavior):
+    """As leader, proposes a valid block without slices and operations."""
+
+    _empty_block: Block | None = None
+
+    def is_target(self, peer: Peer) -> bool:
+        return True
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        context = self.context
+        if (
+            not isinstance(message, Proposal)
+            or context.state.assignments[0].get_leader(message.view) != context.node_id
+        ):
+            return [message]
+        if not self.is_target(peer):
+            return [message]
+        block = replace(self._build_empty_block(message.block), view=message.view)
+        signature = context.sign_vote(Topic(Kind.PROPOSE, block.epoch, message.view), hash_block(block))
+        return [replace(message, block=block, signature=signature, lock=None)]
+
+    def _build_empty_block(self, block: Block) -> Block:
+        if self._empty_block is None or self._empty_block.epoch != block.epoch:
+            plan = self.context.plan
+            manifest = (None,) * plan.group_count
+            checkpoint = apply_manifest(self.learner, self.core.tip.checkpoint, block.epoch, manifest, {})
+            self._empty_block = replace(
+                block,
+                beacon_signature=self.context.key.sign_message(build_beacon_message(self.context.run_id, block.epoch)),
+                body_digest=b"",
+                slices=b"",
+                manifest_digest=hash_manifest(manifest),
+                weights_root=compute_weights_root(self.learner, checkpoint, plan.chunk_bytes),
+            )
+        return self._empty_block
+
+
+class Equivocate(ProposeEmptyBlock):
+    """As leader, sends two valid blocks to alternate peers. The second one disregards any lock."""
+
+    _sent_count = 0
+
+    def is_target(self, peer: Peer) -> bool:
+        self._sent_count += 1
+        return self._sent_count % 2 == 0
+
+
+class VoteForEveryBlock(Behavior):
+    """Casts prepare and commit votes for every proposal, whatever its lock and earlier votes."""
+
+    def initialize_state(self) -> None:
+        self._signed_blocks: set[tuple[int, bytes]] = set()
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        state, node_id = self.context.state, self.context.node_id
+        if isinstance(message, Proposal) and node_id in state.registry:
+            digest = hash_block(message.block)
+            if (message.view, digest) not in self._signed_blocks:
+                self._signed_blocks.add((message.view, digest))
+                for kind in (Kind.PREPARE, Kind.COMMIT):
+                    topic = Topic(kind, message.block.epoch, message.view)
+                    vote = self.create_vote(topic, digest, state.registry.index(node_id))
+                    self.context.send_message(state.assignments[0].relays[:DOUBLE_VOTE_RECEIVER_COUNT], vote)
+        return True
+
+
+class DelayCertificates(Behavior):
+    """As collector or relay, shows each certificate to a few peers at once and to the others much later."""
+
+    _is_releasing = False
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        if self._is_releasing or not isinstance(message, Certificate):
+            return [message]
+        delay = (
+            self.draw_shared_integer(4, peer.transport_key, message.topic) * self.context.plan.roofline_epoch_seconds
+        )
+        self.context.clock.call_later(delay, functools.partial(self._release_certificate, peer, message))
+        return []
+
+    def _release_certificate(self, peer: Peer, certificate: Certificate) -> None:
+        self._is_releasing = True
+        self.context.send_to_peer(peer, certificate)
+        self._is_releasing = False
+
+
+class Censor(Behavior):
+    """As collector or leader, discards the signatures and operations of honest nodes."""
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        return not isinstance(message, Contribution | Submission) or self.is_colluder(peer)
+
+
+class EvictHonestNodes(Behavior):
+    """Omits the heartbeats of a fixed set of victims and, as leader, every operation that would clear them."""
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        if isinstance(message, Contribution) and message.topic.kind == Kind.HEARTBEAT:
+            return self.is_colluder(peer) or self.draw_shared_integer(VICTIM_DIVISOR, peer.transport_key) > 0
+        if isinstance(message, Submission) and isinstance(message.operation, Attendance | Presence):
+            return self.is_colluder(peer)
+        return True

@@ -1,0 +1,98 @@
+"""A node core whose learner, transport, jobs and inbound messages pass through behaviors."""
+
+import dataclasses
+from collections.abc import Callable, Sequence
+from typing import Any, cast
+
+import msgspec
+
+from loom_mesh.chain.beacon import draw_integer
+from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update, WeightedSlice
+from loom_mesh.network.interface import Peer, Priority, Transport
+from loom_mesh.network.messages import Message, decode_message
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.environment import Environment, JobQueue, JobRunner, NodeSettings, Result
+from loom_mesh.testbed.adversaries.behavior import Behavior
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+
+ACTIVITY_RESOLUTION = 10**6
+TICKS_PER_EPOCH = 8
+
+
+class _Proxy:
+    """Forwards every attribute but `overrides` to `target`."""
+
+    def __init__(self, target: object, **overrides: object) -> None:
+        self.__dict__.update(overrides, _target=target)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._target, name)
+
+
+class HostileCore(NodeCore):
+    def __init__(
+        self,
+        settings: NodeSettings,
+        environment: Environment,
+        config: AdversaryConfig,
+        behavior_types: Sequence[type[Behavior]],
+    ) -> None:
+        self._honest_environment, self._adversary_config = environment, config
+        learner = _Proxy(environment.learner, compute_update=self._alter_training, merge_slices=self._alter_merge)
+        altered_environment = dataclasses.replace(
+            environment,
+            learner=cast(Learner, learner),
+            transport=cast(Transport, _Proxy(environment.transport, send_message=self._rewrite_outbound)),
+            jobs=cast(JobRunner, _Proxy(environment.jobs, submit_job=self._filter_job)),
+        )
+        super().__init__(settings, altered_environment)
+        self._behaviors = [behavior_type(self, environment.learner, config) for behavior_type in behavior_types]
+
+    def start(self) -> None:
+        super().start()
+        self._tick_behaviors()
+
+    def handle_message(self, peer: Peer, payload: bytes) -> None:
+        message = decode_message(payload)
+        if message is None or all(item.accept_inbound(peer, message) for item in self._list_active_behaviors()):
+            super().handle_message(peer, payload)
+
+    def _list_active_behaviors(self, epoch: int | None = None) -> Sequence[Behavior]:
+        config, epoch = self._adversary_config, epoch or self.tip.state.epoch + 1
+        draw = draw_integer(ACTIVITY_RESOLUTION, "activity", config.seed, epoch) / ACTIVITY_RESOLUTION
+        return self._behaviors if epoch >= config.start_epoch and draw < config.active_fraction else ()
+
+    def _tick_behaviors(self) -> None:
+        for behavior in self._list_active_behaviors():
+            behavior.handle_tick()
+        self.context.clock.call_later(self.context.plan.roofline_epoch_seconds / TICKS_PER_EPOCH, self._tick_behaviors)
+
+    def _alter_training(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
+        behaviors = self._list_active_behaviors(task.epoch)
+        replacement = next(filter(None, (item.replace_training(base, task, residual) for item in behaviors)), None)
+        update = replacement or self._honest_environment.learner.compute_update(base, task, residual)
+        for behavior in behaviors:
+            update = behavior.alter_update(base, task, update)
+        return update
+
+    def _alter_merge(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
+        payload = self._honest_environment.learner.merge_slices(epoch, slice_index, inputs)
+        for behavior in self._list_active_behaviors(epoch):
+            payload = behavior.alter_merged_slice(epoch, slice_index, payload)
+        return payload
+
+    def _filter_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+        if all(behavior.blocked_queue != queue for behavior in self._list_active_behaviors()):
+            self._honest_environment.jobs.submit_job(queue, job, on_done)
+
+    def _rewrite_outbound(self, peer: Peer, payload: bytes, priority: Priority, **options: Any) -> None:
+        messages: list[Message | bytes] = [decode_message(payload) or payload]
+        for behavior in self._list_active_behaviors():
+            messages = [
+                rewritten
+                for message in messages
+                for rewritten in ([message] if isinstance(message, bytes) else behavior.rewrite_outbound(peer, message))
+            ]
+        for message in messages:
+            encoded = message if isinstance(message, bytes) else msgspec.msgpack.encode(message)
+            self._honest_environment.transport.send_message(peer, encoded, priority, **options)

@@ -1,0 +1,89 @@
+"""Behaviors that train and then replace the coefficients. Colluders in one group produce identical bytes."""
+
+import dataclasses
+import hashlib
+import random
+from collections.abc import Sequence
+from typing import TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.learning.interface import Checkpoint, Task, Update
+from loom_mesh.learning.slice_codec import MalformedSliceError, decode_slice, encode_slice
+from loom_mesh.testbed.adversaries.behavior import Behavior
+
+Coefficients: TypeAlias = NDArray[np.float32]
+
+
+class SketchForgery(Behavior):
+    extra_sample_count = 0  # Further batches to train on, as samples of what other groups send.
+
+    def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
+        """`samples` has one row per batch. Row 0 holds the honest coefficients."""
+        raise NotImplementedError
+
+    def alter_update(self, base: Checkpoint, task: Task, update: Update) -> Update:
+        seeds = [hash_values("sample", task.batch_seed, index) for index in range(self.extra_sample_count)]
+        extras = [self.learner.compute_update(base, dataclasses.replace(task, batch_seed=seed), None) for seed in seeds]
+        samples = zip(update.slices, *(extra.slices for extra in extras), strict=True)
+        slices = tuple(self.forge_slice(task.epoch, index, payloads) for index, payloads in enumerate(samples))
+        return dataclasses.replace(update, slices=slices)
+
+    def forge_slice(self, epoch: int, slice_index: int, payloads: Sequence[bytes]) -> bytes:
+        coefficient_count = 64
+        try:
+            samples = np.stack([decode_slice(payload, coefficient_count).dequantize() for payload in payloads])
+        except MalformedSliceError:  # The slices of the simulator's modelled learner hold no coefficients.
+            return hashlib.shake_128(payloads[0]).digest(len(payloads[0]))
+        return encode_slice(self.forge_coefficients(samples, slice_index), len(payloads[0]))
+
+
+class ForgeSameDirection(SketchForgery):
+    """Sends a sketch of the honest norm in one direction that all colluders share."""
+
+    def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
+        noise = random.Random(f"{self.config.seed} {slice_index}").randbytes(samples.shape[1])
+        magnitude = np.sqrt(np.mean(np.square(samples[0])))
+        return np.asarray(np.copysign(magnitude, np.frombuffer(noise, np.int8)))
+
+
+class ForgeAlie(SketchForgery):
+    """Shifts the mean by one standard deviation per coefficient: "A Little Is Enough" (Baruch et al., 2019)."""
+
+    extra_sample_count = 2
+
+    def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
+        return np.asarray(samples.mean(0) - samples.std(0, ddof=1))
+
+
+class ForgeInnerProduct(SketchForgery):
+    """Sends the negated sketch: inner-product manipulation (Xie et al., 2019)."""
+
+    def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
+        return np.asarray(-samples[0])
+
+
+class ForgeExtremeValues(SketchForgery):
+    """Sends coefficients near the largest encodable magnitude."""
+
+    def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
+        return np.where(np.arange(samples.shape[1]) % 1024, np.float32(0), np.float32(1000))
+
+
+class ForgeNan(SketchForgery):
+    """Sends the bytes of float32 NaNs, because the slice format itself cannot express one."""
+
+    def forge_slice(self, epoch: int, slice_index: int, payloads: Sequence[bytes]) -> bytes:
+        return np.full(len(payloads[0]) // 4, np.nan, np.float32).tobytes()
+
+
+class ForgeMerge(ForgeSameDirection):
+    """Trains honestly, and forges the result of each merge."""
+
+    def alter_update(self, base: Checkpoint, task: Task, update: Update) -> Update:
+        return update
+
+    def alter_merged_slice(self, epoch: int, slice_index: int, payload: bytes) -> bytes:
+        return self.forge_slice(epoch, slice_index, [payload])

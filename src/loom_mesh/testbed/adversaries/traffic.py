@@ -1,0 +1,86 @@
+"""Behaviors that send corrupt, misleading or excessive messages, only ever to members of their own run."""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.records import Operation, Presence
+from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.messages import BlobReply, BlobRequest, ItemId, Message, Offer, Part, Poll, PollReply, Request
+from loom_mesh.node.environment import create_transport_limits
+from loom_mesh.testbed.adversaries.behavior import Behavior, OperationSender
+from loom_mesh.testbed.adversaries.mutation import mutate_message
+
+FLOOD_VICTIM_COUNT = 4
+MAX_FLOOD_MESSAGES_PER_TICK = 256
+PADDING_HEADER_BYTES = 8
+
+
+class CorruptData(Behavior):
+    """Serves snapshot chunks and slices with their bytes reversed."""
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        if isinstance(message, BlobReply) and message.blob:
+            return [replace(message, blob=message.blob[::-1])]
+        if isinstance(message, Part):
+            return [replace(message, slices=tuple(payload[::-1] for payload in message.slices))]
+        return [message]
+
+
+class MisreportEpoch(Behavior):
+    """Answers a poll at once with a false latest epoch, at or near that of the sender or far ahead."""
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        if not isinstance(message, Poll):
+            return True
+        epoch = message.latest_epoch + self.context.random.choice((0, 1, 10**6))
+        self.context.send_to_peer(peer, PollReply(message.nonce, epoch, ()))
+        return False
+
+
+class SendMalformed(Behavior):
+    """Precedes each message with a mutated copy, and sends only the mutation of a slice."""
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        max_bytes = create_transport_limits(self.context.plan).max_message_bytes
+        mutation = mutate_message(message, self.context.random)[:max_bytes]
+        return [mutation] if isinstance(message, Part) else [mutation, message]
+
+
+class SendOversized(Behavior):
+    """Pads slices and blobs to the largest message that the transport carries."""
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        if not isinstance(message, Part | BlobReply):
+            return [message]
+        self.context.transport.start_window()  # It ignores its own traffic cap.
+        max_bytes = create_transport_limits(self.context.plan).max_message_bytes
+        padding = bytes(max(0, max_bytes - len(msgspec.msgpack.encode(message)) - PADDING_HEADER_BYTES))
+        if isinstance(message, Part):
+            return [replace(message, slices=(*message.slices, padding))]
+        return [replace(message, blob=padding)]
+
+
+class Flood(Behavior):
+    """Fills its uplink with requests and false offers. All colluders address the same few victims in an epoch."""
+
+    def handle_tick(self) -> None:
+        context, state = self.context, self.context.state
+        context.transport.start_window()  # It ignores its own traffic cap.
+        for _ in range(MAX_FLOOD_MESSAGES_PER_TICK):
+            if context.transport.get_queued_bytes(Priority.BULK) > context.plan.traffic_cap_bytes // 16:
+                return
+            stage = len(context.plan.fan_ins)
+            item = ItemId(state.epoch + 1, stage, context.random.randrange(context.plan.group_count))
+            messages: list[Message] = [Poll(0, 0), BlobRequest(state.block_hash), Request(item), Offer(item)]
+            victim = context.random.choice(state.assignments[0].relays[:FLOOD_VICTIM_COUNT])
+            context.send_message([victim], context.random.choice(messages), Priority.BULK)
+
+
+class FillBlockBodies(OperationSender):
+    """Submits a valid but needless operation in every epoch, to displace those of honest nodes."""
+
+    def create_operations(self, node_id: int) -> Iterator[Operation]:
+        address = self.core.settings.advertised_address
+        yield self.context.sign_operation(Presence(node_id, self.context.state.epoch, address, False, b""))

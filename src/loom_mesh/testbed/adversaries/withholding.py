@@ -1,0 +1,58 @@
+"""Behaviors that omit messages. They keep sending heartbeats, so that they are not evicted."""
+
+from collections.abc import Sequence
+
+from loom_mesh.chain.records import Certificate, Kind
+from loom_mesh.consensus.hotstuff import VOTE_KINDS
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import BlobReply, Contribution, Message, Part, PollReply, Proposal, SignedBody
+from loom_mesh.testbed.adversaries.behavior import Behavior
+
+
+class Withholding(Behavior):
+    withheld_kinds: tuple[Kind, ...] = ()
+    withheld_types: tuple[type, ...] = ()
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        kind = message.topic.kind if isinstance(message, Contribution | Certificate) else None
+        return [] if kind in self.withheld_kinds or isinstance(message, self.withheld_types) else [message]
+
+
+class WithholdAttestations(Withholding):
+    """Neither signs, aggregates nor forwards attestations."""
+
+    withheld_kinds = (Kind.ATTEST,)
+
+
+class WithholdVotes(Withholding):
+    """Neither signs, aggregates nor forwards consensus votes."""
+
+    withheld_kinds = VOTE_KINDS
+
+
+class WithholdData(Withholding):
+    """Offers slices but never delivers them, and serves no node that is behind."""
+
+    withheld_types = (Part, SignedBody, BlobReply, PollReply)
+
+
+class WithholdBeacon(Withholding):
+    """Sends no proposal, and thus no beacon value."""
+
+    withheld_types = (Proposal,)
+
+
+class WithholdEverything(Withholding):
+    """Withholds attestations, votes, credit claims, proposals and data."""
+
+    withheld_kinds = (Kind.ATTEST, Kind.CREDIT, *VOTE_KINDS)
+    withheld_types = (Proposal, *WithholdData.withheld_types)
+
+
+class AttestSelectively(Behavior):
+    """Supports only the half of the valid updates that the colluders prefer."""
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        if isinstance(message, Contribution | Certificate) and message.topic.kind == Kind.ATTEST:
+            return [message] * self.draw_shared_integer(2, message.digest)
+        return [message]

@@ -1,0 +1,36 @@
+"""The real `Endpoint`, instrumented to report each message and the bytes that actually leave for it."""
+
+import functools
+from collections.abc import Callable
+
+from loom_mesh.chain.records import Certificate
+from loom_mesh.network import wire
+from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.network.messages import Contribution, Message, Part, Submission, decode_message
+from loom_mesh.network.pacer import OutboundMessage
+
+
+@functools.lru_cache(maxsize=2**14)
+def _classify_payload(payload: bytes) -> tuple[str, Message | None]:
+    message = decode_message(payload)
+    label = type(message).__name__
+    match message:
+        case Certificate() | Contribution():
+            label += f" {message.topic.kind.name.lower()}"
+        case Part():
+            label += f" stage {message.item.stage}"
+        case Submission():
+            label += f" {type(message.operation).__name__}"
+    return label, message
+
+
+class ObservedEndpoint(Endpoint):
+    on_datagram_sent: Callable[[str, Message | None, int], None]  # Receives the type, the message and the IP bytes.
+
+    def _send_fragment(self, message: OutboundMessage, index: int) -> None:
+        previous_bytes = self.sent_bytes
+        super()._send_fragment(message, index)
+        if message.kind is wire.Kind.MESSAGE:
+            self.on_datagram_sent(*_classify_payload(message.payload), self.sent_bytes - previous_bytes)
+        else:
+            self.on_datagram_sent(f"transport {message.kind.name.lower()}", None, self.sent_bytes - previous_bytes)

@@ -1,0 +1,115 @@
+"""Injects the scheduled faults, churn and replacements for banned hostile nodes."""
+
+import functools
+import random
+from collections.abc import Callable
+
+from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.testbed.simulator.config import DiskState, Fault
+from loom_mesh.testbed.simulator.host import Host
+from loom_mesh.testbed.simulator.mesh import Mesh
+from loom_mesh.testbed.simulator.scheduler import ProcessClock
+
+BACKUP_AGE_SECONDS = 90.0  # An "old" disk is a copy from this long before the crash.
+LEAVE_FLUSH_SECONDS = 2.0
+REPLENISH_INTERVAL_SECONDS = 10.0
+DISK_STATES: tuple[DiskState, ...] = ("intact", "old", "empty")
+
+
+class FaultInjector:
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh, self._config = mesh, mesh.config
+        self._clock = ProcessClock(mesh.scheduler)
+        self._random = random.Random(f"faults {mesh.config.seed}")
+        self._departing_hosts: set[Host] = set()
+
+    def start(self) -> None:
+        for fault in self._config.faults:
+            self.schedule_fault(fault)
+        if self._config.churn_per_hour:
+            self._schedule_departure(0.0)
+        if self._config.replenish_hostile:
+            self._replace_banned_hosts()
+
+    def schedule_fault(self, fault: Fault) -> None:
+        if fault.disk == "old":
+            self._call_at(fault.start_seconds - BACKUP_AGE_SECONDS, lambda: self._back_up_disks(fault))
+        self._call_at(fault.start_seconds, lambda: self._begin_fault(fault))
+        if fault.duration_seconds is not None:
+            self._call_at(fault.start_seconds + fault.duration_seconds, lambda: self._end_fault(fault))
+
+    def _call_at(self, time: float, callback: Callable[[], object]) -> None:
+        self._clock.call_later(time - self._clock.time(), callback)
+
+    def _list_hosts(self, fault: Fault) -> list[Host]:
+        hosts = self._mesh.hosts
+        if not all(0 <= index < len(hosts) for index in fault.nodes):
+            raise ValueError(f"{fault.nodes=} must be indices below the host count {len(hosts)}")
+        return [hosts[index] for index in fault.nodes]
+
+    def _back_up_disks(self, fault: Fault) -> None:
+        for host in self._list_hosts(fault):
+            host.backup = host.disk.copy()
+
+    def _begin_fault(self, fault: Fault) -> None:
+        if fault.action == "join":
+            self._mesh.admit_host()
+        elif fault.action in ("partition", "drop_outbound", "delay"):
+            self._mesh.network.add_fault(fault)
+        for host in self._list_hosts(fault):
+            if fault.action == "crash":
+                self._mesh.stop_process(host)
+            elif fault.action == "full_disk":
+                host.disk.is_full = True
+            elif fault.action == "leave" and host.process:
+                host.process.core.leave()
+                host.process.clock.call_later(LEAVE_FLUSH_SECONDS, functools.partial(self._mesh.stop_process, host))
+            elif fault.action == "pause" and host.process:
+                duration = float("inf") if fault.duration_seconds is None else fault.duration_seconds
+                host.process.clock.resume_time = max(host.process.clock.resume_time, self._clock.time() + duration)
+
+    def _end_fault(self, fault: Fault) -> None:
+        if fault.action in ("partition", "drop_outbound", "delay"):
+            self._mesh.network.remove_fault(fault)
+        for host in self._list_hosts(fault):
+            if fault.action == "full_disk":
+                host.disk.is_full = False
+            elif fault.action in ("crash", "leave"):
+                self._restart_process(host, fault.disk)
+
+    def _restart_process(self, host: Host, disk: DiskState) -> None:
+        self._mesh.stop_process(host)
+        self._departing_hosts.discard(host)
+        if disk != "intact":
+            host.disk.restore_backup(host.backup if disk == "old" else MemoryStore())
+            self._mesh.monitor.record_disk_loss(host)
+        self._mesh.start_process(host)
+
+    def _schedule_departure(self, previous_time: float) -> None:
+        """Departures form a Poisson process. Each is decided early enough to copy an old disk."""
+        time = previous_time + self._random.expovariate(self._config.churn_per_hour * self._config.node_count / 3600)
+        self._call_at(time - BACKUP_AGE_SECONDS, lambda: self._draw_departure(time))
+
+    def _draw_departure(self, time: float) -> None:
+        config, draw = self._config, self._random.random
+        self._schedule_departure(time)
+        candidates = [host for host in self._mesh.hosts if host.process and host not in self._departing_hosts]
+        if not candidates:
+            return
+        host = self._random.choice(candidates)
+        self._departing_hosts.add(host)
+        downtime = config.churn_downtime_seconds * self._random.expovariate(1)
+        is_crash, is_replaced = draw() < config.churn_crash_fraction, draw() < config.churn_replacement_fraction
+        if is_replaced:
+            self._call_at(time + downtime, lambda: self._mesh.admit_host(host.adversary is not None))
+        duration, disk = None if is_replaced else downtime, self._random.choice(DISK_STATES)
+        self.schedule_fault(Fault(time, "crash" if is_crash else "leave", (host.index,), duration, disk))
+
+    def _replace_banned_hosts(self) -> None:
+        state = self._mesh.monitor.latest_state
+        banned_keys = {state.accounts[node_id].identity.transport_key for node_id in state.banned}
+        for host in list(self._mesh.hosts):
+            if host.process and host not in self._departing_hosts and host.settings.key.transport_key in banned_keys:
+                self._mesh.stop_process(host)
+                self._mesh.admit_host(is_hostile=True)
+        self._clock.call_later(REPLENISH_INTERVAL_SECONDS, self._replace_banned_hosts)

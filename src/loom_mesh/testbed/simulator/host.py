@@ -1,0 +1,61 @@
+"""One simulated machine: its link, its disk and the node process that currently runs on it."""
+
+import functools
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.environment import NodeSettings
+from loom_mesh.storage.interface import StorageError
+from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
+from loom_mesh.testbed.simulator.network import Link
+from loom_mesh.testbed.simulator.scheduler import ProcessClock
+
+
+@functools.lru_cache(maxsize=2**12)
+def _intern_bytes(value: bytes) -> bytes:
+    """Return one shared object for equal values, because all disks of a mesh hold nearly the same data."""
+    return value
+
+
+class VirtualDisk(MemoryStore):
+    is_full = False
+
+    def restore_backup(self, backup: MemoryStore) -> None:
+        contents = backup.copy()
+        self.records, self.blobs, self.snapshots = contents.records, contents.blobs, contents.snapshots
+
+    def write_batch(self, records: Mapping[str, bytes], blobs: Iterable[bytes] = ()) -> None:
+        self._check_free_space()
+        super().write_batch({key: _intern_bytes(value) for key, value in records.items()}, map(_intern_bytes, blobs))
+
+    def write_snapshot(self, epoch: int, blobs: Iterable[bytes]) -> None:
+        self._check_free_space()
+        super().write_snapshot(epoch, map(_intern_bytes, blobs))
+
+    def _check_free_space(self) -> None:
+        if self.is_full:
+            raise StorageError("the simulated disk is full")
+
+
+@dataclass(frozen=True)
+class Process:
+    clock: ProcessClock
+    endpoint: Endpoint
+    jobs: VirtualJobRunner
+    core: NodeCore
+
+
+@dataclass(eq=False)
+class Host:
+    index: int  # Equal to the node id for the hosts of the genesis.
+    settings: NodeSettings
+    link: Link
+    job_duration_factor: float
+    adversary: AdversaryConfig | None
+    disk: VirtualDisk = field(default_factory=VirtualDisk)
+    backup: MemoryStore = field(default_factory=MemoryStore)  # What an "old" disk holds.
+    process: Process | None = None

@@ -1,0 +1,48 @@
+"""A `JobRunner` in virtual time. A job executes when it starts, and its result arrives after the modelled duration."""
+
+from collections import deque
+from collections.abc import Callable, Collection
+from typing import Any
+
+from loom_mesh.network.interface import Clock
+from loom_mesh.node.environment import JobQueue, Result
+from loom_mesh.testbed.simulator.shared_learner import JobCost, SharedLearner
+
+MIN_JOB_SECONDS = 0.001
+CANCELLATION_POLL_SECONDS = 1.0
+
+
+class VirtualJobRunner:
+    def __init__(
+        self, clock: Clock, learner: SharedLearner, duration_factor: float, stalled_queues: Collection[JobQueue]
+    ) -> None:
+        self._clock, self._learner = clock, learner
+        self._duration_factor, self._stalled_queues = duration_factor, stalled_queues
+        self._queues: dict[JobQueue, deque[tuple[Callable[[], Any], Callable[[Any], None]]]] = {}
+
+    def submit_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+        jobs = self._queues.setdefault(queue, deque())
+        jobs.append((job, on_done))
+        if len(jobs) == 1 and queue not in self._stalled_queues:
+            self._clock.call_later(0, lambda: self._start_job(queue))
+
+    def count_jobs(self, queue: JobQueue) -> int:
+        return len(self._queues.get(queue, ()))
+
+    def _start_job(self, queue: JobQueue) -> None:
+        self._learner.cost = cost = JobCost()
+        result = self._queues[queue][0][0]()
+        self._learner.cost = JobCost()
+        self._continue_job(queue, result, cost, MIN_JOB_SECONDS + cost.seconds * self._duration_factor)
+
+    def _continue_job(self, queue: JobQueue, result: object, cost: JobCost, remaining_seconds: float) -> None:
+        if remaining_seconds <= 0:
+            _, on_done = self._queues[queue].popleft()
+            if self._queues[queue]:
+                self._clock.call_later(0, lambda: self._start_job(queue))
+            on_done(result)
+        elif cost.task and cost.task.is_cancelled():
+            self._start_job(queue)  # This time the learner raises TaskCancelledError inside the job.
+        else:
+            delay = min(remaining_seconds, CANCELLATION_POLL_SECONDS)
+            self._clock.call_later(delay, lambda: self._continue_job(queue, result, cost, remaining_seconds - delay))

@@ -1,0 +1,149 @@
+"""Builds the hosts and the genesis of a simulated mesh, and starts and stops their node processes."""
+
+import dataclasses
+import functools
+import ipaddress
+import random
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.genesis import Genesis, create_genesis, create_member, create_ticket
+from loom_mesh.chain.planner import create_plan, create_sketch_layout
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.crypto.signatures import BLS, SignatureScheme
+from loom_mesh.learning.interface import Learner
+from loom_mesh.network.interface import Peer
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, create_transport_limits
+from loom_mesh.testbed.adversaries.catalog import create_hostile_core
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint
+from loom_mesh.testbed.simulator.host import Host, Process
+from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
+from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, create_null_ciphers
+from loom_mesh.testbed.simulator.modelled_learner import HashLearner
+from loom_mesh.testbed.simulator.monitor import Monitor
+from loom_mesh.testbed.simulator.network import Link, VirtualNetwork
+from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
+from loom_mesh.testbed.simulator.shared_learner import SharedLearner
+from loom_mesh.testbed.simulator.shared_rules import SharedRules
+
+FIRST_HOST_ADDRESS = ipaddress.ip_address("198.18.0.1")  # Reserved for benchmarks. No socket is ever opened.
+PORT = 7000
+BOOTSTRAP_PEER_COUNT = 3
+MAX_CLOCK_OFFSET_SECONDS = 3600
+
+
+def _create_learner(config: SimulationConfig, genesis: Genesis) -> Learner:
+    return HashLearner(create_sketch_layout(genesis.config, genesis.plan), config.checkpoint_bytes)
+
+
+class Mesh:
+    def __init__(self, config: SimulationConfig) -> None:
+        self.config = config
+        self.scheduler = Scheduler()
+        self.network = VirtualNetwork(self.scheduler, config)
+        self.hosts: list[Host] = []
+        self._random = random.Random(f"mesh {config.seed}")
+        self._scheme: SignatureScheme = BLS if config.real_signatures else LinearScheme()
+        self._admission_key = self._create_key("admission")
+        self._plan = create_plan(config.run, config.node_count)
+        hostile, slow = self._sample_indices(config.hostile_fraction), self._sample_indices(config.slow_fraction)
+        outbound_only = self._sample_indices(config.outbound_only_fraction)
+        self._adversary = replace(config.adversary, colluder_names=tuple(f"node{index}" for index in sorted(hostile)))
+        for index in range(config.node_count):
+            self._add_host(index in hostile, index in slow, index in outbound_only)
+        settings = [host.settings for host in self.hosts]
+        members = [create_member(item.key, item.name, item.advertised_address) for item in settings]
+        seed = hash_values("simulation", config.seed)
+        self.genesis = create_genesis(config.run, self._admission_key.public_key, members, seed, self._scheme)
+        self.rules = SharedRules(self.genesis, self._scheme)
+        self.learner = SharedLearner(_create_learner(config, self.genesis), config)
+        self.monitor = Monitor(self.scheduler, self.rules, self.learner, self.hosts)
+        for index in sorted(hostile)[: config.twin_count]:
+            self._add_twin(self.hosts[index])
+
+    def admit_host(self, is_hostile: bool = False) -> Host:
+        """Start a new identity with a ticket for the latest checkpoint."""
+        config, draw, state = self.config, self._random.random, self.monitor.latest_state
+        peers = [
+            Peer(host.settings.key.transport_key, host.link.address)
+            for host in self.hosts
+            if host.process and not host.adversary and not host.link.is_outbound_only
+        ]
+        host = self._add_host(is_hostile, draw() < config.slow_fraction, draw() < config.outbound_only_fraction)
+        identity = create_member(host.settings.key, host.settings.name, None).identity
+        ticket = create_ticket(self.genesis.run_id, self._admission_key, identity, state.epoch, state.block_hash)
+        bootstrap_peers = tuple(self._random.sample(peers, min(len(peers), BOOTSTRAP_PEER_COUNT)))
+        host.settings = dataclasses.replace(host.settings, ticket=ticket, bootstrap_peers=bootstrap_peers)
+        self.start_process(host)
+        return host
+
+    def start_process(self, host: Host) -> None:
+        clock = ProcessClock(self.scheduler, self._random.uniform(0, MAX_CLOCK_OFFSET_SECONDS))
+        endpoint = ObservedEndpoint(
+            clock,
+            host.settings.key.transport_secret,
+            self.genesis.run_id,
+            functools.partial(self.network.send_datagram, host.link),
+            lambda peer, payload: core.handle_message(peer, payload),
+            lambda prefix: core.find_transport_keys(prefix),
+            create_transport_limits(self._plan, host.link.uplink_bytes_per_second),
+            create_ciphers=create_null_ciphers,
+            get_wall_time=lambda: self.scheduler.now,
+        )
+        endpoint.on_datagram_sent = functools.partial(self.monitor.record_datagram, host)
+        stalled_queues = [JobQueue.AUDIT] if self.config.stall_audits else []
+        jobs = VirtualJobRunner(clock, self.learner, host.job_duration_factor, stalled_queues)
+        record_event = functools.partial(self.monitor.record_event, host)
+        environment = Environment(self.rules, self.learner, host.disk, clock, endpoint, jobs, record_event)
+        core: NodeCore = (
+            create_hostile_core(host.settings, environment, host.adversary)
+            if host.adversary
+            else NodeCore(host.settings, environment)
+        )
+        host.process = Process(clock, endpoint, jobs, core)
+        host.link.receiver = (clock, endpoint.receive_datagram)
+        self.monitor.record_start(host, core.tip.state.epoch)
+        clock.call_later(0, core.start)
+
+    def stop_process(self, host: Host) -> None:
+        if host.process:
+            host.process.clock.is_stopped = True
+            host.process = host.link.receiver = None
+            host.link.nat_expiry_times.clear()
+            self.monitor.record_event(host, "stopped", {})
+
+    def _create_key(self, name: str) -> NodeKey:
+        return NodeKey(hash_values("simulated key", self.config.seed, name), self._scheme)
+
+    def _sample_indices(self, fraction: float) -> set[int]:
+        node_count = self.config.node_count
+        return set(self._random.sample(range(node_count), round(fraction * node_count)))
+
+    def _draw_adversary(self) -> AdversaryConfig:
+        if self.config.split_behaviors:
+            return replace(self._adversary, behaviors=(self._random.choice(self._adversary.behaviors),))
+        return self._adversary
+
+    def _add_host(self, is_hostile: bool, is_slow: bool, is_outbound_only: bool) -> Host:
+        config, index = self.config, len(self.hosts)
+        name, address = f"node{index}", (str(FIRST_HOST_ADDRESS + index), PORT)
+        uplink_factor = self._random.lognormvariate(-(config.uplink_sigma**2) / 2, config.uplink_sigma)
+        latency_seconds = config.latency_seconds * self._random.uniform(0.1, 0.9)
+        link = Link(
+            index, address, uplink_factor * self._plan.uplink_bytes_per_second, latency_seconds, is_outbound_only
+        )
+        duration_factor = self._random.lognormvariate(0, config.cpu_sigma) * (config.slow_factor if is_slow else 1)
+        settings = NodeSettings(self._create_key(name), name, None if is_outbound_only else address)
+        self.hosts.append(Host(index, settings, link, duration_factor, self._draw_adversary() if is_hostile else None))
+        self.network.add_link(link)
+        return self.hosts[-1]
+
+    def _add_twin(self, original: Host) -> None:
+        index = len(self.hosts)
+        link = dataclasses.replace(original.link, host_index=index, nat_expiry_times={})
+        self.hosts.append(Host(index, original.settings, link, original.job_duration_factor, original.adversary))
+        self.network.add_link(link)

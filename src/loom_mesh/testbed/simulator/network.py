@@ -1,0 +1,67 @@
+"""Datagram delivery in virtual time: uplink serialization, latency, loss, NAT and faults. Downlinks are unlimited."""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from loom_mesh.network.interface import Address, Clock
+from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.wire import get_ip_header_bytes
+from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
+from loom_mesh.testbed.simulator.scheduler import Scheduler
+
+
+@dataclass(eq=False)
+class Link:
+    """The attachment of one host to the network."""
+
+    host_index: int
+    address: Address
+    uplink_bytes_per_second: float
+    latency_seconds: float  # A path's delay is the sum over its two links.
+    is_outbound_only: bool
+    receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
+    idle_time: float = 0.0
+    nat_expiry_times: dict[Address, float] = field(default_factory=dict)
+
+
+class VirtualNetwork:
+    def __init__(self, scheduler: Scheduler, config: SimulationConfig) -> None:
+        self._scheduler, self._config = scheduler, config
+        self._random = random.Random(f"network {config.seed}")
+        self._links: dict[Address, list[Link]] = {}
+        self._faults: list[tuple[Fault, frozenset[int]]] = []
+
+    def add_link(self, link: Link) -> None:
+        """Links that share an address are twins: each sender reaches one of them."""
+        self._links.setdefault(link.address, []).append(link)
+
+    def add_fault(self, fault: Fault) -> None:
+        self._faults.append((fault, frozenset(fault.nodes)))
+
+    def remove_fault(self, fault: Fault) -> None:
+        self._faults.remove((fault, frozenset(fault.nodes)))
+
+    def send_datagram(self, source: Link, data: bytes, address: Address) -> None:
+        now, config, draw = self._scheduler.now, self._config, self._random.random
+        byte_count = len(data) + get_ip_header_bytes(address) + TransportLimits.link_overhead_bytes
+        source.idle_time = max(source.idle_time, now) + byte_count / source.uplink_bytes_per_second
+        if source.is_outbound_only:
+            source.nat_expiry_times[address] = now + config.nat_timeout_seconds
+        links = self._links.get(address)
+        if links is None or draw() < config.loss_fraction:
+            return
+        destination = links[source.host_index % len(links)]
+        delay = source.idle_time - now + source.latency_seconds + destination.latency_seconds
+        delay += draw() * config.jitter_seconds
+        for fault, nodes in self._faults:
+            if (source.host_index in nodes) != (destination.host_index in nodes):
+                if fault.action == "delay":
+                    delay += draw() * fault.delay_seconds
+                elif fault.action == "partition" or source.host_index in nodes:
+                    return
+        if destination.is_outbound_only and destination.nat_expiry_times.get(source.address, 0.0) < now + delay:
+            return
+        if destination.receiver:
+            clock, receive_datagram = destination.receiver
+            clock.call_later(delay, lambda: receive_datagram(data, source.address))

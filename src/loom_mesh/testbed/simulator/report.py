@@ -1,0 +1,121 @@
+"""Summarizes a simulation. All figures concern honest nodes."""
+
+import itertools
+import statistics
+from collections import defaultdict
+
+import numpy as np
+from msgspec import Struct
+
+from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.testbed.simulator.mesh import Mesh
+from loom_mesh.testbed.simulator.monitor import Monitor, Violation
+
+WARM_UP_EPOCHS = 2  # They fill the pipeline, and are left out of medians.
+CREDIT_DELAY_EPOCHS = 5  # Work in the last epochs of a run cannot be credited yet.
+TIMELINE_PERCENTILES = (10, 50, 90)
+MAX_PRINTED_VIOLATIONS = 10
+
+
+class Report(Struct, frozen=True):
+    node_count: int
+    registry_size: int
+    banned_count: int
+    epoch_durations_seconds: list[float]
+    views: list[int]
+    median_epoch_seconds: float
+    mean_epoch_seconds: float
+    roofline_epoch_seconds: float
+    uplink_busy_seconds: float  # Mean bytes sent per node and epoch, over the planned uplink rate.
+    merged_fraction: float  # Share of the groups' sketch slices that reached a finalized delta.
+    credited_fraction: float | None  # Share of the tasks finished in time that were credited.
+    traffic_cap_bytes: int
+    max_window_bytes: int
+    mean_window_bytes: float
+    sent_bytes_by_type: dict[str, float]  # At IP level, per node and epoch.
+    timeline_seconds: dict[str, list[float]]  # Percentiles, counted from the first finalization of the previous epoch.
+    violations: list[Violation]
+    trace_digest: str
+
+
+def compute_credited_fraction(mesh: Mesh) -> float | None:
+    monitor, credited = mesh.monitor, defaultdict[int, set[int]](set)
+    latest = {merged.assignment.epoch: merged for item in monitor.chain.values() for merged in item.state.recent}
+    for epoch, merged in latest.items():
+        for bitmap, members in zip(merged.credited, merged.assignment.era.groups, strict=True):
+            credited[epoch].update(select_members(decode_mask(bitmap), members))
+    state = monitor.latest_state
+    outcomes = [
+        state.find_node_id(mesh.hosts[event.host_index].settings.key.transport_key) in credited[event.fields["epoch"]]
+        for event in monitor.events
+        if event.name == "task_finished" and event.fields["in_time"]
+        if event.fields["epoch"] <= state.epoch - CREDIT_DELAY_EPOCHS
+    ]
+    return statistics.fmean(outcomes) if outcomes else None
+
+
+def compute_timeline(monitor: Monitor) -> dict[str, list[float]]:
+    offsets = defaultdict(list)
+    for time, _, name, fields in monitor.events:
+        previous = monitor.chain.get(fields.get("epoch", 0) - 1)
+        if previous and previous.state.epoch >= WARM_UP_EPOCHS and previous.state is not monitor.latest_state:
+            offsets[f"{name} {fields['stage']}" if "stage" in fields else name].append(time - previous.time)
+    rows = {name: np.percentile(values, TIMELINE_PERCENTILES).tolist() for name, values in offsets.items()}
+    return dict(sorted(rows.items(), key=lambda row: row[1][1]))
+
+
+def create_report(mesh: Mesh) -> Report:
+    monitor, plan = mesh.monitor, mesh.genesis.plan
+    chain = list(monitor.chain.values())
+    durations = [end - start for start, end in itertools.pairwise([0.0, *(item.time for item in chain)])]
+    steady_durations = durations[WARM_UP_EPOCHS:] or durations or [mesh.scheduler.now]
+    honest_count = sum(host.adversary is None for host in mesh.hosts[: mesh.config.node_count])
+    node_epoch_count = max(1, honest_count * len(chain))
+    slices = [entry for item in chain for entry in item.entry.manifest if entry]
+    merged_count = sum(decode_mask(entry.contributors).bit_count() for entry in slices)
+    return Report(
+        node_count=mesh.config.node_count,
+        registry_size=len(monitor.latest_state.registry),
+        banned_count=len(monitor.latest_state.banned),
+        epoch_durations_seconds=durations,
+        views=[item.entry.certificate.topic.index for item in chain],
+        median_epoch_seconds=statistics.median(steady_durations),
+        mean_epoch_seconds=statistics.fmean(steady_durations),
+        roofline_epoch_seconds=plan.roofline_epoch_seconds,
+        uplink_busy_seconds=monitor.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
+        merged_fraction=merged_count / max(1, len(chain)) / plan.group_count**2,
+        credited_fraction=compute_credited_fraction(mesh),
+        traffic_cap_bytes=plan.traffic_cap_bytes,
+        max_window_bytes=max(monitor.window_bytes, default=0),
+        mean_window_bytes=statistics.fmean(monitor.window_bytes or [0]),
+        sent_bytes_by_type={name: count / node_epoch_count for name, count in monitor.sent_bytes_by_type.most_common()},
+        timeline_seconds=compute_timeline(monitor),
+        violations=monitor.violations,
+        trace_digest=hash_values("trace", monitor.events).hex(),
+    )
+
+
+def format_report(report: Report) -> str:
+    median, credited = report.median_epoch_seconds, report.credited_fraction
+    durations = zip(report.epoch_durations_seconds, report.views, strict=True)
+    lines = [
+        f"simulated: {report.node_count} nodes, {report.registry_size} registered at the end, "
+        f"{report.banned_count} banned, trace {report.trace_digest[:12]}",
+        "epoch seconds (/view): "
+        + " ".join(f"{value:.1f}" + (f"/{view}" if view else "") for value, view in durations),
+        f"median epoch {median:.2f} s, mean {report.mean_epoch_seconds:.2f} s",
+        f"  {median / report.roofline_epoch_seconds:.2f} x planned roofline of {report.roofline_epoch_seconds:.2f} s",
+        f"  {median / (report.uplink_busy_seconds or np.nan):.2f} x sent bytes / uplink of "
+        f"{report.uplink_busy_seconds:.2f} s",
+        f"merged {report.merged_fraction:.1%}, credited {'n/a' if credited is None else f'{credited:.1%}'}",
+        f"traffic per epoch: worst {report.max_window_bytes}, mean {report.mean_window_bytes:.0f}, "
+        f"cap {report.traffic_cap_bytes} bytes",
+        f"seconds since the previous finalization, percentiles {TIMELINE_PERCENTILES}:",
+        *(f"  {name:24}" + "".join(f"{x:8.2f}" for x in row) for name, row in report.timeline_seconds.items()),
+        "bytes sent per node and epoch:",
+        *(f"  {name:24}{count:8.0f}" for name, count in report.sent_bytes_by_type.items()),
+        f"violations: {len(report.violations)}",
+        *(f"  {time:.2f} s {name}: {text}" for name, time, text in report.violations[:MAX_PRINTED_VIOLATIONS]),
+    ]
+    return "\n".join(lines)

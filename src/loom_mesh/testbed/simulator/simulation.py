@@ -1,0 +1,46 @@
+"""Runs a simulated mesh, and checks the invariants that concern the whole run."""
+
+from collections.abc import Callable
+
+from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.faults import FaultInjector
+from loom_mesh.testbed.simulator.mesh import Mesh
+
+POLLS_PER_EPOCH = 20
+
+
+class Simulation(Mesh):
+    def __init__(self, config: SimulationConfig) -> None:
+        super().__init__(config)
+        for host in self.hosts:
+            self.start_process(host)
+        self.faults = FaultInjector(self)
+        self.faults.start()
+
+    def run_until(self, is_done: Callable[[], object], timeout_seconds: float | None = None) -> bool:
+        """Advance time until `is_done()`. Return False after `timeout_seconds`, by default `config.stall_seconds`."""
+        deadline = self.scheduler.now + (self.config.stall_seconds if timeout_seconds is None else timeout_seconds)
+        try:
+            while not is_done():
+                if self.scheduler.now >= deadline:
+                    return False
+                self.scheduler.advance_time(self.genesis.plan.roofline_epoch_seconds / POLLS_PER_EPOCH)
+        except Exception as error:
+            error.add_note(f"seed={self.config.seed} virtual_time={self.scheduler.now:.3f}")
+            raise
+        return True
+
+    def run_to_epoch(self, epoch: int) -> bool:
+        """Advance time until an honest node has finalized `epoch`. A stall is a liveness violation."""
+        monitor = self.monitor
+        while (state := monitor.latest_state).epoch < epoch:
+            if not self.run_until(lambda: monitor.latest_state is not state):
+                monitor.add_violation("liveness", f"epoch {state.epoch + 1} exceeded {self.config.stall_seconds=}")
+                return False
+        return True
+
+
+def run_simulation(config: SimulationConfig) -> Simulation:
+    simulation = Simulation(config)
+    simulation.run_to_epoch(config.epoch_count)
+    return simulation

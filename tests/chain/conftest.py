@@ -1,0 +1,87 @@
+"""Builds a chain block by block, with every node's key at hand."""
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.bitmaps import build_mask, encode_mask
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.records import (
+    Aggregate,
+    Block,
+    Certificate,
+    Commitment,
+    Kind,
+    LedgerEntry,
+    SliceEntry,
+    Topic,
+    hash_block,
+)
+from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import NodeKey, derive_update_key
+from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme
+
+
+class ChainBuilder:
+    def __init__(self, node_count=16, **mesh_settings):
+        self.scheme = LinearScheme()
+        self.admission_key = self.create_key("admission")
+        self.keys = [self.create_key(index) for index in range(node_count)]
+        members = [create_member(key, f"node{i}", ("127.0.0.1", 1000 + i)) for i, key in enumerate(self.keys)]
+        config = RunConfig(mesh=MeshConfig(**mesh_settings))
+        self.genesis = create_genesis(config, self.admission_key.public_key, members, b"seed", self.scheme)
+        self.rules = ChainRules(self.genesis, self.scheme)
+        self.state = self.rules.create_initial_state()
+
+    def create_key(self, name):
+        return NodeKey(hash_values("test key", name), self.scheme)
+
+    def sign_vote(self, node_id, topic, digest):
+        return self.keys[node_id].sign_message(build_vote_message(self.genesis.run_id, topic, digest))
+
+    def sign_operation(self, operation, key=None):
+        key = key or self.keys[operation.node_id]
+        return replace(operation, signature=key.sign_message(build_operation_message(self.genesis.run_id, operation)))
+
+    def create_certificate(self, topic, digest, committee, signers):
+        signature = self.scheme.combine_signatures([self.sign_vote(node_id, topic, digest) for node_id in signers])
+        return Certificate(topic, digest, Aggregate(encode_mask(build_mask(map(committee.index, signers))), signature))
+
+    def get_change_hash(self, epoch, group):
+        return hash_values("change", epoch, group)
+
+    def create_commitment(self, epoch, group):
+        return Commitment(derive_update_key(self.get_change_hash(epoch, group)), bytes(32))
+
+    def create_entry(self, body=(), signer_count=None):
+        state, epoch, groups = self.state, self.state.epoch + 1, range(self.genesis.plan.group_count)
+        bitmap = encode_mask(build_mask(groups))
+        manifest = tuple(SliceEntry(bytes(32), bitmap, self.create_commitment(epoch, group)) for group in groups)
+        beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(self.genesis.run_id, epoch))
+        block = Block(epoch, 0, state.block_hash, beacon, hash_body(body), bitmap, hash_manifest(manifest), bytes(32))
+        topic, signers = Topic(Kind.COMMIT, epoch), state.registry[:signer_count]
+        certificate = self.create_certificate(topic, hash_block(block), state.registry, signers)
+        return LedgerEntry(block, certificate, body, manifest)
+
+    def append_block(self, *operations):
+        entry = self.create_entry(operations)
+        self.rules.verify_entry(self.state, entry)
+        self.state = self.rules.apply_entry(self.state, entry)
+        return self.state
+
+    def is_accepted(self, operation):
+        return StateEditor(self.genesis, self.scheme, self.state).apply_operation(operation)
+
+
+@pytest.fixture
+def create_chain():
+    return ChainBuilder
+
+
+@pytest.fixture
+def chain():
+    return ChainBuilder()

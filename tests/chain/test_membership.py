@@ -1,0 +1,84 @@
+from msgspec.structs import replace
+
+from loom_mesh.chain.genesis import create_ticket
+from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, MIN_REGISTRY_SIZE, RECENT_EPOCH_COUNT
+from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Topic
+
+
+def create_join(chain, name, admission_key=None, address=("127.0.0.1", 2000)):
+    key, run_id = chain.create_key(name), chain.genesis.run_id
+    identity = Identity(key.public_key, key.transport_key, name)
+    ticket = create_ticket(run_id, admission_key or chain.admission_key, identity, 0, run_id)
+    return chain.sign_operation(Join(identity, address, ticket.admission, b""), key)
+
+
+def create_presence(chain, node_id, is_leaving=False):
+    return chain.sign_operation(Presence(node_id, chain.state.epoch, ("127.0.0.1", 3000), is_leaving, b""))
+
+
+def create_attendance(chain, absent, epoch=None):
+    assignment = chain.state.find_merged_epoch(epoch or chain.state.epoch).assignment
+    topic, present = Topic(Kind.HEARTBEAT, assignment.epoch), set(assignment.registry) - set(absent)
+    return Attendance(assignment.epoch, chain.create_certificate(topic, b"", assignment.registry, present).aggregate)
+
+
+def test_join_needs_a_ticket_its_own_signature_and_a_unicast_address(chain):
+    join = create_join(chain, "joiner")
+    assert not chain.is_accepted(create_join(chain, "joiner", admission_key=chain.keys[0]))
+    assert not chain.is_accepted(create_join(chain, "joiner", address=("224.0.0.1", 1)))
+    assert not chain.is_accepted(replace(join, address=("127.0.0.1", 1)))
+    assert chain.append_block(join).registry == tuple(range(17))
+    assert not chain.is_accepted(join)
+
+
+def test_registry_changes_at_a_bounded_rate(create_chain):
+    chain = create_chain(32)
+    joins = [create_join(chain, f"joiner{index}") for index in range(5)]
+    leaves = [create_presence(chain, node_id, is_leaving=True) for node_id in range(5)]
+    assert chain.append_block(*joins, *leaves).registry == tuple(range(2, 34))
+
+
+def test_registry_keeps_its_minimum_size(create_chain):
+    chain = create_chain(MIN_REGISTRY_SIZE)
+    assert len(chain.append_block(create_presence(chain, 0, is_leaving=True)).registry) == MIN_REGISTRY_SIZE
+
+
+def test_leave_cannot_be_forged_or_replayed(chain):
+    leave = create_presence(chain, 3, is_leaving=True)
+    assert not chain.is_accepted(replace(leave, node_id=4))
+    assert not chain.is_accepted(replace(leave, node_id=99))
+    assert 3 not in chain.append_block(leave).registry
+    assert 3 in chain.append_block(create_presence(chain, 3)).registry
+    assert 3 in chain.append_block(leave).registry
+
+
+def test_presence_expires(chain):
+    presence = create_presence(chain, 3)
+    for _ in range(RECENT_EPOCH_COUNT):
+        assert chain.is_accepted(presence)
+        chain.append_block()
+    assert not chain.is_accepted(presence)
+
+
+def test_eviction_takes_consecutive_misses_in_separate_blocks(chain):
+    for _ in range(MAX_MISSED_HEARTBEATS):
+        chain.append_block()
+    chain.append_block(*(create_attendance(chain, [3], epoch) for epoch in range(1, MAX_MISSED_HEARTBEATS + 1)))
+    for _ in range(MAX_MISSED_HEARTBEATS - 1):
+        assert 3 in chain.state.registry
+        chain.append_block(create_attendance(chain, [3]))
+    assert 3 not in chain.state.registry
+
+
+def test_heartbeat_or_presence_cancels_an_eviction(chain):
+    chain.append_block()
+    for _ in range(MAX_MISSED_HEARTBEATS - 1):
+        chain.append_block(create_attendance(chain, [3, 4]))
+    state = chain.append_block(create_attendance(chain, [3]), create_presence(chain, 3))
+    assert (len(state.registry), state.missed_heartbeats) == (16, {})
+
+
+def test_attendance_needs_a_quorum(chain):
+    chain.append_block()
+    assert chain.is_accepted(create_attendance(chain, range(5)))
+    assert not chain.is_accepted(create_attendance(chain, range(6)))
