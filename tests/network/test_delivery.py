@@ -65,12 +65,12 @@ def test_only_lost_fragments_are_resent(network, lost_indices):
     assert network.clock.count_timers() == 0
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_large_message_survives_loss_reordering_and_duplication(network, seed):
-    generator = random.Random(seed)
+@pytest.mark.parametrize("jitter_seconds", [0, 0.01, 0.04])
+def test_large_message_survives_loss_reordering_and_duplication(network, jitter_seconds):
+    generator = random.Random(0)
     sender, receiver = network.add_host(**PRODUCTION_LIMITS), network.add_host(**PRODUCTION_LIMITS)
     network.get_delays = lambda packet: [
-        generator.uniform(0.1, 0.14) for _ in range(generator.choices([0, 1, 2], [5, 93, 2])[0])
+        0.1 + generator.uniform(0, jitter_seconds) for _ in range(generator.choices([0, 1, 2], [5, 93, 2])[0])
     ]
     payload = generator.randbytes(5_000_000)
     send_requested(sender, receiver, payload)

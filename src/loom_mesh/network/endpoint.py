@@ -117,7 +117,7 @@ class Endpoint:
         }
 
     def close(self) -> None:
-        """Drop all queued and partial messages and cancel their timers."""
+        """Drop all queued and partial messages, cancel their timers, and send nothing more."""
         self._pacer.close()
         self._reassembler.close()
 

@@ -61,6 +61,7 @@ class Pacer:
         self._timer: Timer | None = None
         self._timer_time = 0.0
         self._is_sending = False
+        self._is_closed = False
 
     def get_queued_bytes(self, lowest_priority: Priority) -> int:
         return sum(self._queued_bytes[: lowest_priority + 1])
@@ -96,6 +97,7 @@ class Pacer:
         self.send_due_datagrams()
 
     def close(self) -> None:
+        self._is_closed = True
         for queue in self._queues:
             while queue:
                 self._clear_message(queue.pop())
@@ -104,7 +106,7 @@ class Pacer:
             self._timer = None
 
     def send_due_datagrams(self) -> None:
-        if self._is_sending:
+        if self._is_sending or self._is_closed:
             return
         self._is_sending = True
         try:

@@ -35,7 +35,8 @@ class PartialMessage:
     next_index: int = 0  # One above the highest index received.
     nack_times: dict[int, float] = field(default_factory=dict)  # When to report each skipped index, by ascending index.
     reported_index: int = -1  # The highest skipped index reported.
-    first_nack_time: float | None = None  # Of the oldest report of skipped indices that is still unanswered.
+    timed_index: int | None = None  # The skipped index whose repair is being timed...
+    timed_nack_time: float = 0.0  # ...from its first report.
     unanswered_nack_count: int = 0
     nack_count: int = 0
     last_arrival_time: float = 0.0
@@ -136,9 +137,9 @@ class Reassembler:
         elif index > message.reported_index:
             delay = now - (message.nack_times[index] - session.reorder_seconds)
             session.reorder_seconds = min(max(session.reorder_seconds, 1.5 * delay), _MAX_REORDER_SECONDS)
-        elif message.first_nack_time is not None:
-            session.repair_seconds += 0.25 * (now - message.first_nack_time - session.repair_seconds)
-            message.first_nack_time = None
+        elif index == message.timed_index:
+            session.repair_seconds += 0.25 * (now - message.timed_nack_time - session.repair_seconds)
+            message.timed_index = None
 
     def _get_interval_seconds(self, session: Session) -> float:
         interval_seconds = session.fragment_interval_seconds
@@ -197,9 +198,10 @@ class Reassembler:
             timeout += reported_count * self._get_interval_seconds(message.session) + message.session.reorder_seconds
             retry_time = now + timeout * 1.5**message.unanswered_nack_count
             message.nack_times.update(dict.fromkeys(lost_indices[:reported_count], retry_time))
-            message.reported_index = max(message.reported_index, lost_indices[reported_count - 1])
-            if message.first_nack_time is None:
-                message.first_nack_time = now
+            if lost_indices[reported_count - 1] > message.reported_index:
+                message.reported_index = lost_indices[reported_count - 1]
+                if message.timed_index is None:
+                    message.timed_index, message.timed_nack_time = message.reported_index, now
         # Many scattered losses take several NACKs; only the one with the lowest index starts a new round.
         if tail_count or lost_indices[0] == next(iter(message.nack_times)):
             message.unanswered_nack_count += 1

@@ -40,9 +40,11 @@ def resolve_address(address: Address) -> Address:
     with contextlib.suppress(ValueError):
         return str(ipaddress.ip_address(host)), port
     try:
-        return str(socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0][4][0]), port
+        candidates = socket.getaddrinfo(host, None, type=socket.SOCK_DGRAM)
     except (OSError, UnicodeError) as error:
         raise OSError(f"cannot resolve host {host!r}: {error}") from error
+    preferred = min(candidates, key=lambda candidate: candidate[0] != socket.AF_INET)  # More peers reach IPv4.
+    return str(preferred[4][0]), port
 
 
 class UdpSocket:

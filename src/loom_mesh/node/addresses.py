@@ -3,7 +3,7 @@
 import ipaddress
 
 from loom_mesh.chain.genesis import is_valid_address
-from loom_mesh.network.interface import Address
+from loom_mesh.network.interface import Address, Peer
 from loom_mesh.network.udp import format_address, resolve_address
 from loom_mesh.node.options import NodeOptions
 
@@ -31,3 +31,7 @@ def select_advertised_address(
     if genesis_address is not None:
         return genesis_address
     return bound_address if is_valid_address(bound_address) else None
+
+
+def resolve_peer(peer: Peer) -> Peer:
+    return Peer(peer.transport_key, peer.address and resolve_address(peer.address))

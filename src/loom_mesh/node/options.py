@@ -6,8 +6,8 @@ from pathlib import Path
 
 from loom_mesh.network.interface import Address, Peer
 
-DEFAULT_PORT = 7400
-DEFAULT_API_ADDRESS = ("127.0.0.1", 7401)
+DEFAULT_PORT = 7470
+DEFAULT_API_ADDRESS = ("127.0.0.1", 8470)
 
 
 @dataclass(frozen=True)
@@ -39,3 +39,7 @@ class NodeOptions:
             raise ValueError(f"cpu_share={self.cpu_share} must be above 0 and at most 1")
         if self.thread_count is not None and self.thread_count < 1:
             raise ValueError(f"thread_count={self.thread_count} must be at least 1")
+
+    @property
+    def uplink_bytes_per_second(self) -> float | None:
+        return self.uplink_bits_per_second and self.uplink_bits_per_second / 8

@@ -1,0 +1,196 @@
+"""Runs one node as a process: the core on an asyncio event loop, with a UDP socket, a disk and job threads."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from loom_mesh.api.history import ValidatingLearner
+from loom_mesh.api.server import serve_api
+from loom_mesh.chain.genesis import Ticket
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.network.interface import Address, Priority
+from loom_mesh.network.udp import UdpSocket, format_address
+from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
+from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
+from loom_mesh.node.event_log import EventLog
+from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket, select_name
+from loom_mesh.node.jobs import ThreadJobRunner
+from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.options import NodeOptions
+from loom_mesh.storage.disk import DiskStore
+from loom_mesh.storage.interface import StorageError
+
+logger = logging.getLogger(__name__)
+
+_LEAVE_TIMEOUT_SECONDS = 3.0
+_JOB_EXIT_TIMEOUT_SECONDS = 5.0
+_HEALTH_CHECK_SECONDS = 1.0
+_STATISTICS_INTERVAL_EPOCHS = 16
+
+
+@dataclass(frozen=True)
+class NodeComponents:
+    """The parts of a node that a caller can supply or observe. Callbacks run on the event loop."""
+
+    rules: ChainRules | None = None  # By default built from the data directory's genesis.
+    learner: ValidatingLearner | None = None  # By default built for the chosen device, after its self-test.
+    create_core: Callable[[NodeSettings, Environment], NodeCore] = NodeCore
+    create_socket: Callable[[Address], UdpSocket] = UdpSocket
+    get_wall_time: Callable[[], float] = time.time
+    on_event: Callable[[str, dict[str, object]], object] = lambda name, fields: None
+    on_started: Callable[[NodeCore], object] = lambda core: None
+
+
+def run_node(options: NodeOptions, components: NodeComponents | None = None) -> None:
+    """Run a node in the main thread until SIGTERM or SIGINT, then leave the mesh.
+
+    An exception in the core or in a job stops the node and is raised here. Its state on disk stays valid.
+    """
+    components = components or NodeComponents()
+    directory = DataDirectory(options.data_directory)
+    with directory.hold_lock():
+        key = NodeKey(read_key_file(directory.key_path))
+        rules = components.rules or ChainRules(read_genesis(directory))
+        ticket = read_ticket(directory)
+        try:
+            with directory.open_store() as store:
+                bind_store(store, rules.genesis)
+                process = _NodeProcess(options, components, directory, store)
+                process.run_until_stopped(rules, key, ticket)
+        except StorageError as error:
+            raise OSError(str(error)) from error
+
+
+class _NodeProcess:
+    def __init__(
+        self, options: NodeOptions, components: NodeComponents, directory: DataDirectory, store: DiskStore
+    ) -> None:
+        self._options = options
+        self._components = components
+        self._directory = directory
+        self._store = store
+        self._stop_requested = asyncio.Event()
+        self._failure: BaseException | None = None
+        self._event_log: EventLog
+        self._endpoint: Endpoint
+        self._core: NodeCore
+
+    def run_until_stopped(self, rules: ChainRules, key: NodeKey, ticket: Ticket | None) -> None:
+        options, components = self._options, self._components
+        member = find_genesis_member(rules.genesis, key)
+        genesis_address = member.address if member else None
+        with contextlib.ExitStack() as cleanup:
+            # Windows' default loop cannot watch a socket for reading.
+            runner = cleanup.enter_context(asyncio.Runner(loop_factory=asyncio.SelectorEventLoop))
+            loop = runner.get_loop()
+            loop.set_exception_handler(self._handle_exception)
+            udp_socket = components.create_socket(select_listen_address(options, genesis_address))
+            cleanup.callback(udp_socket.close)
+            settings = NodeSettings(
+                key,
+                select_name(options, member, key),
+                select_advertised_address(options, genesis_address, udp_socket.local_address),
+                ticket,
+                tuple(map(resolve_peer, options.bootstrap_peers)),
+            )
+            learner = components.learner or create_learner(
+                rules.genesis, options.data_location, options.device, options.thread_count
+            )
+            self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
+            self._endpoint = Endpoint(
+                loop,
+                key.transport_secret,
+                rules.genesis.run_id,
+                udp_socket.send_datagram,
+                lambda peer, payload: self._core.handle_message(peer, payload),
+                lambda prefix: self._core.find_transport_keys(prefix),
+                create_transport_limits(rules.genesis.plan, options.uplink_bytes_per_second),
+                get_wall_time=components.get_wall_time,
+            )
+            cleanup.callback(self._endpoint.close)
+            jobs = ThreadJobRunner(loop, options.cpu_share)
+            cleanup.callback(jobs.close, _JOB_EXIT_TIMEOUT_SECONDS)
+            environment = Environment(rules, learner, self._store, loop, self._endpoint, jobs, self._record_event)
+            self._core = components.create_core(settings, environment)
+            runner.run(self._serve_peers(settings, learner, udp_socket))
+        if self._failure is not None:
+            raise self._failure
+
+    async def _serve_peers(self, settings: NodeSettings, learner: ValidatingLearner, udp_socket: UdpSocket) -> None:
+        async with contextlib.AsyncExitStack() as cleanup:
+            api_url = None
+            if self._options.api_address is not None:
+                server = serve_api(self._core, learner, self._options.api_address)
+                api_url = f"http://{format_address(await cleanup.enter_async_context(server))}"
+            info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url)
+            cleanup.enter_context(self._directory.publish_runtime_info(info))
+            cleanup.enter_context(_handle_stop_signals(self._stop_requested.set))
+            advertised_address = settings.advertised_address and format_address(settings.advertised_address)
+            addresses = {"listen_address": info.listen_address, "advertised_address": advertised_address}
+            self._record_event("started", {"name": settings.name, "pid": info.pid, "api_url": api_url, **addresses})
+            udp_socket.start_receiving(asyncio.get_running_loop(), self._endpoint.receive_datagram)
+            self._core.start()
+            self._components.on_started(self._core)
+            await self._wait_for_stop_request()
+            if self._failure is None:
+                await self._leave_mesh()
+            self._record_event("stopped", {"error": self._failure and repr(self._failure)})
+
+    async def _wait_for_stop_request(self) -> None:
+        while not self._stop_requested.is_set():
+            if self._store.is_corrupt:
+                self._stop_with_failure(
+                    OSError(f"the store in {self._store.directory} is corrupt; restart the node to replace it")
+                )
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_HEALTH_CHECK_SECONDS):
+                    await self._stop_requested.wait()
+
+    async def _leave_mesh(self) -> None:
+        self._core.leave()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_LEAVE_TIMEOUT_SECONDS):
+                while self._endpoint.get_queued_bytes(Priority.URGENT):
+                    await asyncio.sleep(0.02)
+
+    def _record_event(self, name: str, fields: dict[str, object]) -> None:
+        self._event_log.record_event(name, fields)
+        logger.log(logging.WARNING if name == "storage_error" else logging.DEBUG, "%s %s", name, fields)
+        self._components.on_event(name, fields)
+        epoch = fields.get("epoch")
+        if name == "finalized" and isinstance(epoch, int) and epoch % _STATISTICS_INTERVAL_EPOCHS == 0:
+            self._record_event("transport", {"epoch": epoch, **self._endpoint.get_statistics()})
+
+    def _handle_exception(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        # The core runs only in plain callbacks. Tasks and transports belong to the HTTP API, which is not essential.
+        if "handle" in context and "exception" in context:
+            self._stop_with_failure(context["exception"])
+        else:
+            loop.default_exception_handler(context)
+
+    def _stop_with_failure(self, error: BaseException) -> None:
+        self._failure = self._failure or error
+        self._endpoint.close()  # A core in an inconsistent state must send nothing more.
+        self._stop_requested.set()
+
+
+@contextlib.contextmanager
+def _handle_stop_signals(on_signal: Callable[[], None]) -> Iterator[None]:
+    """Unlike `loop.add_signal_handler`, this works on Windows, where it takes effect at the loop's next wake-up."""
+    loop = asyncio.get_running_loop()
+    with contextlib.ExitStack() as cleanup:
+        for number in (signal.SIGINT, signal.SIGTERM):
+            previous_handler = signal.signal(number, lambda *_: loop.call_soon_threadsafe(on_signal))
+            cleanup.callback(signal.signal, number, previous_handler)
+        yield
