@@ -8,6 +8,7 @@ from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.learning.interface import Learner
+from loom_mesh.storage.archive import Archive
 
 
 class ChainSource(Protocol):
@@ -35,6 +36,13 @@ def iterate_ledger(
         yield entry, state
 
 
+def load_verified_state(source: ChainSource, epoch: int) -> ChainState:
+    state = source.rules.create_initial_state()
+    for _, next_state in iterate_ledger(source, epoch, state):
+        state = next_state
+    return state
+
+
 def create_initial_tip(rules: ChainRules, learner: Learner) -> Tip:
     return Tip(rules.create_initial_state(), learner.create_initial_checkpoint())
 
@@ -51,3 +59,15 @@ def iterate_checkpoints(
             reason = f"the weights have root {root.hex()}, but the block has {entry.block.weights_root.hex()}"
             raise ChainError(state.epoch, reason)
         yield entry, tip
+
+
+def load_verified_tip(source: ChainSource, learner: Learner, epoch: int) -> Tip:
+    """Return the tip of `epoch`. A local snapshot replaces the deltas before it, but not their certificates."""
+    if isinstance(source, Archive):
+        snapshot = source.read_nearest_snapshot(learner, epoch)  # Its chunks hash to the block's `weights_root`.
+        tip = Tip(load_verified_state(source, snapshot.state.epoch), snapshot.checkpoint)
+    else:
+        tip = create_initial_tip(source.rules, learner)
+    for _, next_tip in iterate_checkpoints(source, learner, tip, epoch):
+        tip = next_tip
+    return tip

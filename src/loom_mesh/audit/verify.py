@@ -10,14 +10,21 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from loom_mesh.audit.change_pool import Change, LearnerFactory, StagedLearner, SubmitTask, open_change_pool
-from loom_mesh.audit.ledger import ChainSource, create_initial_tip, iterate_checkpoints, iterate_ledger
+from loom_mesh.audit.ledger import (
+    ChainSource,
+    create_initial_tip,
+    iterate_checkpoints,
+    iterate_ledger,
+    load_verified_state,
+    load_verified_tip,
+)
 from loom_mesh.audit.merges import list_merged_groups, recompute_slice
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.checkpoints import create_commitment, create_task
-from loom_mesh.chain.records import LedgerEntry, hash_block
+from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
+from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
+from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
 
 
 class Failure(NamedTuple):
@@ -39,8 +46,7 @@ class _PendingEpoch(NamedTuple):
     entry: LedgerEntry
     base: Checkpoint
     starts_era: bool
-    tasks: list[Task]
-    changes: list[Callable[[], Change]]
+    tasks: dict[int, tuple[Task, Callable[[], Change]]]  # By group, with the function that waits for the change.
 
 
 def verify_chain(
@@ -59,10 +65,10 @@ def verify_chain(
     try:
         _check_records(source, last_epoch)
         learner = create_learner()
+        tip, groups = create_initial_tip(source.rules, learner), range(genesis.plan.group_count)
         with open_change_pool(learner, create_learner, worker_count) as submit_task:
-            lookahead = 2 * (worker_count - 1) // genesis.plan.group_count + (worker_count > 1)
-            pending_epochs = _read_ahead(_submit_epochs(source, learner, last_epoch, submit_task), lookahead)
-            for entry, updates in _sketch_epochs(learner, pending_epochs):
+            pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), groups, submit_task)
+            for entry, updates in _sketch_epochs(learner, _read_ahead(pending_epochs, worker_count)):
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
                 result.update_count += len(list_merged_groups(entry.manifest))
                 result.slice_count += sum(item is not None for item in entry.manifest)
@@ -75,6 +81,35 @@ def verify_chain(
     return result
 
 
+def replay_update(
+    source: ChainSource,
+    create_learner: LearnerFactory,
+    epoch: int,
+    group: int,
+    *,
+    include_sketch: bool,
+    worker_count: int = 1,
+    track_epochs: Callable[[range], Iterable[int]] = iter,
+) -> tuple[Commitment, Commitment]:
+    """Return the chain's commitment to an update, and the replayed one.
+
+    Without `include_sketch` this costs one task, and only `update_key` is comparable. The sketch needs the residual,
+    and so every task of the group since the start of the era.
+    """
+    merged = load_verified_state(source, epoch).recent[-1]
+    if (commitment := merged.commitments[group]) is None:
+        committed_groups = [index for index, other in enumerate(merged.commitments) if other]
+        raise ValueError(f"{epoch=} has no credited update of {group=}; it has those of groups {committed_groups}")
+    epochs = range(merged.assignment.era.start_epoch if include_sketch else epoch, epoch + 1)
+    learner = create_learner()
+    tip = load_verified_tip(source, learner, max(0, epochs[0] - source.rules.genesis.config.mesh.pipeline_depth))
+    with open_change_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_task:
+        pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, [group], submit_task), worker_count)
+        for _, (_, updates) in zip(track_epochs(epochs), _sketch_epochs(learner, pending_epochs), strict=True):
+            replayed = create_commitment(updates[group])
+    return commitment, replayed
+
+
 def _check_records(source: ChainSource, last_epoch: int) -> None:
     """Find damaged records at once, not after replaying all epochs before them."""
     for entry, state in iterate_ledger(source, last_epoch):
@@ -83,23 +118,31 @@ def _check_records(source: ChainSource, last_epoch: int) -> None:
 
 
 def _submit_epochs(
-    source: ChainSource, learner: Learner, last_epoch: int, submit_task: SubmitTask
+    source: ChainSource,
+    learner: Learner,
+    first_base: Tip,
+    epochs: range,
+    groups: Sequence[int],
+    submit_task: SubmitTask,
 ) -> Iterator[_PendingEpoch]:
-    genesis = source.rules.genesis
-    bases = collections.deque([create_initial_tip(source.rules, learner)], genesis.config.mesh.pipeline_depth)
-    for entry, tip in iterate_checkpoints(source, learner, bases[0], last_epoch):
+    bases = collections.deque([first_base], source.rules.genesis.config.mesh.pipeline_depth)
+    for entry, tip in iterate_checkpoints(source, learner, first_base, epochs.stop - 1):
         epoch, (state, base) = entry.block.epoch, bases[0]
         bases.append(tip)
-        tasks = [create_task(state, epoch, group) for group in range(genesis.plan.group_count)]
-        starts_era = state.get_assignment(epoch).era.start_epoch == epoch
-        yield _PendingEpoch(entry, base, starts_era, tasks, [submit_task(base, task) for task in tasks])
+        if epoch in epochs:
+            pending = _PendingEpoch(entry, base, state.get_assignment(epoch).era.start_epoch == epoch, {})
+            for group in groups:
+                task = create_task(state, epoch, group)
+                pending.tasks[group] = task, submit_task(base, task)
+            yield pending
 
 
-def _read_ahead(pending_epochs: Iterable[_PendingEpoch], epoch_count: int) -> Iterator[_PendingEpoch]:
+def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> Iterator[_PendingEpoch]:
+    """Keep about two tasks submitted for each worker."""
     queue: collections.deque[_PendingEpoch] = collections.deque()
     for pending in pending_epochs:
         queue.append(pending)
-        if len(queue) > epoch_count:
+        if (len(queue) - 1) * len(pending.tasks) >= 2 * (worker_count - 1):
             yield queue.popleft()
     yield from queue
 
@@ -109,8 +152,8 @@ def _sketch_epochs(
 ) -> Iterator[tuple[LedgerEntry, Mapping[int, Update]]]:
     updates: dict[int, Update] = {}
     for pending in pending_epochs:
-        for group, (task, wait_for_change) in enumerate(zip(pending.tasks, pending.changes, strict=True)):
-            residual: Residual | None = None if pending.starts_era else updates[group].residual
+        for group, (task, wait_for_change) in pending.tasks.items():
+            residual = updates[group].residual if group in updates and not pending.starts_era else None
             updates[group] = learner.sketch_change(pending.base, task, wait_for_change(), residual)
         yield pending.entry, updates
 

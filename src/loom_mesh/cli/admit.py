@@ -2,7 +2,7 @@
 
 import argparse
 
-from loom_mesh.audit.ledger import iterate_ledger
+from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.genesis import Genesis, Member, create_ticket
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -48,7 +48,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     peers = PeerList(tuple((relay.identity.transport_key, relay.address) for relay in relays if relay.address))
     fields = [("Trusted epoch", f"{state.epoch}, hash {state.block_hash.hex()}"), ("Peers", str(len(peers.entries)))]
     for path, member in members.items():
-        ticket = create_ticket(genesis.run_id, key, member.identity.public_key, state.epoch, state.block_hash)
+        ticket = create_ticket(genesis.run_id, key, member.identity, state.epoch, state.block_hash)
         ticket_path = path.with_suffix(".ticket.json")
         write_json(ticket_path, TicketFile(ticket, peers, genesis))
         fields.append(("Ticket", f"{ticket_path} (send it to {member.identity.name})"))
@@ -57,9 +57,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _read_latest_state(genesis: Genesis, location: str | None) -> ChainState:
-    latest_state = ChainRules(genesis).create_initial_state()
-    if location:
-        with open_source(location, genesis.run_id.hex()) as source:
-            for _, state in iterate_ledger(source, source.read_latest_epoch()):
-                latest_state = state
-    return latest_state
+    if location is None:
+        return ChainRules(genesis).create_initial_state()
+    with open_source(location, genesis.run_id.hex()) as source:
+        return load_verified_state(source, source.read_latest_epoch())

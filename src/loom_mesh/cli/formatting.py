@@ -1,8 +1,11 @@
 """Text for the terminal."""
 
+import sys
 from collections.abc import Iterable
+from typing import TYPE_CHECKING
 
-from loom_mesh.network.interface import Address
+if TYPE_CHECKING:
+    from tqdm import tqdm
 
 
 def format_bytes(byte_count: float) -> str:
@@ -20,11 +23,6 @@ def format_duration(seconds: float) -> str:
     return f"{seconds:.1f} s"
 
 
-def format_address(address: Address) -> str:
-    host, port = address
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
 def escape_text(text: str) -> str:
     """Escape control characters, so that text from a peer cannot control the terminal."""
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
@@ -35,6 +33,12 @@ def print_fields(fields: Iterable[tuple[str, object]]) -> None:
     width = max(len(label) for label, _ in rows)
     for label, value in rows:
         print(escape_text(f"{label:<{width}}  {value}").rstrip(), flush=True)
+
+
+def create_progress_bar(description: str, epochs: range) -> "tqdm[int]":
+    from tqdm import tqdm
+
+    return tqdm(epochs, desc=description, unit="epoch", leave=False, mininterval=0.1 if sys.stderr.isatty() else 5)
 
 
 def _format_decimal(value: float, unit: str) -> str:

@@ -9,10 +9,11 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Member, create_genesis
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli.files import read_json, read_toml, write_json
-from loom_mesh.cli.formatting import format_address, print_fields
+from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.options import parse_path
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.data.dataset import open_dataset, pin_data_config
+from loom_mesh.network.udp import format_address
 from loom_mesh.node.key_file import create_key_file, read_key_file
 
 GENESIS_FILE_NAME = "genesis.json"

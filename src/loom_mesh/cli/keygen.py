@@ -5,10 +5,11 @@ import secrets
 
 from loom_mesh.chain.genesis import create_member
 from loom_mesh.cli.files import write_json
-from loom_mesh.cli.formatting import format_address, print_fields
+from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.node_files import get_member_path, parse_advertised_address
 from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
+from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file, read_key_file
 

@@ -22,6 +22,7 @@ COMMANDS = {
     "export": "write a finalized checkpoint as a Hugging Face model",
     "cluster": "run a test scenario on real processes and check the promises",
 }
+EXIT_MISMATCH = 1
 EXIT_USAGE = 2
 EXIT_INTERRUPTED = 130
 EXIT_BROKEN_PIPE = 141
@@ -64,7 +65,13 @@ def main(argv: Sequence[str] | None = None) -> int:
     except (ValueError, OSError) as error:
         if os.environ.get("LOOM_DEBUG"):
             raise
-        message = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else error
-        print(f"loom {arguments.command}: error: {message}", file=sys.stderr)
-        return EXIT_USAGE
+        return _report_error(arguments.command, error)
     return exit_status
+
+
+def _report_error(command: str, error: ValueError | OSError) -> int:
+    from loom_mesh.chain.transition import ChainError
+
+    message = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else error
+    print(f"loom {command}: error: {message}", file=sys.stderr)
+    return EXIT_MISMATCH if isinstance(error, ChainError) else EXIT_USAGE

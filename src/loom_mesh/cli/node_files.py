@@ -1,22 +1,21 @@
 """The ticket file, and the options and files from which `loom node` and `loom doctor` learn a node's run."""
 
 import argparse
-import ipaddress
 import re
-import socket
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
 from loom_mesh.chain.genesis import Genesis, Member, Ticket, build_admission_message, is_valid_address
-from loom_mesh.chain.records import Digest, NodeAddress
+from loom_mesh.chain.records import Digest, Identity, NodeAddress
 from loom_mesh.cli.files import read_json, write_json
-from loom_mesh.cli.formatting import format_address
-from loom_mesh.cli.options import add_data_directory_option, parse_address, parse_path
+from loom_mesh.cli.options import add_data_directory_option, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.interface import Address, Peer
+from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.options import NodeOptions
 
 
 class PeerList(Struct, frozen=True, forbid_unknown_fields=True):
@@ -46,7 +45,7 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
     add_data_directory_option(parser)
     parser.add_argument(
         "--listen",
-        type=parse_address,
+        type=parse_socket_address,
         metavar="HOST:PORT",
         help="local UDP address (default: all interfaces, at the advertised port or else at a free one)",
     )
@@ -58,10 +57,18 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
         help="UDP address at which peers reach this node (default: the one given to `loom keygen`)",
     )
     address_options.add_argument("--outbound-only", action="store_true", help="advertise no address, as behind NAT")
+    parser.add_argument(
+        "--peer",
+        type=parse_peer,
+        action="append",
+        default=[],
+        metavar="[KEY@]HOST:PORT",
+        help="a running node; KEY is needed unless the ticket or the genesis lists the address (repeatable)",
+    )
 
 
 def parse_advertised_address(text: str) -> Address:
-    address = parse_address(text)
+    address = parse_socket_address(text)
     if not is_valid_address(address) or address[1] == 0:
         raise argparse.ArgumentTypeError(f"peers cannot send to {text!r}; expected a unicast host and a port above 0")
     return address
@@ -71,22 +78,19 @@ def get_member_path(directory: DataDirectory) -> Path:
     return directory.path / "member.json"
 
 
-def read_member(directory: DataDirectory, key: NodeKey) -> Member:
+def create_node_options(arguments: argparse.Namespace, directory: DataDirectory, key: NodeKey) -> NodeOptions:
+    """Return the name and the addresses. The member file, if there is one, supplies their defaults."""
     path = get_member_path(directory)
     member = read_json(path, Member) if path.exists() else None
-    if member is None or member.identity.public_key != key.public_key:
-        raise ValueError(f"{path} is missing or belongs to another key; recreate it with `loom keygen --reuse-key`")
-    return member
-
-
-def select_addresses(arguments: argparse.Namespace, member: Member | None) -> tuple[Address, Address | None]:
-    """Return the listen address and the advertised one."""
-    advertised = None if arguments.outbound_only else arguments.advertise or (member.address if member else None)
-    if arguments.listen:
-        return arguments.listen, advertised
-    if advertised and ipaddress.ip_address(advertised[0]).is_loopback:
-        return advertised, advertised
-    return ("::" if socket.has_dualstack_ipv6() else "0.0.0.0", advertised[1] if advertised else 0), advertised
+    if member and member.identity.public_key != key.public_key:
+        raise ValueError(f"{path} does not belong to {directory.key_path}; recreate it with `loom keygen --reuse-key`")
+    return NodeOptions(
+        directory.path,
+        name=member.identity.name if member else None,
+        listen_address=arguments.listen,
+        advertised_address=arguments.advertise or (member.address if member and not arguments.outbound_only else None),
+        outbound_only=arguments.outbound_only,
+    )
 
 
 def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> RunFiles | None:
@@ -112,6 +116,7 @@ def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> R
 def check_admission(files: RunFiles, key: NodeKey) -> None:
     """Raise ValueError unless the genesis or the ticket admits `key`."""
     genesis, ticket = files.genesis, files.ticket
+    admission_message = build_admission_message(genesis.run_id, Identity(key.public_key, key.transport_key, ""))
     if ticket is None:
         if all(member.identity.public_key != key.public_key for member in genesis.members):
             raise ValueError("this node's key is not in the genesis; get a ticket from the operator and pass --ticket")
@@ -122,9 +127,7 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
             f"ticket.public_key={ticket.public_key[:8].hex()}... differs from this node's {key.public_key[:8].hex()}"
             "...; check --data-directory, or get a ticket for this node's member.json"
         )
-    elif not key.scheme.verify_signature(
-        [genesis.admission_key], build_admission_message(genesis.run_id, key.public_key), ticket.admission
-    ):
+    elif not key.scheme.verify_signature([genesis.admission_key], admission_message, ticket.admission):
         raise ValueError("ticket.admission is not a signature of the run's admission key; get a new ticket")
 
 

@@ -3,12 +3,11 @@
 import argparse
 import os
 import re
-import socket
 from pathlib import Path
 
 from loom_mesh.network.interface import Address
+from loom_mesh.network.udp import parse_address, resolve_address
 
-DEFAULT_API_ADDRESS = "127.0.0.1:8470"
 DEFAULT_DATA_DIRECTORY = "~/.loom-mesh"
 _RATE_FACTORS = {"": 1, "k": 1e3, "m": 1e6, "g": 1e9}
 
@@ -29,29 +28,21 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
-def parse_address(text: str) -> Address:
+def parse_socket_address(text: str) -> Address:
     """Parse HOST:PORT or [IPV6]:PORT. A host name is resolved once, here."""
-    match = re.fullmatch(r"(?:\[([^\]]+)\]|([^:\[\]]+)):([0-9]{1,5})", text)
-    if not match or int(match[3]) >= 2**16:
-        raise argparse.ArgumentTypeError(f"{text!r} is not HOST:PORT or [IPV6]:PORT with a port below 65536")
     try:
-        candidates = socket.getaddrinfo(match[1] or match[2], None, type=socket.SOCK_DGRAM)
-    except (OSError, UnicodeError) as error:
-        raise argparse.ArgumentTypeError(f"cannot resolve the host of {text!r}: {error}") from None
-    preferred = min(candidates, key=lambda candidate: candidate[0] != socket.AF_INET)  # More peers reach IPv4.
-    return str(preferred[4][0]), int(match[3])
+        address = parse_address(text)
+        return resolve_address(address) if address[0] else address
+    except (ValueError, OSError) as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
 
 
 def parse_rate(text: str) -> float:
-    """Parse a bit rate such as 20Mbit, and return bytes per second."""
+    """Parse a bit rate such as 20Mbit, and return bits per second."""
     match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?) ?([kKmMgG]?)(?:bit(?:/s)?|bps)", text)
     if not match or float(match[1]) == 0:
         raise argparse.ArgumentTypeError(f"{text!r} is not a positive rate such as 500kbit or 20Mbit")
-    return float(match[1]) * _RATE_FACTORS[match[2].lower()] / 8
-
-
-def count_usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return float(match[1]) * _RATE_FACTORS[match[2].lower()]
 
 
 def add_data_directory_option(parser: argparse.ArgumentParser) -> None:
@@ -71,6 +62,14 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
         help="directory or mirror URL of the training data (default: data.location of the genesis)",
     )
     parser.add_argument("--device", default="auto", help="auto, cpu, cuda or numpy; all give the same bits")
+
+
+def add_replay_options(parser: argparse.ArgumentParser) -> None:
+    add_source_options(parser)
+    add_training_options(parser)
+    parser.add_argument(
+        "--workers", type=parse_count, metavar="N", help="training processes (default: one per core, as memory allows)"
+    )
 
 
 def add_source_options(parser: argparse.ArgumentParser) -> None:

@@ -1,10 +1,13 @@
 """Opens the SOURCE argument of a command: a node's URL or its data directory."""
 
+import argparse
 import contextlib
+import functools
 from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
 from loom_mesh.api.http_client import is_url
+from loom_mesh.audit.change_pool import LearnerFactory, StagedLearner
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
@@ -30,6 +33,16 @@ def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
         if run_id is not None and run_id.lower() != actual_run_id:
             raise ChainError(0, f"{location} holds run {actual_run_id}, expected {run_id=}")
         yield source
+
+
+def bind_learner(source: ChainSource, arguments: argparse.Namespace) -> LearnerFactory:
+    return functools.partial(_create_learner, source.rules.genesis, arguments.training_data, arguments.device)
+
+
+def _create_learner(genesis: Genesis, data_location: str | None, device: str) -> StagedLearner:
+    from loom_mesh.node.learner_setup import create_learner
+
+    return create_learner(genesis, data_location, device, thread_count=1)
 
 
 def select_epoch(source: ChainSource, epoch: int | None) -> int:

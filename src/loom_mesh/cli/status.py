@@ -6,29 +6,41 @@ import msgspec
 
 from loom_mesh.api.http_client import ApiError, fetch_json
 from loom_mesh.cli.formatting import format_bytes, format_duration, print_fields
-from loom_mesh.cli.options import DEFAULT_API_ADDRESS
+from loom_mesh.cli.options import add_data_directory_option
+from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.status import NodeStatus
 
 TIMEOUT_SECONDS = 10.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "url", nargs="?", default=f"http://{DEFAULT_API_ADDRESS}", metavar="URL", help="default: %(default)s"
-    )
+    parser.add_argument("url", nargs="?", metavar="URL", help="default: the API of the node in the data directory")
+    add_data_directory_option(parser)
     parser.add_argument("--json", action="store_true", help="print the document of /v1/status")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    url = arguments.url or _find_api_url(DataDirectory(arguments.data_directory))
     try:
-        status = fetch_json(arguments.url, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
+        status = fetch_json(url, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
     except ApiError as error:
-        raise ApiError(f"{error}; check that `loom node` is running with this --api address") from None
+        raise ApiError(f"{error}; check that `loom node` is running") from None
     if arguments.json:
         print(msgspec.json.format(msgspec.json.encode(status)).decode())
     else:
         print_fields(list_status_fields(status))
     return 0
+
+
+def _find_api_url(directory: DataDirectory) -> str:
+    info = directory.read_runtime_info()
+    if info is None:
+        raise ValueError(
+            f"no node is running in {directory.path}; start `loom node`, or pass a URL or --data-directory"
+        )
+    if info.api_url is None:
+        raise ValueError(f"the node in {directory.path} was started with --no-api")
+    return info.api_url
 
 
 def describe_phase(status: NodeStatus) -> str:

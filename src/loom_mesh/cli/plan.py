@@ -1,0 +1,85 @@
+"""Print the groups, thresholds, byte budget, forgery bound, epoch time and resource needs of a configuration."""
+
+import argparse
+from pathlib import Path
+
+import msgspec
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.planner import Plan, create_plan
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.cli import resources
+from loom_mesh.cli.files import convert_document, read_json, read_toml
+from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate, print_fields
+from loom_mesh.cli.options import parse_count, parse_path
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("config", type=parse_path, metavar="CONFIG", help="a run's TOML settings, or its genesis.json")
+    parser.add_argument("--node-count", type=parse_count, metavar="N", help="replaces mesh.expected_node_count")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    config, plan = _load_plan(arguments.config, arguments.node_count)
+    print_fields(list_plan_fields(config, plan))
+    return 0
+
+
+def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
+    genesis = read_json(path, Genesis) if path.suffix == ".json" else None
+    if genesis and node_count is None:
+        return genesis.config, genesis.plan
+    config = genesis.config if genesis else read_toml(path, RunConfig)
+    node_count = node_count or config.mesh.expected_node_count
+    if node_count is None:
+        raise ValueError(f"{path} sets no mesh.expected_node_count; set it or pass --node-count")
+    document = msgspec.to_builtins(config)
+    document["mesh"]["expected_node_count"] = node_count
+    config = convert_document(document, RunConfig, path)
+    return config, create_plan(config, node_count)
+
+
+def compute_run_forgery_bound(
+    group_probability: float, group_count: int, epoch_count: int, hostile_fraction: float
+) -> float:
+    """Return a union bound on the probability that hostile nodes reach the threshold of any group in a run.
+
+    Groups are drawn at most once an epoch. Beacon values are unique, so a hostile leader can only withhold its own.
+    If a share `h` of the leaders is hostile, a block has `1 / (1 - h)` candidate values on average, of which
+    `h / (1 - h)` are known beforehand and can be extended in private. The geometric sum is `1 / (1 - 2h)` per epoch.
+    """
+    return min(1.0, group_probability * group_count * epoch_count / (1 - 2 * hostile_fraction))
+
+
+def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
+    mesh, group_count, model_bytes = config.mesh, plan.group_count, resources.get_model_bytes(config)
+    epoch_count = mesh.final_epoch or resources.DEFAULT_EPOCH_COUNT
+    planned_bound, general_bound = (
+        compute_run_forgery_bound(probability, group_count, epoch_count, mesh.max_hostile_fraction)
+        for probability in (plan.forgery_probability, mesh.max_forgery_probability)
+    )
+    task_token_count = config.training.get_task_token_count(config.model)
+    return [
+        ("Run", config.name),
+        ("Model", f"{config.model.parameter_count:,} parameters, {format_bytes(model_bytes)}"),
+        ("Registry", f"{plan.node_count:,} nodes, quorum {compute_quorum(plan.node_count):,}"),
+        ("Groups", f"{group_count} of up to {plan.group_size} nodes, threshold {plan.threshold}"),
+        ("Gossip fan-in by round", ", ".join(map(str, plan.fan_ins))),
+        ("Tokens", f"{task_token_count:,} per update, {group_count * task_token_count:,} per epoch"),
+        ("Forgery probability", f"with {mesh.max_hostile_fraction:.0%} hostile nodes, at most"),
+        ("  per group drawn", f"{plan.forgery_probability:.2g}"),
+        (f"  in {epoch_count:,} epochs", f"{planned_bound:.2g} at this registry size, {general_bound:.2g} at any size"),
+        ("Sketch", format_bytes(group_count * plan.sketch_slice_bytes)),
+        ("Delta", format_bytes(group_count * plan.delta_slice_bytes)),
+        ("Traffic cap", f"{format_bytes(plan.traffic_cap_bytes)} per node and epoch; the worst node's budget is"),
+        *((f"  {purpose}", format_bytes(byte_count)) for purpose, byte_count in plan.budget_bytes.items()),
+        ("Uplink", format_rate(plan.uplink_bytes_per_second)),
+        ("Roofline epoch time", format_duration(plan.roofline_epoch_seconds)),
+        ("Training speed for the roofline", f"{task_token_count / plan.roofline_epoch_seconds:,.0f} tokens/s per node"),
+        ("Memory", resources.describe_memory(config)),
+        (
+            "Disk",
+            f"{format_bytes(resources.estimate_disk_bytes(config, plan, epoch_count))} for {epoch_count:,} epochs",
+        ),
+    ]

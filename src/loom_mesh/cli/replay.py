@@ -1,0 +1,47 @@
+"""Replay one update from its base checkpoint and beacon-chosen batch. Exit status 1 on a mismatch."""
+
+import argparse
+import functools
+
+from loom_mesh.audit.verify import replay_update
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.cli.formatting import create_progress_bar, print_fields
+from loom_mesh.cli.options import add_replay_options, parse_count, parse_index
+from loom_mesh.cli.resources import select_worker_count
+from loom_mesh.cli.sources import bind_learner, open_source, select_epoch
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_replay_options(parser)
+    parser.add_argument("--epoch", type=parse_count, metavar="N", help="default: the source's latest")
+    parser.add_argument("--group", type=parse_index, default=0, metavar="N", help="replica group (default: 0)")
+    # Off by default: it costs one task per epoch of the era. Use it to check the bytes that the group sent, not only
+    # its training. See journal/chain-verification.md.
+    parser.add_argument(
+        "--sketch", action="store_true", help="also check the sketch and residual, from the era's start"
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    with open_source(arguments.source, arguments.run_id) as source:
+        genesis, epoch, group = source.rules.genesis, select_epoch(source, arguments.epoch), arguments.group
+        if epoch == 0:
+            raise ValueError(f"{arguments.source} has no finalized epoch to replay")
+        if group >= (group_count := genesis.plan.group_count):
+            raise ValueError(f"{group=} must be below the run's {group_count=}")
+        expected, replayed = replay_update(
+            source,
+            bind_learner(source, arguments),
+            epoch,
+            group,
+            include_sketch=arguments.sketch,
+            worker_count=arguments.workers or select_worker_count(genesis.config, epoch),
+            track_epochs=functools.partial(create_progress_bar, "Replaying"),
+        )
+    names = ["update_key", "sketch_hash"] if arguments.sketch else ["update_key"]
+    fields = {name: getattr(replayed, name).hex() for name in names}
+    for name, value in fields.items():
+        if value != (expected_value := getattr(expected, name).hex()):
+            raise ChainError(epoch, f"group {group} replays to {name}={value}, but the chain has {expected_value}")
+    print_fields([("Update", f"epoch {epoch}, group {group} replays bit-exactly"), *fields.items()])
+    return 0
