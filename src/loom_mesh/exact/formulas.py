@@ -1,0 +1,107 @@
+"""The elementwise formulas of the arithmetic specification (docs/exact-arithmetic.md).
+
+They use only correctly rounded float32 operations, in a fixed order. The NumPy backend calls them on arrays, and the
+CPU backend compiles the same source for SIMD vectors. In both, a Python float is rounded to float32 before use.
+"""
+
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+
+Values: TypeAlias = Any  # A float32 array or SIMD vector.
+
+OPERAND_BITS = 8
+SUM_BITS = 22
+ATTENTION_BLOCK_LENGTH = 128
+MAX_REDUCTION_LENGTH = 2**17  # Longer reductions of 8-bit products can overflow int32.
+MIN_MAGNITUDE = 2.0**-40  # Keeps the product of two quantization steps above the subnormal range.
+EXPONENT_MASK = 0x7F800000
+ROUNDING_OFFSET = 1.5 * 2.0**23  # Adding it rounds to an integer, ties to even.
+EXP_LIMIT = 30.0
+LOG2_E = 1.4426950408889634
+EXP2_COEFFICIENTS = (0.00957010, 0.05591786, 0.24024745, 0.69312181, 0.99999926)
+NORM_EPSILON = 1e-5
+
+
+class AdamWCoefficients(NamedTuple):
+    mean_decay: float
+    mean_gain: float
+    variance_decay: float
+    variance_gain: float
+    epsilon: float
+    step_size: float  # Includes the bias correction.
+    weight_scale: float  # 1 - learning_rate * weight_decay
+
+
+# Primitives: the CPU backend replaces these five with SIMD instructions.
+
+
+def select_maximum(left: Values, right: Values) -> Values:
+    return np.maximum(left, right)
+
+
+def select_minimum(left: Values, right: Values) -> Values:
+    return np.minimum(left, right)
+
+
+def compute_sqrt(values: Values) -> Values:
+    return np.sqrt(values)
+
+
+def clear_mantissa(values: Values) -> Values:
+    return (values.view(np.int32) & EXPONENT_MASK).view(np.float32)
+
+
+def shift_into_exponent(values: Values) -> Values:
+    """Return the power of two whose biased exponent is the low bits of the mantissa of `values`."""
+    return (values.view(np.int32) << 23).view(np.float32)
+
+
+# Formulas built from the primitives.
+
+
+def compute_step(magnitude: Values, bits: int) -> Values:
+    """Return a power of two for which `abs(rint(magnitude / step)) < 2**(bits - 1)`."""
+    unit = 1.0 / (1 << (bits - 1))
+    return clear_mantissa(select_maximum(magnitude * (1.0 + unit), MIN_MAGNITUDE)) * (2.0 * unit)
+
+
+def compute_exp(values: Values) -> Values:
+    """Return exp of `values` clipped to +-EXP_LIMIT, with a relative error below 6e-6."""
+    exponent = select_minimum(select_maximum(values, -EXP_LIMIT), EXP_LIMIT) * LOG2_E
+    shifted = exponent + (ROUNDING_OFFSET + 127)
+    fraction = exponent - (shifted - (ROUNDING_OFFSET + 127))
+    quartic, cubic, quadratic, linear, constant = EXP2_COEFFICIENTS
+    power = (((fraction * quartic + cubic) * fraction + quadratic) * fraction + linear) * fraction + constant
+    return power * shift_into_exponent(shifted)
+
+
+def compute_inverse_rms(square_sum: Values, width: int) -> Values:
+    return 1.0 / compute_sqrt(square_sum * (1.0 / width) + NORM_EPSILON)
+
+
+def compute_sigmoid(values: Values) -> Values:
+    return 1.0 / (compute_exp(-values) + 1.0)
+
+
+def compute_swiglu(gate: Values, up: Values) -> Values:
+    return gate * compute_sigmoid(gate) * up
+
+
+def compute_swiglu_gradients(gradient: Values, gate: Values, up: Values) -> tuple[Values, Values]:
+    sigmoid = compute_sigmoid(gate)
+    return gradient * up * (sigmoid * (gate * (1.0 - sigmoid) + 1.0)), gradient * (gate * sigmoid)
+
+
+def rotate_pair(first: Values, second: Values, cosine: Values, sine: Values) -> tuple[Values, Values]:
+    return first * cosine - second * sine, second * cosine + first * sine
+
+
+def compute_adamw_step(
+    weight: Values, gradient: Values, mean: Values, variance: Values, coefficients: AdamWCoefficients
+) -> tuple[Values, Values, Values]:
+    """Return the next weight, mean and variance."""
+    mean = mean * coefficients.mean_decay + gradient * coefficients.mean_gain
+    variance = variance * coefficients.variance_decay + gradient * gradient * coefficients.variance_gain
+    direction = mean / (compute_sqrt(variance) + coefficients.epsilon)
+    return weight * coefficients.weight_scale - direction * coefficients.step_size, mean, variance

@@ -1,0 +1,72 @@
+"""The operations that a backend provides. Every backend returns the values of `NumpyBackend`, bit for bit.
+
+The one exception is the sign of a zero: add 0.0 before hashing. Inputs must be finite. Backends hold no mutable
+state, so threads may share one. Each `apply_*` method returns its output and a function that backpropagates through
+it; that function may be called once, and the arguments must not change before then.
+"""
+
+from collections.abc import Callable
+from typing import Any, Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from loom_mesh.exact.formulas import OPERAND_BITS, AdamWCoefficients
+
+FloatArray: TypeAlias = NDArray[np.float32]
+IntegerArray: TypeAlias = NDArray[np.int64]
+Tensor: TypeAlias = Any  # A float32 array in the backend's memory: a NumPy array on the CPU, a torch tensor on CUDA.
+
+Backward: TypeAlias = Callable[[Tensor], Tensor]
+# (output gradient) -> (input gradient, weight gradient)
+LinearBackward: TypeAlias = Callable[[Tensor], tuple[Tensor, Tensor]]
+# (output gradient, residual gradient or None) -> (input gradient plus residual gradient, gain gradient)
+NormBackward: TypeAlias = Callable[[Tensor, Tensor | None], tuple[Tensor, Tensor]]
+
+
+class Backend(Protocol):
+    name: str
+
+    def upload_array(self, values: FloatArray) -> Tensor:
+        """Return a copy of `values` in the backend's memory."""
+
+    def download_array(self, values: Tensor) -> FloatArray:
+        """Return `values` as a NumPy array, which may share their memory."""
+
+    def create_zeros(self, shape: tuple[int, ...]) -> Tensor: ...
+
+    def multiply_matrices(
+        self, left: Tensor, right: Tensor, left_bits: int = OPERAND_BITS, right_bits: int = OPERAND_BITS
+    ) -> Tensor:
+        """Return `reductions.multiply_matrices` of two matrices, which may be transposed views."""
+
+    def apply_embedding(self, table: Tensor, tokens: IntegerArray) -> tuple[Tensor, Backward]:
+        """Return the rows `tokens` of `table`. The backward function returns the gradient of `table`."""
+
+    def apply_norm(self, inputs: Tensor, gain: Tensor) -> tuple[Tensor, NormBackward]:
+        """Apply RMSNorm to each row of `inputs` [token, width]."""
+
+    def apply_linear(
+        self, inputs: Tensor, weight: Tensor, residual: Tensor | None = None, gradient_bits: int = OPERAND_BITS
+    ) -> tuple[Tensor, LinearBackward]:
+        """Return `inputs @ weight.T + residual`. The output gradient is quantized to `gradient_bits`."""
+
+    def apply_attention(self, projections: Tensor, tables: Tensor, head_count: int) -> tuple[Tensor, Backward]:
+        """Apply RoPE and causal attention to `projections` [sequence * position, 3 * width].
+
+        `tables` is the uploaded result of `build_rotary_tables`, and its shape gives the sequence length.
+        """
+
+    def apply_swiglu(self, projections: Tensor) -> tuple[Tensor, Backward]:
+        """Return `silu(gate) * up`, where `gate` and `up` are the left and right halves of `projections`."""
+
+    def compute_cross_entropy(self, logits: Tensor, targets: IntegerArray, scale: float) -> tuple[Tensor, Tensor]:
+        """Return each target's probability, and the gradient of the summed loss times `scale`.
+
+        `logits` may be overwritten.
+        """
+
+    def update_adamw(
+        self, weight: Tensor, gradient: Tensor, mean: Tensor, variance: Tensor, coefficients: AdamWCoefficients
+    ) -> None:
+        """Update `weight`, `mean` and `variance` in place."""

@@ -1,0 +1,97 @@
+"""The reference backend. Its results define the bits that every other backend must reproduce."""
+
+import numpy as np
+
+from loom_mesh.exact import formulas, numpy_attention, reductions
+from loom_mesh.exact.formulas import OPERAND_BITS, SUM_BITS, AdamWCoefficients
+from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward
+from loom_mesh.exact.reductions import quantize_axis, sum_axis
+
+
+class NumpyBackend:
+    name = "numpy"
+
+    def upload_array(self, values: FloatArray) -> FloatArray:
+        return np.array(values, np.float32, order="C")
+
+    def download_array(self, values: FloatArray) -> FloatArray:
+        return values
+
+    def create_zeros(self, shape: tuple[int, ...]) -> FloatArray:
+        return np.zeros(shape, np.float32)
+
+    def multiply_matrices(
+        self, left: FloatArray, right: FloatArray, left_bits: int = OPERAND_BITS, right_bits: int = OPERAND_BITS
+    ) -> FloatArray:
+        return reductions.multiply_matrices(left, right, left_bits, right_bits)
+
+    def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
+        def backpropagate(gradient: FloatArray) -> FloatArray:
+            total = np.zeros(table.shape, np.float64)
+            np.add.at(total, tokens, quantize_axis(gradient, 0, SUM_BITS).astype(np.float64))
+            return total.astype(np.float32)
+
+        return table[tokens], backpropagate
+
+    def apply_norm(self, inputs: FloatArray, gain: FloatArray) -> tuple[FloatArray, NormBackward]:
+        inverse_rms = formulas.compute_inverse_rms(sum_axis(inputs * inputs, 1), len(gain))
+        normalized = inputs * inverse_rms
+
+        def backpropagate(gradient: FloatArray, residual_gradient: FloatArray | None) -> tuple[FloatArray, FloatArray]:
+            scaled = gradient * gain
+            projection = sum_axis(scaled * normalized, 1) * (1.0 / len(gain))
+            input_gradient = (scaled - normalized * projection) * inverse_rms
+            if residual_gradient is not None:
+                input_gradient += residual_gradient
+            return input_gradient, sum_axis(gradient * normalized, 0)[0]
+
+        return normalized * gain, backpropagate
+
+    def apply_linear(
+        self,
+        inputs: FloatArray,
+        weight: FloatArray,
+        residual: FloatArray | None = None,
+        gradient_bits: int = OPERAND_BITS,
+    ) -> tuple[FloatArray, LinearBackward]:
+        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray]:
+            input_gradient = self.multiply_matrices(gradient, weight, gradient_bits)
+            return input_gradient, self.multiply_matrices(gradient.T, inputs, gradient_bits)
+
+        outputs = self.multiply_matrices(inputs, weight.T)
+        if residual is not None:
+            outputs += residual
+        return outputs, backpropagate
+
+    def apply_attention(
+        self, projections: FloatArray, tables: FloatArray, head_count: int
+    ) -> tuple[FloatArray, Backward]:
+        return numpy_attention.apply_attention(projections, tables, head_count)
+
+    def apply_swiglu(self, projections: FloatArray) -> tuple[FloatArray, Backward]:
+        gate, up = np.split(projections, 2, 1)
+
+        def backpropagate(gradient: FloatArray) -> FloatArray:
+            return np.concatenate(formulas.compute_swiglu_gradients(gradient, gate, up), 1)
+
+        return formulas.compute_swiglu(gate, up), backpropagate
+
+    def compute_cross_entropy(
+        self, logits: FloatArray, targets: IntegerArray, scale: float
+    ) -> tuple[FloatArray, FloatArray]:
+        weights = formulas.compute_exp(logits - logits.max(1, keepdims=True))
+        gradient = weights * (1.0 / sum_axis(weights, 1))
+        rows = np.arange(len(targets))
+        target_probabilities = gradient[rows, targets]
+        gradient[rows, targets] -= 1.0
+        return target_probabilities, gradient * np.float32(scale)
+
+    def update_adamw(
+        self,
+        weight: FloatArray,
+        gradient: FloatArray,
+        mean: FloatArray,
+        variance: FloatArray,
+        coefficients: AdamWCoefficients,
+    ) -> None:
+        weight[:], mean[:], variance[:] = formulas.compute_adamw_step(weight, gradient, mean, variance, coefficients)
