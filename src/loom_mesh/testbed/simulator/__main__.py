@@ -1,59 +1,48 @@
 """Runs one simulation and prints its report. Exit status 1 means that an invariant was violated."""
 
 import argparse
-import gc
 import re
 import sys
 import tomllib
-from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
+from tqdm import trange
 
+from loom_mesh.chain.planner import create_plan
 from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.diagnostics import format_node_states, format_trace
 from loom_mesh.testbed.simulator.report import create_report, format_report
-from loom_mesh.testbed.simulator.simulation import Simulation
+from loom_mesh.testbed.simulator.shards import open_simulation
 
-MAX_PRINTED_STATES = 12
-
-
-def print_trace(simulation: Simulation, pattern: re.Pattern[str]) -> None:
-    for time, host_index, name, fields in simulation.monitor.events:
-        line = f"{time:9.3f} node{host_index} {name} " + " ".join(f"{key}={value}" for key, value in fields.items())
-        if pattern.search(line):
-            print(line)
-
-
-def print_node_states(simulation: Simulation) -> None:
-    statuses = [host.process.core.get_status() for host in simulation.hosts if host.process and not host.adversary]
-    states = Counter((item.finalized_epoch, item.view, item.phase, item.stall_reason) for item in statuses)
-    for (epoch, view, phase, stall_reason), count in states.most_common(MAX_PRINTED_STATES):
-        print(f"{count} nodes: {epoch=} {view=} {phase=} {stall_reason=}")
+PROGRESS_DELAY_SECONDS = 60
 
 
 def main(arguments: Sequence[str] | None = None) -> int:
     parser = argparse.ArgumentParser(prog="python -m loom_mesh.testbed.simulator", description=__doc__)
     parser.add_argument("settings", nargs="*", help="lines of TOML, such as node_count=64 run.mesh.pipeline_depth=1")
-    parser.add_argument("--trace", metavar="REGEX", help="print the matching events")
+    parser.add_argument("--trace", metavar="REGEX", help="print the matching events of shard 0")
     parser.add_argument("--json", action="store_true", help="print the report as JSON")
     options = parser.parse_intermixed_args(arguments)
     try:
         pattern = re.compile(options.trace) if options.trace else None
-        simulation = Simulation(msgspec.convert(tomllib.loads("\n".join(options.settings)), SimulationConfig))
+        config = msgspec.convert(tomllib.loads("\n".join(options.settings)), SimulationConfig)
+        create_plan(config.run, config.node_count)
     except (ValueError, msgspec.ValidationError, re.error) as error:
         parser.error(str(error))
-    try:
-        is_live = simulation.run_to_epoch(simulation.config.epoch_count)
-    finally:
-        if pattern:
-            print_trace(simulation, pattern)
+    with open_simulation(config) as simulation:
+        try:
+            epochs = trange(1, config.epoch_count + 1, unit="epoch", delay=PROGRESS_DELAY_SECONDS, leave=False)
+            is_live = all(map(simulation.run_to_epoch, epochs))
+        finally:
+            if pattern:
+                print(format_trace(simulation, pattern))
     report = create_report(simulation)
     print(msgspec.json.encode(report).decode() if options.json else format_report(report))
     if not is_live and not options.json:
-        print_node_states(simulation)
+        print(format_node_states(simulation))
     return 1 if report.violations else 0
 
 
 if __name__ == "__main__":
-    gc.set_threshold(200_000, 20, 100)  # Full collections of a large mesh's heap would take a third of the time.
     sys.exit(main())

@@ -29,6 +29,7 @@ class SimulationConfig(Struct, frozen=True, forbid_unknown_fields=True):
     node_count: PositiveInt = 16
     epoch_count: PositiveInt = 10
     stall_seconds: NonNegative = 1500.0  # The run fails after this long without a finalization.
+    shard_count: Annotated[int, Meta(gt=0, le=256)] = 1  # Processes; see `shards.open_simulation`.
     run: RunConfig = field(default_factory=RunConfig)
 
     # Each gives the product's own component in place of a model. They are off because they take most of the

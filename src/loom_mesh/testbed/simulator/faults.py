@@ -1,6 +1,5 @@
 """Injects the scheduled faults, churn and replacements for banned hostile nodes."""
 
-import functools
 import random
 from collections.abc import Callable
 
@@ -34,6 +33,8 @@ class FaultInjector:
     def schedule_fault(self, fault: Fault) -> None:
         if fault.disk == "old":
             self._call_at(fault.start_seconds - BACKUP_AGE_SECONDS, lambda: self._back_up_disks(fault))
+        if fault.action == "leave":
+            self._call_at(fault.start_seconds - LEAVE_FLUSH_SECONDS, lambda: self._announce_departure(fault))
         self._call_at(fault.start_seconds, lambda: self._begin_fault(fault))
         if fault.duration_seconds is not None:
             self._call_at(fault.start_seconds + fault.duration_seconds, lambda: self._end_fault(fault))
@@ -51,19 +52,21 @@ class FaultInjector:
         for host in self._list_hosts(fault):
             host.backup = host.disk.copy()
 
+    def _announce_departure(self, fault: Fault) -> None:
+        for host in self._list_hosts(fault):
+            if host.process:
+                host.process.clock.call_later(0, host.process.core.leave)
+
     def _begin_fault(self, fault: Fault) -> None:
         if fault.action == "join":
             self._mesh.admit_host()
         elif fault.action in ("partition", "drop_outbound", "delay"):
             self._mesh.network.add_fault(fault)
         for host in self._list_hosts(fault):
-            if fault.action == "crash":
+            if fault.action in ("crash", "leave"):
                 self._mesh.stop_process(host)
             elif fault.action == "full_disk":
                 host.disk.is_full = True
-            elif fault.action == "leave" and host.process:
-                host.process.core.leave()
-                host.process.clock.call_later(LEAVE_FLUSH_SECONDS, functools.partial(self._mesh.stop_process, host))
             elif fault.action == "pause" and host.process:
                 duration = float("inf") if fault.duration_seconds is None else fault.duration_seconds
                 host.process.clock.resume_time = max(host.process.clock.resume_time, self._clock.time() + duration)
@@ -93,7 +96,7 @@ class FaultInjector:
     def _draw_departure(self, time: float) -> None:
         config, draw = self._config, self._random.random
         self._schedule_departure(time)
-        candidates = [host for host in self._mesh.hosts if host.process and host not in self._departing_hosts]
+        candidates = [host for host in self._mesh.hosts if host.is_running and host not in self._departing_hosts]
         if not candidates:
             return
         host = self._random.choice(candidates)
@@ -106,10 +109,11 @@ class FaultInjector:
         self.schedule_fault(Fault(time, "crash" if is_crash else "leave", (host.index,), duration, disk))
 
     def _replace_banned_hosts(self) -> None:
-        state = self._mesh.monitor.latest_state
-        banned_keys = {state.accounts[node_id].identity.transport_key for node_id in state.banned}
+        cutoff_time = self._clock.time() - REPLENISH_INTERVAL_SECONDS  # All shards know the blocks up to this time.
+        states = [item.state for item in self._mesh.monitor.chain.values() if item.time < cutoff_time][-1:]
+        banned_keys = {state.accounts[node_id].identity.transport_key for state in states for node_id in state.banned}
         for host in list(self._mesh.hosts):
-            if host.process and host not in self._departing_hosts and host.settings.key.transport_key in banned_keys:
+            if host.is_running and host not in self._departing_hosts and host.settings.key.transport_key in banned_keys:
                 self._mesh.stop_process(host)
                 self._mesh.admit_host(is_hostile=True)
         self._clock.call_later(REPLENISH_INTERVAL_SECONDS, self._replace_banned_hosts)

@@ -58,4 +58,9 @@ class Host:
     adversary: AdversaryConfig | None
     disk: VirtualDisk = field(default_factory=VirtualDisk)
     backup: MemoryStore = field(default_factory=MemoryStore)  # What an "old" disk holds.
-    process: Process | None = None
+    is_running: bool = False
+    process: Process | None = None  # Also None if another shard runs it.
+
+    @property
+    def is_deviating(self) -> bool:
+        return bool(self.adversary and self.adversary.behaviors)

@@ -41,8 +41,8 @@ def _create_learner(config: SimulationConfig, genesis: Genesis) -> Learner:
 
 
 class Mesh:
-    def __init__(self, config: SimulationConfig) -> None:
-        self.config = config
+    def __init__(self, config: SimulationConfig, shard_index: int) -> None:
+        self.config, self._shard_index = config, shard_index
         self.scheduler = Scheduler()
         self.network = VirtualNetwork(self.scheduler, config)
         self.hosts: list[Host] = []
@@ -71,7 +71,7 @@ class Mesh:
         peers = [
             Peer(host.settings.key.transport_key, host.link.address)
             for host in self.hosts
-            if host.process and not host.adversary and not host.link.is_outbound_only
+            if host.is_running and not host.adversary and not host.link.is_outbound_only
         ]
         host = self._add_host(is_hostile, draw() < config.slow_fraction, draw() < config.outbound_only_fraction)
         identity = create_member(host.settings.key, host.settings.name, None).identity
@@ -83,6 +83,9 @@ class Mesh:
 
     def start_process(self, host: Host) -> None:
         clock = ProcessClock(self.scheduler, self._random.uniform(0, MAX_CLOCK_OFFSET_SECONDS))
+        host.is_running = True
+        if not host.link.is_local:
+            return
         endpoint = ObservedEndpoint(
             clock,
             host.settings.key.transport_secret,
@@ -110,11 +113,15 @@ class Mesh:
         clock.call_later(0, core.start)
 
     def stop_process(self, host: Host) -> None:
+        host.is_running = False
         if host.process:
             host.process.clock.is_stopped = True
             host.process = host.link.receiver = None
             host.link.nat_expiry_times.clear()
             self.monitor.record_event(host, "stopped", {})
+
+    def _is_local(self, host_index: int) -> bool:
+        return host_index % self.config.shard_count == self._shard_index
 
     def _create_key(self, name: str) -> NodeKey:
         return NodeKey(hash_values("simulated key", self.config.seed, name), self._scheme)
@@ -132,10 +139,9 @@ class Mesh:
         config, index = self.config, len(self.hosts)
         name, address = f"node{index}", (str(FIRST_HOST_ADDRESS + index), PORT)
         uplink_factor = self._random.lognormvariate(-(config.uplink_sigma**2) / 2, config.uplink_sigma)
+        uplink = uplink_factor * self._plan.uplink_bytes_per_second
         latency_seconds = config.latency_seconds * self._random.uniform(0.1, 0.9)
-        link = Link(
-            index, address, uplink_factor * self._plan.uplink_bytes_per_second, latency_seconds, is_outbound_only
-        )
+        link = Link(index, address, uplink, latency_seconds, is_outbound_only, self._is_local(index))
         duration_factor = self._random.lognormvariate(0, config.cpu_sigma) * (config.slow_factor if is_slow else 1)
         settings = NodeSettings(self._create_key(name), name, None if is_outbound_only else address)
         self.hosts.append(Host(index, settings, link, duration_factor, self._draw_adversary() if is_hostile else None))
@@ -144,6 +150,6 @@ class Mesh:
 
     def _add_twin(self, original: Host) -> None:
         index = len(self.hosts)
-        link = dataclasses.replace(original.link, host_index=index, nat_expiry_times={})
+        link = dataclasses.replace(original.link, host_index=index, is_local=self._is_local(index), nat_expiry_times={})
         self.hosts.append(Host(index, original.settings, link, original.job_duration_factor, original.adversary))
         self.network.add_link(link)

@@ -1,8 +1,6 @@
-"""Records what the nodes report and send, and checks the invariants that concern single events."""
+"""Records what the honest nodes report and send, and checks the invariants as it happens."""
 
 import math
-from collections import Counter
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from loom_mesh.chain.records import LedgerEntry
@@ -10,6 +8,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.host import Host
+from loom_mesh.testbed.simulator.records import Event, Records, Violation
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
@@ -18,27 +17,13 @@ from loom_mesh.testbed.simulator.vote_checker import VoteChecker
 MAX_BASE_LAG_EPOCHS = 2
 
 
-class Event(NamedTuple):
-    time: float
-    host_index: int
-    name: str
-    fields: dict[str, Any]
-
-
-class Violation(NamedTuple):
-    invariant: str
-    time: float
-    description: str
-
-
 class FinalizedEpoch(NamedTuple):
     time: float  # When the first honest node finalized it.
     entry: LedgerEntry
     state: ChainState
 
 
-@dataclass
-class TrafficWindow:
+class TrafficWindow(NamedTuple):
     """Ends with a live finalization, so it covers several epochs while a node catches up."""
 
     start_time: float
@@ -48,25 +33,23 @@ class TrafficWindow:
 
 class Monitor:
     def __init__(self, scheduler: Scheduler, rules: SharedRules, learner: SharedLearner, hosts: list[Host]) -> None:
-        self.events: list[Event] = []  # Of honest nodes.
-        self.violations: list[Violation] = []
+        self.records = Records()
         self.chain: dict[int, FinalizedEpoch] = {}
+        self.new_entries: list[tuple[float, LedgerEntry]] = []  # Those that other shards may not know yet.
         self.latest_state = rules.create_initial_state()
-        self.window_bytes: list[int] = []  # Sent plus received, per honest node and live epoch.
-        self.sent_bytes_by_type: Counter[str] = Counter()
         self._scheduler, self._rules, self._learner, self._hosts = scheduler, rules, learner, hosts
         self._windows: dict[Host, TrafficWindow] = {}
         self._reported_epochs: dict[Host, int] = {}
         self._votes = VoteChecker(hosts, self.add_violation)
         self._votes.add_state(self.latest_state)
 
+    def add_violation(self, invariant: str, description: str) -> None:
+        self.records.violations.append(Violation(invariant, self._scheduler.now, description))
+
     def record_datagram(self, host: Host, message_type: str, message: Message | None, byte_count: int) -> None:
         if host.adversary is None:
-            self.sent_bytes_by_type[message_type] += byte_count
+            self.records.sent_bytes_by_type[message_type] += byte_count
             self._votes.record_message(host, message)
-
-    def add_violation(self, invariant: str, description: str) -> None:
-        self.violations.append(Violation(invariant, self._scheduler.now, description))
 
     def record_disk_loss(self, host: Host) -> None:
         self._reported_epochs.pop(host, None)
@@ -78,7 +61,7 @@ class Monitor:
     def record_event(self, host: Host, name: str, fields: dict[str, Any]) -> None:
         if host.adversary:
             return
-        self.events.append(Event(self._scheduler.now, host.index, name, fields))
+        self.records.events.append(Event(self._scheduler.now, host.index, name, fields))
         if name in ("started", "finalized"):
             self._check_rollback(host, fields["epoch"])
         if name == "finalized":
@@ -88,29 +71,40 @@ class Monitor:
         elif name == "task_started" and self.latest_state.epoch - fields["base_epoch"] > MAX_BASE_LAG_EPOCHS:
             self.add_violation("stale_base", f"host {host.index} started {fields} at epoch {self.latest_state.epoch}")
 
+    def record_entry(self, time: float, entry: LedgerEntry) -> None:
+        state = self._rules.apply_entry(self._rules.states[entry.block.parent_hash], entry)
+        known = self.chain.get(state.epoch)
+        if known and known.state.block_hash != state.block_hash:
+            self.add_violation("fork", f"honest nodes finalized two blocks in epoch {state.epoch}")
+        elif known is None or time < known.time:
+            self.chain[state.epoch] = FinalizedEpoch(time, entry, state)
+            self._votes.add_state(state)
+        if state.epoch > self.latest_state.epoch:
+            self.latest_state = state
+
     def _check_rollback(self, host: Host, epoch: int) -> None:
         if epoch < (previous_epoch := self._reported_epochs.get(host, 0)):
             self.add_violation("rollback", f"host {host.index} reports {epoch=} after {previous_epoch=}")
         self._reported_epochs[host] = epoch
 
     def _check_finalization(self, host: Host, epoch: int, hash_hex: str) -> None:
-        if epoch not in self.chain:
-            entry = Archive(self._rules, host.disk).read_entry(epoch)
-            self._check_new_entry(entry)
-            self.latest_state = self._rules.states[bytes.fromhex(hash_hex)]
-            self._votes.add_state(self.latest_state)
-            self._check_bans(self._rules.states[entry.block.parent_hash], self.latest_state)
-            self.chain[epoch] = FinalizedEpoch(self._scheduler.now, entry, self.latest_state)
-        elif hash_hex != (expected := self.chain[epoch].state.block_hash.hex()):
-            self.add_violation("fork", f"host {host.index} finalized {hash_hex} at {epoch=}, expected {expected}")
-
-    def _check_new_entry(self, entry: LedgerEntry) -> None:
-        epoch, parent = entry.block.epoch, self._rules.states[entry.block.parent_hash]
+        if epoch in self.chain and self.chain[epoch].state.block_hash.hex() == hash_hex:
+            return
+        entry = Archive(self._rules, host.disk).read_entry(epoch)
+        parent = self._rules.states[entry.block.parent_hash]
         self._rules.verify_entry(parent, entry)
+        self._check_slices(parent, entry)
+        self._check_bans(parent, self._rules.states[bytes.fromhex(hash_hex)])
+        self.new_entries.append((self._scheduler.now, entry))
+        self.record_entry(self._scheduler.now, entry)
+
+    def _check_slices(self, parent: ChainState, entry: LedgerEntry) -> None:
+        epoch, disks = entry.block.epoch, [host.disk for host in self._hosts if host.link.is_local]
         for item in filter(None, entry.manifest):
             if not self._learner.is_valid_slice(epoch, item.digest):
                 self.add_violation("invalid_merge", f"{epoch=} merged the invalid slice {item.digest.hex()}")
-            holder_count = sum(item.digest in host.disk.blobs for host in self._hosts)
+            # A shard extrapolates from its own hosts.
+            holder_count = sum(item.digest in disk.blobs for disk in disks) * len(self._hosts) // len(disks)
             if holder_count <= (len(parent.registry) - 1) // 3:
                 self.add_violation("durability", f"a slice of {epoch=} is stored by {holder_count=} nodes")
 
@@ -125,7 +119,7 @@ class Monitor:
         self._windows[host] = TrafficWindow(now, total_bytes, epoch)
         byte_count, epoch_count = total_bytes - window.start_bytes, epoch - window.start_epoch
         if epoch_count == 1:
-            self.window_bytes.append(byte_count)
+            self.records.window_bytes.append(byte_count)
         renewal_count = math.ceil((now - window.start_time) / plan.nominal_epoch_seconds)
         allowance = plan.traffic_cap_bytes * max(1, epoch_count, renewal_count)
         if byte_count > allowance:

@@ -1,6 +1,7 @@
 """Datagram delivery in virtual time: uplink serialization, latency, loss, NAT and faults. Downlinks are unlimited."""
 
 import random
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -20,6 +21,7 @@ class Link:
     uplink_bytes_per_second: float
     latency_seconds: float  # A path's delay is the sum over its two links.
     is_outbound_only: bool
+    is_local: bool  # Whether this shard runs the host's node process.
     receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
     idle_time: float = 0.0
     nat_expiry_times: dict[Address, float] = field(default_factory=dict)
@@ -27,14 +29,18 @@ class Link:
 
 class VirtualNetwork:
     def __init__(self, scheduler: Scheduler, config: SimulationConfig) -> None:
+        # By shard, the arguments of `deliver_datagram`.
+        self.outboxes: dict[int, list[tuple[int, float, bytes, int]]] = defaultdict(list)
         self._scheduler, self._config = scheduler, config
         self._random = random.Random(f"network {config.seed}")
-        self._links: dict[Address, list[Link]] = {}
+        self._links: list[Link] = []
+        self._links_by_address: dict[Address, list[Link]] = {}
         self._faults: list[tuple[Fault, frozenset[int]]] = []
 
     def add_link(self, link: Link) -> None:
         """Links that share an address are twins: each sender reaches one of them."""
-        self._links.setdefault(link.address, []).append(link)
+        self._links.append(link)
+        self._links_by_address.setdefault(link.address, []).append(link)
 
     def add_fault(self, fault: Fault) -> None:
         self._faults.append((fault, frozenset(fault.nodes)))
@@ -48,7 +54,7 @@ class VirtualNetwork:
         source.idle_time = max(source.idle_time, now) + byte_count / source.uplink_bytes_per_second
         if source.is_outbound_only:
             source.nat_expiry_times[address] = now + config.nat_timeout_seconds
-        links = self._links.get(address)
+        links = self._links_by_address.get(address)
         if links is None or draw() < config.loss_fraction:
             return
         destination = links[source.host_index % len(links)]
@@ -60,8 +66,16 @@ class VirtualNetwork:
                     delay += draw() * fault.delay_seconds
                 elif fault.action == "partition" or source.host_index in nodes:
                     return
-        if destination.is_outbound_only and destination.nat_expiry_times.get(source.address, 0.0) < now + delay:
+        datagram = (destination.host_index, now + delay, data, source.host_index)
+        if destination.is_local:
+            self.deliver_datagram(*datagram)
+        else:
+            self.outboxes[destination.host_index % config.shard_count].append(datagram)
+
+    def deliver_datagram(self, destination_index: int, arrival_time: float, data: bytes, source_index: int) -> None:
+        source, destination = self._links[source_index], self._links[destination_index]
+        if destination.is_outbound_only and destination.nat_expiry_times.get(source.address, 0.0) < arrival_time:
             return
         if destination.receiver:
             clock, receive_datagram = destination.receiver
-            clock.call_later(delay, lambda: receive_datagram(data, source.address))
+            clock.call_later(arrival_time - self._scheduler.now, lambda: receive_datagram(data, source.address))

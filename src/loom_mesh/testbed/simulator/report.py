@@ -10,7 +10,8 @@ from msgspec import Struct
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.testbed.simulator.mesh import Mesh
-from loom_mesh.testbed.simulator.monitor import Monitor, Violation
+from loom_mesh.testbed.simulator.monitor import Monitor
+from loom_mesh.testbed.simulator.records import Violation
 
 WARM_UP_EPOCHS = 2  # They fill the pipeline, and are left out of medians.
 CREDIT_DELAY_EPOCHS = 5  # Work in the last epochs of a run cannot be credited yet.
@@ -48,7 +49,7 @@ def compute_credited_fraction(mesh: Mesh) -> float | None:
     state = monitor.latest_state
     outcomes = [
         state.find_node_id(mesh.hosts[event.host_index].settings.key.transport_key) in credited[event.fields["epoch"]]
-        for event in monitor.events
+        for event in monitor.records.events
         if event.name == "task_finished" and event.fields["in_time"]
         if event.fields["epoch"] <= state.epoch - CREDIT_DELAY_EPOCHS
     ]
@@ -57,7 +58,7 @@ def compute_credited_fraction(mesh: Mesh) -> float | None:
 
 def compute_timeline(monitor: Monitor) -> dict[str, list[float]]:
     offsets = defaultdict(list)
-    for time, _, name, fields in monitor.events:
+    for time, _, name, fields in monitor.records.events:
         previous = monitor.chain.get(fields.get("epoch", 0) - 1)
         if previous and previous.state.epoch >= WARM_UP_EPOCHS and previous.state is not monitor.latest_state:
             offsets[f"{name} {fields['stage']}" if "stage" in fields else name].append(time - previous.time)
@@ -66,7 +67,7 @@ def compute_timeline(monitor: Monitor) -> dict[str, list[float]]:
 
 
 def create_report(mesh: Mesh) -> Report:
-    monitor, plan = mesh.monitor, mesh.genesis.plan
+    monitor, records, plan = mesh.monitor, mesh.monitor.records, mesh.genesis.plan
     chain = list(monitor.chain.values())
     durations = [end - start for start, end in itertools.pairwise([0.0, *(item.time for item in chain)])]
     steady_durations = durations[WARM_UP_EPOCHS:] or durations or [mesh.scheduler.now]
@@ -83,16 +84,16 @@ def create_report(mesh: Mesh) -> Report:
         median_epoch_seconds=statistics.median(steady_durations),
         mean_epoch_seconds=statistics.fmean(steady_durations),
         roofline_epoch_seconds=plan.roofline_epoch_seconds,
-        uplink_busy_seconds=monitor.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
+        uplink_busy_seconds=records.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
         merged_fraction=merged_count / max(1, len(chain)) / plan.group_count**2,
         credited_fraction=compute_credited_fraction(mesh),
         traffic_cap_bytes=plan.traffic_cap_bytes,
-        max_window_bytes=max(monitor.window_bytes, default=0),
-        mean_window_bytes=statistics.fmean(monitor.window_bytes or [0]),
-        sent_bytes_by_type={name: count / node_epoch_count for name, count in monitor.sent_bytes_by_type.most_common()},
+        max_window_bytes=max(records.window_bytes, default=0),
+        mean_window_bytes=statistics.fmean(records.window_bytes or [0]),
+        sent_bytes_by_type={name: count / node_epoch_count for name, count in records.sent_bytes_by_type.most_common()},
         timeline_seconds=compute_timeline(monitor),
-        violations=monitor.violations,
-        trace_digest=hash_values("trace", monitor.events).hex(),
+        violations=records.violations,
+        trace_digest=hash_values("trace", records.events).hex(),
     )
 
 

@@ -1,4 +1,4 @@
-"""Runs a simulated mesh, and checks the invariants that concern the whole run."""
+"""Runs a simulated mesh with its faults, and checks liveness."""
 
 from collections.abc import Callable
 
@@ -10,12 +10,15 @@ POLLS_PER_EPOCH = 20
 
 
 class Simulation(Mesh):
-    def __init__(self, config: SimulationConfig) -> None:
-        super().__init__(config)
+    def __init__(self, config: SimulationConfig, shard_index: int = 0) -> None:
+        super().__init__(config, shard_index)
         for host in self.hosts:
             self.start_process(host)
         self.faults = FaultInjector(self)
         self.faults.start()
+
+    def advance_time(self, seconds: float) -> None:
+        self.scheduler.advance_time(seconds)
 
     def run_until(self, is_done: Callable[[], object], timeout_seconds: float | None = None) -> bool:
         """Advance time until `is_done()`. Return False after `timeout_seconds`, by default `config.stall_seconds`."""
@@ -24,7 +27,7 @@ class Simulation(Mesh):
             while not is_done():
                 if self.scheduler.now >= deadline:
                     return False
-                self.scheduler.advance_time(self.genesis.plan.roofline_epoch_seconds / POLLS_PER_EPOCH)
+                self.advance_time(self.genesis.plan.roofline_epoch_seconds / POLLS_PER_EPOCH)
         except Exception as error:
             error.add_note(f"seed={self.config.seed} virtual_time={self.scheduler.now:.3f}")
             raise
@@ -38,6 +41,16 @@ class Simulation(Mesh):
                 monitor.add_violation("liveness", f"epoch {state.epoch + 1} exceeded {self.config.stall_seconds=}")
                 return False
         return True
+
+    def list_lagging_hosts(self, epoch: int) -> list[int]:
+        """Return the running honest hosts that have not finalized `epoch` or are not registered."""
+        return [
+            host.index
+            for host in self.hosts
+            if host.process and not host.adversary
+            for state in [host.process.core.tip.state]
+            if state.epoch < epoch or state.find_node_id(host.settings.key.transport_key) not in state.registry
+        ]
 
 
 def run_simulation(config: SimulationConfig) -> Simulation:

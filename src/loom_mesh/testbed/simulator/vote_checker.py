@@ -42,6 +42,6 @@ class VoteChecker:
                 self._add_violation("fork", f"two blocks of epoch {topic.epoch} are committable")
 
     def add_state(self, state: ChainState) -> None:
-        hostile_ids = {state.find_node_id(host.settings.key.transport_key) for host in self._hosts if host.adversary}
+        hostile_ids = {state.find_node_id(host.settings.key.transport_key) for host in self._hosts if host.is_deviating}
         hostile_count = len(hostile_ids.intersection(state.registry))
         self._needed_vote_counts[state.epoch + 1] = max(1, compute_quorum(len(state.registry)) - hostile_count)

@@ -1,0 +1,102 @@
+"""Runs many seeds of a scenario family, and requires progress after healing. Exit status 1 means that a seed failed."""
+
+import argparse
+import functools
+import multiprocessing
+import statistics
+import sys
+import traceback
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from loom_mesh.testbed.simulator.diagnostics import format_node_states, format_trace
+from loom_mesh.testbed.simulator.random_scenarios import HEALING_SECONDS, SCENARIO_FAMILIES
+from loom_mesh.testbed.simulator.records import Violation
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+EPOCHS_AFTER_HEALING = 3
+
+
+class SeedResult(NamedTuple):
+    seed: int
+    epoch_count: int
+    resume_seconds: float  # From healing to the next finalization.
+    violations: list[Violation]
+
+
+class BoundedFaultSimulation(Simulation):
+    """Keeps at most f nodes of every registry hostile: when evictions lower f, a hostile node stops deviating."""
+
+    def advance_time(self, seconds: float) -> None:
+        previous_registry = self.monitor.latest_state.registry
+        super().advance_time(seconds)
+        registry = self.monitor.latest_state.registry
+        if registry == previous_registry:
+            return
+        hostile = [
+            host for host in self.hosts[: self.config.node_count] if host.is_deviating and host.index in registry
+        ]
+        names = {host.settings.name for host in hostile[(len(registry) - 1) // 3 :]}
+        for host in self.hosts:
+            if host.adversary and host.settings.name in names:
+                host.adversary, was_running = replace(host.adversary, behaviors=()), host.is_running
+                self.stop_process(host)
+                if was_running and host.index < self.config.node_count:
+                    self.start_process(host)
+
+    def check_recovery(self) -> float:
+        """Run past the faults, and return the seconds from healing to the next finalization."""
+        self.run_until(lambda: False, HEALING_SECONDS)
+        healing_epoch = self.monitor.latest_state.epoch
+        has_resumed = self.run_to_epoch(healing_epoch + 1)
+        resume_seconds, epoch = self.scheduler.now - HEALING_SECONDS, healing_epoch + EPOCHS_AFTER_HEALING
+        if has_resumed and self.run_to_epoch(epoch) and not self.run_until(lambda: not self.list_lagging_hosts(epoch)):
+            self.monitor.add_violation("recovery", f"hosts {self.list_lagging_hosts(epoch)} are behind or unregistered")
+        return resume_seconds
+
+
+def run_seed(family: str, seed: int, trace_pattern: str | None = None) -> SeedResult:
+    simulation, resume_seconds = BoundedFaultSimulation(SCENARIO_FAMILIES[family](seed)), 0.0
+    try:
+        resume_seconds = simulation.check_recovery()
+    except Exception:
+        simulation.monitor.add_violation("crash", traceback.format_exc(-4))
+    if trace_pattern:
+        print(simulation.config, format_trace(simulation, trace_pattern), format_node_states(simulation), sep="\n")
+    return SeedResult(
+        seed, simulation.monitor.latest_state.epoch, resume_seconds, simulation.monitor.records.violations
+    )
+
+
+def main(arguments: Sequence[str] | None = None) -> int:
+    parser = argparse.ArgumentParser(prog="python -m loom_mesh.testbed.simulator.campaign", description=__doc__)
+    parser.add_argument("family", choices=SCENARIO_FAMILIES)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--seed-count", type=int, default=1)
+    parser.add_argument("--process-count", type=int, help="default: one per core")
+    parser.add_argument("--trace", metavar="REGEX", help="print each scenario and its matching events")
+    options = parser.parse_args(arguments)
+    if options.seed_count < 1:
+        parser.error(f"--seed-count={options.seed_count} must be positive")
+    seeds = range(options.first_seed, options.first_seed + options.seed_count)
+    results, failure_counts = [], Counter[str]()
+    with multiprocessing.get_context("spawn").Pool(options.process_count) as pool:
+        for result in pool.imap(functools.partial(run_seed, options.family, trace_pattern=options.trace), seeds):
+            results.append(result)
+            for invariant, time, description in {item.invariant: item for item in result.violations[::-1]}.values():
+                failure_counts[invariant] += 1
+                print(f"seed {result.seed}: {invariant} at {time:.2f} s: {description}", flush=True)
+    resume_seconds = [result.resume_seconds for result in results]
+    print(
+        f"{len(results)} seeds, {sum(result.epoch_count for result in results)} epochs; finalization resumed after "
+        f"{statistics.median(resume_seconds):.1f} s (median), {max(resume_seconds):.1f} s (worst); "
+        f"failed seeds by invariant: {dict(failure_counts)}"
+    )
+    return 1 if failure_counts else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,95 @@
+"""Spreads one simulation over several processes, which exchange datagrams and finalized blocks after each time step.
+
+Every shard builds the same hosts and injects the same faults, but runs only the node processes of its own hosts. A
+datagram between shards that would arrive within the step in which it was sent arrives at the end of that step.
+"""
+
+import contextlib
+import gc
+import multiprocessing
+import pickle
+from collections.abc import Iterator
+from multiprocessing.connection import Connection
+
+from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+STEP_BYTES = 64  # A step is the time that the planned uplink needs for this shortest datagram.
+MIN_GROUP_MEMBERS_PER_SHARD = 8  # To recognize valid slices, each shard must compute the results of every group.
+GC_THRESHOLDS = (200_000, 20, 20)  # Full collections of a large mesh's heap take seconds.
+
+
+class Shard(Simulation):
+    def run_step(self) -> list[bytes]:
+        """Return the message for each shard."""
+        super().advance_time(STEP_BYTES / self.genesis.plan.uplink_bytes_per_second)
+        entries, self.monitor.new_entries = self.monitor.new_entries, []
+        outboxes = self.network.outboxes
+        return [pickle.dumps((outboxes.pop(index, []), entries)) for index in range(self.config.shard_count)]
+
+    def receive_messages(self, messages: tuple[bytes, ...]) -> None:
+        for datagrams, entries in map(pickle.loads, messages):
+            for datagram in datagrams:
+                self.network.deliver_datagram(*datagram)
+            for time, entry in entries:
+                self.monitor.record_entry(time, entry)
+
+
+class MainShard(Shard):
+    """Shard 0. It routes the messages of the others."""
+
+    def __init__(self, config: SimulationConfig) -> None:
+        super().__init__(config)
+        self.workers: list[Connection] = []
+
+    def advance_time(self, seconds: float) -> None:
+        end_time = self.scheduler.now + seconds
+        while self.scheduler.now < end_time:
+            outboxes = [self.run_step(), *(worker.recv() for worker in self.workers)]
+            own_messages, *worker_messages = zip(*outboxes, strict=True)
+            for worker, messages in zip(self.workers, worker_messages, strict=True):
+                worker.send(messages)
+            self.receive_messages(own_messages)
+
+    def collect_records(self) -> None:
+        for worker in self.workers:
+            worker.recv()  # A worker is one step ahead.
+            worker.send(None)
+            self.monitor.records.merge_records(worker.recv())
+
+
+def _run_worker(config: SimulationConfig, shard_index: int, connection: Connection) -> None:
+    gc.set_threshold(*GC_THRESHOLDS)
+    shard = Shard(config, shard_index)
+    while True:
+        connection.send(shard.run_step())
+        if (messages := connection.recv()) is None:
+            connection.send(shard.monitor.records)
+            return
+        shard.receive_messages(messages)
+
+
+@contextlib.contextmanager
+def open_simulation(config: SimulationConfig) -> Iterator[Simulation]:
+    """Yield a simulation on `config.shard_count` processes. Its monitor holds the records of all after the block."""
+    gc.set_threshold(*GC_THRESHOLDS)
+    if config.shard_count == 1:
+        yield Simulation(config)
+        return
+    shard = MainShard(config)
+    if config.node_count < MIN_GROUP_MEMBERS_PER_SHARD * config.shard_count * shard.genesis.plan.group_count:
+        raise ValueError(
+            f"{config.shard_count=} gives a shard fewer than {MIN_GROUP_MEMBERS_PER_SHARD} nodes per group"
+        )
+    context = multiprocessing.get_context("spawn")
+    with contextlib.ExitStack() as stack:
+        for shard_index in range(1, config.shard_count):
+            connection, worker_connection = context.Pipe()
+            process = context.Process(target=_run_worker, args=(config, shard_index, worker_connection))
+            with worker_connection:
+                process.start()
+            shard.workers.append(stack.enter_context(connection))
+            stack.callback(process.join)
+            stack.callback(process.terminate)
+        yield shard
+        shard.collect_records()
