@@ -262,14 +262,13 @@ class NodeCore:
             self.ledger.send_poll(peer)
 
     def _answer_poll(self, peer: Peer, poll: Poll) -> None:
-        self._server.answer_poll(peer, poll, self.ledger.state.epoch)
-        if self._consensus and poll.latest_epoch == self.tip.state.epoch:
-            for message in self._consensus.list_missing_messages(poll):
-                self.context.send_to_peer(peer, message)
+        consensus = self._consensus if poll.latest_epoch == self.tip.state.epoch else None
+        messages = consensus.list_missing_messages(poll) if consensus else []
+        self._server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
 
     def _handle_poll_reply(self, peer: Peer, reply: PollReply) -> None:
         was_caught_up = self.ledger.is_caught_up
-        if self.ledger.handle_reply(peer, reply):
+        if self.ledger.handle_reply(peer, reply, self._get_certified_epoch()):
             self._close_consensus()
             if len(reply.entries) > 1:
                 self.context.transport.start_window()
@@ -282,10 +281,14 @@ class NodeCore:
                 "behind", 2 * self.context.timing.hop_seconds, lambda: self._send_poll(self.ledger.select_peer())
             )
 
+    def _get_certified_epoch(self) -> int:
+        """Return the latest epoch whose commit certificate this node has verified."""
+        return max(self.ledger.state.epoch, self.tip.state.epoch + self._is_finalizing)
+
     def _handle_caught_up(self) -> None:
         self.context.record_event("caught_up", epoch=self.ledger.state.epoch)
         self._enable_signing()
-        if self.ledger.reported_epoch == self.ledger.state.epoch == 0:
+        if self._get_certified_epoch() == 0:
             self._certificate_time = self.context.clock.time()
         if self._consensus:
             self._consensus.resume_voting()
@@ -295,7 +298,7 @@ class NodeCore:
     def _enable_signing(self) -> None:
         state = self.ledger.state
         has_account = state.find_node_id(self.context.key.transport_key) is not None
-        self._try_write(lambda: self._votes.handle_caught_up(max(state.epoch, self.ledger.reported_epoch), has_account))
+        self._try_write(lambda: self._votes.handle_caught_up(self._get_certified_epoch(), has_account))
 
     # Finalization
 
@@ -420,6 +423,7 @@ class NodeCore:
         for sender, messages in early_messages.items():
             for message in messages:
                 self._route_message(sender, message)
+        self.handle_delta_progress(self.tip.state.epoch + 1)
 
     def _list_pending_operations(self) -> Body:
         sessions = [session for epoch, session in self._sessions.items() if epoch > self.tip.state.epoch]

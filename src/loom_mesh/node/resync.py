@@ -15,8 +15,7 @@ from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.ledger import Ledger
 
 MAX_PARALLEL_FETCHES = 64
-BACKFILL_SCAN_EPOCHS = 16  # Per finalization.
-BACKFILL_KEY = "backfilled_epoch"
+BACKFILL_SCAN_EPOCHS = 3  # Per finalization.
 
 
 class Resync:
@@ -36,7 +35,7 @@ class Resync:
         self._snapshot: SnapshotDownload | None = None
         self._is_loading_snapshot = self._has_snapshot_failed = False
         self._backfill = SliceDownload(archive, fetcher, lambda: None)
-        self._backfill.next_epoch = (archive.read_value(BACKFILL_KEY, int) or 0) + 1
+        self._backfill.next_epoch = context.random.randint(1, max(1, context.state.epoch))
 
     def continue_download(self) -> bool:
         """Request more of what the ledger is ahead by. Return whether deltas should be applied meanwhile."""
@@ -69,12 +68,11 @@ class Resync:
         return False
 
     def backfill_history(self) -> None:
-        """Fetch one slice that a snapshot skipped, so that old epochs outlive the nodes that finalized them."""
+        """Scan the history in a cycle for a slice that is corrupt or that a snapshot skipped, and fetch it."""
         epoch = self._context.state.epoch
-        self._backfill.request_slices(min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS), 1)
-        if epoch % self._context.config.snapshot_interval_epochs == 0:
-            with contextlib.suppress(StorageError):
-                self._archive.write_values({BACKFILL_KEY: self._backfill.get_complete_epoch()})
+        if self._backfill.next_epoch > epoch:
+            self._backfill.next_epoch = 1
+        self._backfill.request_slices(min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS - 1), 1)
 
     def _handle_progress(self) -> None:
         if self._ledger.state.epoch > self._context.state.epoch:

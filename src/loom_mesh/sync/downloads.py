@@ -13,12 +13,8 @@ class SliceDownload:
 
     def __init__(self, archive: Archive, fetcher: BlobFetcher, on_progress: Callable[[], None]) -> None:
         self._archive, self._fetcher, self._on_progress = archive, fetcher, on_progress
-        self._pending: dict[bytes, int] = {}
+        self._pending: set[bytes] = set()
         self.next_epoch = 1
-
-    def get_complete_epoch(self) -> int:
-        """Return the epoch up to which every requested slice is stored."""
-        return min(self._pending.values(), default=self.next_epoch) - 1
 
     def request_slices(self, last_epoch: int, max_pending_count: int) -> None:
         size = self._archive.rules.genesis.plan.delta_slice_bytes
@@ -31,12 +27,12 @@ class SliceDownload:
                 if entry.digest not in self._pending and self._archive.store.read_blob(entry.digest) is None:
                     if len(self._pending) >= max_pending_count:
                         return
-                    self._pending[entry.digest] = self.next_epoch
+                    self._pending.add(entry.digest)
                     self._fetcher.fetch_blob(entry.digest, size, self._handle_blob)
             self.next_epoch += 1
 
     def _handle_blob(self, digest: bytes) -> None:
-        del self._pending[digest]
+        self._pending.remove(digest)
         self._on_progress()
 
 

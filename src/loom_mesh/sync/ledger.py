@@ -38,7 +38,7 @@ class Ledger:
         self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
         self.state = context.state
         self.reported_epoch = 0  # The latest finalized epoch according to peers. It is not verified.
-        self._confirmations: dict[bytes, int] = {}
+        self._confirmations: dict[bytes, None] = {}
         self._polled_keys: dict[bytes, None] = {}
         self.request_confirmations()
         try:
@@ -78,8 +78,8 @@ class Ledger:
         self._archive.append_entry(entry, state)
         self.state = state
 
-    def handle_reply(self, peer: Peer, reply: PollReply) -> bool:
-        """Return whether the ledger grew."""
+    def handle_reply(self, peer: Peer, reply: PollReply, certified_epoch: int) -> bool:
+        """Return whether the ledger grew. A peer that is one epoch ahead sends its certificate before the reply."""
         previous_epoch = self.state.epoch
         try:
             for entry in reply.entries:
@@ -97,13 +97,15 @@ class Ledger:
         elif (
             reply.nonce == self._nonce
             and peer.transport_key in self._polled_keys
-            and self.state.epoch - 1 <= reply.latest_epoch <= self.state.epoch + 1
             and self.state.find_node_id(peer.transport_key) in self.state.registry
         ):
-            # A peer that is one epoch ahead sends the commit certificate, which the node handles as any other.
-            self._confirmations[peer.transport_key] = reply.latest_epoch
-            self.reported_epoch = max(self._confirmations.values())
-            self._count_confirmations()
+            if reply.latest_epoch > certified_epoch + 1 and self._confirmations:
+                # Each claim of a longer chain cancels one confirmation, so that the majority's answer prevails.
+                self._confirmations.popitem()
+            elif self.state.epoch - 1 <= reply.latest_epoch <= certified_epoch:
+                self._confirmations[peer.transport_key] = None
+                self.reported_epoch = certified_epoch
+                self._count_confirmations()
         return self.state.epoch > previous_epoch
 
     def _count_confirmations(self) -> None:

@@ -1,16 +1,24 @@
 """Serves ledger entries and blobs to nodes that are behind, within a share of the traffic cap."""
 
+from collections import Counter
+from collections.abc import Sequence
+
 import msgspec
 
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE, FRAMING
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobReply, BlobRequest, Poll, PollReply
+from loom_mesh.network.messages import BlobReply, BlobRequest, Message, Poll, PollReply
+from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
 
-SERVING_CAP_SHARE = 0.06  # A reply starts only while less than this has been served in the window.
+# Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
+DATA_SHARE = 0.06
+IDLE_DATA_SHARE = 0.5  # When the run is finished or paused.
+SHORT_REPLY_SHARE = 0.1
+SHORT_REPLY_SHARE_PER_PEER = 0.01
 
 
 class SyncServer:
@@ -18,47 +26,60 @@ class SyncServer:
         self._context, self._archive = context, archive
         self.start_window()
 
-    def start_window(self) -> None:
-        self._served_bytes, self._window_start = 0, self._context.clock.time()
-
-    def answer_poll(self, peer: Peer, poll: Poll, latest_epoch: int) -> None:
-        """Send the entries before `latest_epoch`; of that epoch only the certificate, as proof that it is recent."""
+    def start_window(self, is_paused: bool = False) -> None:
         context = self._context
+        is_idle = is_paused or context.state.epoch == context.config.final_epoch
+        self._free_data_bytes = (IDLE_DATA_SHARE if is_idle else DATA_SHARE) * context.plan.traffic_cap_bytes
+        self._short_reply_bytes: Counter[bytes] = Counter()
+        self._window_end = context.clock.time() + context.plan.nominal_epoch_seconds
+
+    def answer_poll(self, peer: Peer, poll: Poll, latest_epoch: int, consensus_messages: Sequence[Message]) -> None:
+        """Send the entries before `latest_epoch`; of that epoch only the certificate, as proof that it is recent."""
+        if not self._can_reply(peer):
+            return
+        messages = list(consensus_messages)
         entries: list[LedgerEntry] = []
         size = 0
         try:
             if poll.latest_epoch + 1 == latest_epoch:
-                context.send_to_peer(peer, self._archive.read_entry(latest_epoch).certificate)
+                messages.append(self._archive.read_entry(latest_epoch).certificate)
             for epoch in range(poll.latest_epoch + 1, latest_epoch):
                 entry = self._archive.read_entry(epoch)
-                entry_bytes = len(msgspec.msgpack.encode(entry))
-                if (entries and size + entry_bytes > context.plan.chunk_bytes) or not self._can_serve(
-                    size + entry_bytes
-                ):
+                new_size = size + len(msgspec.msgpack.encode(entry))
+                if (entries and new_size > self._context.plan.chunk_bytes) or not self._can_serve(new_size):
                     break
                 entries.append(entry)
-                size += entry_bytes
+                size = new_size
         except ChainError:
             pass
-        self._served_bytes += size
-        reply = PollReply(poll.nonce, latest_epoch, tuple(entries))
-        context.send_to_peer(peer, reply, Priority.BULK if entries else Priority.URGENT)
+        for message in messages:
+            self._send_reply(peer, message, 0)
+        self._send_reply(peer, PollReply(poll.nonce, latest_epoch, tuple(entries)), size)
 
     def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
-        blob = self._archive.store.read_blob(request.digest) if self._can_serve(0) else None
-        if blob is None or not self._can_serve(len(blob)):
-            self._context.send_to_peer(peer, BlobReply(request.digest, None), Priority.URGENT)
-        else:
-            self._served_bytes += len(blob)
-            self._context.send_to_peer(peer, BlobReply(request.digest, blob), Priority.BULK)
+        if self._can_reply(peer):
+            blob = self._archive.store.read_blob(request.digest) if self._can_serve(0) else None
+            blob = blob if blob and self._can_serve(len(blob)) else None
+            self._send_reply(peer, BlobReply(request.digest, blob), len(blob or b""))
+
+    def _send_reply(self, peer: Peer, message: Message, data_bytes: int) -> None:
+        self._free_data_bytes -= data_bytes
+        if not data_bytes:
+            size = compute_wire_bytes(len(msgspec.msgpack.encode(message)), self._context.plan.datagram_bytes)
+            self._short_reply_bytes[peer.transport_key] += size
+        self._context.send_to_peer(peer, message, Priority.BULK if data_bytes else Priority.CONTROL)
+
+    def _can_reply(self, peer: Peer) -> bool:
+        if self._context.clock.time() >= self._window_end:
+            self.start_window(is_paused=True)
+        cap_bytes = self._context.plan.traffic_cap_bytes
+        return (
+            self._short_reply_bytes[peer.transport_key] < SHORT_REPLY_SHARE_PER_PEER * cap_bytes
+            and self._short_reply_bytes.total() < SHORT_REPLY_SHARE * cap_bytes
+        )
 
     def _can_serve(self, size: int) -> bool:
-        context, transport, cap_bytes = self._context, self._context.transport, self._context.plan.traffic_cap_bytes
-        is_idle = (
-            context.state.epoch == context.config.final_epoch
-            or context.clock.time() - self._window_start > context.plan.nominal_epoch_seconds
-        )
-        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK) + FRAMING * size
-        if is_idle and used <= 0.6 * cap_bytes:
-            return True
-        return self._served_bytes < SERVING_CAP_SHARE * cap_bytes and used <= BULK_CAP_SHARE * cap_bytes
+        transport, plan = self._context.transport, self._context.plan
+        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK)
+        fits = used + compute_wire_bytes(size, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes
+        return self._free_data_bytes > 0 and fits
