@@ -1,0 +1,193 @@
+import contextlib
+import http.server
+import json
+import re
+import threading
+
+import msgspec
+import numpy as np
+import pytest
+
+from loom_mesh.learning.data import file_store
+from loom_mesh.learning.data.config import DataConfig, DataError
+from loom_mesh.learning.data.dataset import load_tokenizer_definition, open_dataset, pin_data_config
+from loom_mesh.learning.data.prepare import prepare_shards
+
+SHARD_BYTES = 600_000  # More than one block of hashes, and not a multiple of the block size.
+TOKENS = np.append(np.random.default_rng(0).integers(32, 127, 1_300_000), 0).astype("u1")
+
+
+@pytest.fixture
+def data_directory(tmp_path):
+    (tmp_path / "input.txt").write_bytes(TOKENS[:-1].tobytes())
+    prepare_shards([tmp_path / "input.txt"], tmp_path / "data", shard_bytes=SHARD_BYTES)
+    return tmp_path / "data"
+
+
+@pytest.fixture
+def config(data_directory):
+    return pin_data_config(DataConfig("shards", str(data_directory)))
+
+
+class MirrorHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def handle(self):
+        self.server.connection_count += 1
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
+    def do_GET(self):
+        content = (self.server.data_directory / self.path[1:]).read_bytes()
+        first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
+        body = content[first : last + 1]
+        headers = {"Content-Range": f"bytes {first}-{first + len(body) - 1}/{len(content)}"}
+        status, headers, body = self.server.transform_response(206, headers, body)
+        self.server.response_sizes.append(len(body))
+        self.send_response_only(status)
+        for name, value in ({"Content-Length": len(body)} | headers).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+
+class Mirror(http.server.ThreadingHTTPServer):
+    request_queue_size = 64
+
+    def __init__(self, data_directory):
+        super().__init__(("127.0.0.1", 0), MirrorHandler)
+        self.data_directory, self.response_sizes, self.connection_count = data_directory, [], 0
+        self.transform_response = lambda *response: response
+        self.url = f"http://127.0.0.1:{self.server_port}/"
+
+
+@pytest.fixture
+def mirror(data_directory, monkeypatch):
+    monkeypatch.setattr(file_store, "HTTP_RETRY_DELAYS_SECONDS", (0, 0))
+    with Mirror(data_directory) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture(params=["disk", "http"])
+def location(request, data_directory):
+    return data_directory if request.param == "disk" else request.getfixturevalue("mirror").url
+
+
+def get_shard_path(data_directory, shard_index):
+    root_hash = json.loads((data_directory / "manifest.json").read_text())["shards"][shard_index]["root_hash"]
+    return data_directory / "shards" / f"{root_hash}.bin"
+
+
+def update_manifest(data_directory, **fields):
+    path = data_directory / "manifest.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | fields))
+
+
+def test_windows_cross_block_and_shard_boundaries(config, location):
+    offsets = [0, 3996, 4095, 4096, 2**19 - 50, SHARD_BYTES - 100, SHARD_BYTES - 1, SHARD_BYTES, len(TOKENS) - 100]
+    windows = open_dataset(config, 256, location).read_windows(offsets, 100)
+    assert np.array_equal(windows, [TOKENS[offset : offset + 100] for offset in offsets])
+
+
+def test_pinning_a_mirror_gives_the_same_hash(config, mirror):
+    assert pin_data_config(DataConfig("shards", mirror.url)) == msgspec.structs.replace(config, location=mirror.url)
+
+
+def test_one_window_downloads_three_blocks_over_one_connection(config, mirror):
+    dataset = open_dataset(config, 256, mirror.url)
+    mirror.response_sizes.clear()
+    dataset.read_windows([10_000], 129)
+    assert mirror.response_sizes == [64, 4096, 4096]
+    assert mirror.connection_count == 1
+
+
+@pytest.mark.parametrize("byte_offset", [5, SHARD_BYTES + 5, -1], ids=["tokens", "lower hashes", "upper hashes"])
+def test_corrupt_shard_is_refused(config, location, data_directory, byte_offset):
+    path = get_shard_path(data_directory, 0)
+    content = bytearray(path.read_bytes())
+    content[byte_offset] ^= 1
+    path.write_bytes(content)
+    with pytest.raises(DataError, match=f"{path.name} is corrupt"):
+        open_dataset(config, 256, location).read_windows([0], 10)
+    with pytest.raises(DataError, match="is corrupt"):
+        pin_data_config(config)
+
+
+@pytest.mark.parametrize("length", [0, 1000, -1])
+def test_truncated_shard_is_refused_on_open(config, location, data_directory, length):
+    path = get_shard_path(data_directory, -1)
+    path.write_bytes(path.read_bytes()[:length])
+    with pytest.raises(DataError, match=f"has {path.stat().st_size} bytes.*truncated"):
+        open_dataset(config, 256, location)
+
+
+def test_modified_manifest_and_tokenizer_are_refused(config, location, data_directory):
+    (data_directory / "tokenizer.json").write_text("{}")
+    with pytest.raises(DataError, match="tokenizer_hash"):
+        load_tokenizer_definition(config, 256, location)
+    update_manifest(data_directory, vocabulary_size=200)
+    with pytest.raises(DataError, match=config.content_hash):
+        open_dataset(config, 256, location)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"token_width_bytes": 2}, "token_width_bytes=2, but vocabulary_size=256 requires 1"),
+        ({"token_width_bytes": 2, "vocabulary_size": 300}, "another token width"),
+        ({"vocabulary_size": 126}, "token 126 at index .* out of range for vocabulary_size=126"),
+        ({"format_version": 2, "new_field": 1}, "format_version=2"),
+        ({"shards": [{"root_hash": "../input", "token_count": 1}]}, "malformed"),
+    ],
+)
+def test_inconsistent_manifest_is_refused_before_a_run_exists(data_directory, fields, message):
+    update_manifest(data_directory, **fields)
+    with pytest.raises(DataError, match=message):
+        pin_data_config(DataConfig("shards", str(data_directory)))
+
+
+def test_small_model_vocabulary_is_refused(config):
+    with pytest.raises(DataError, match="256 tokens, but the model has vocabulary_size=128"):
+        open_dataset(config, 128)
+
+
+@pytest.mark.parametrize(
+    ("status", "headers", "message", "request_count"),
+    [
+        (200, {}, "must support range requests", 1),
+        (206, {}, "Content-Range", 1),
+        (302, {"Location": "/tokenizer.json"}, "redirects to '/tokenizer.json'", 1),
+        (404, {}, "status 404", 1),
+        (503, {}, "status 503", 3),
+    ],
+)
+def test_unusable_response_names_its_cause(config, mirror, status, headers, message, request_count):
+    mirror.transform_response = lambda *_: (status, headers, b"")
+    with pytest.raises(OSError, match=message):
+        open_dataset(config, 256, mirror.url)
+    assert len(mirror.response_sizes) == request_count
+
+
+def test_transient_failure_is_retried(config, mirror):
+    statuses = iter([503, 429])
+    mirror.transform_response = lambda status, headers, body: (next(statuses, status), headers, body)
+    assert open_dataset(config, 256, mirror.url).token_count == len(TOKENS)
+
+
+def test_response_is_neither_read_past_the_range_nor_decompressed(mirror):
+    mirror.transform_response = lambda status, headers, _: (
+        status,
+        headers | {"Content-Encoding": "gzip"},
+        b"x" * 2**24,
+    )
+    assert file_store.HttpStore(mirror.url).read_range("manifest.json", 0, 10).content == b"x" * 10
+
+
+def test_stalled_mirror_times_out(config, mirror, monkeypatch):
+    monkeypatch.setattr(file_store, "HTTP_TIMEOUT_SECONDS", 0.05)
+    mirror.transform_response = lambda status, headers, body: (status, headers | {"Content-Length": len(body)}, b"{")
+    with pytest.raises(ConnectionError, match="cannot read"):
+        open_dataset(config, 256, mirror.url)
