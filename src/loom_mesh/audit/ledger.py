@@ -1,7 +1,7 @@
 """Reads a chain from an untrusted source, checking certificates and weights roots. Nothing is replayed here."""
 
-from collections.abc import Iterator
-from typing import Protocol
+from collections.abc import Callable, Iterable, Iterator
+from typing import Protocol, TypeAlias
 
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import LedgerEntry
@@ -9,6 +9,9 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
+
+# Receives a description and the epochs to process, and yields those epochs.
+ProgressTracker: TypeAlias = Callable[[str, range], Iterable[int]]
 
 
 class ChainSource(Protocol):
@@ -61,13 +64,14 @@ def iterate_checkpoints(
         yield entry, tip
 
 
-def load_verified_tip(source: ChainSource, learner: Learner, epoch: int) -> Tip:
+def load_verified_tip(source: ChainSource, learner: Learner, epoch: int, track_progress: ProgressTracker) -> Tip:
     """Return the tip of `epoch`. A local snapshot replaces the deltas before it, but not their certificates."""
     if isinstance(source, Archive):
         snapshot = source.read_nearest_snapshot(learner, epoch)  # Its chunks hash to the block's `weights_root`.
         tip = Tip(load_verified_state(source, snapshot.state.epoch), snapshot.checkpoint)
     else:
         tip = create_initial_tip(source.rules, learner)
-    for _, next_tip in iterate_checkpoints(source, learner, tip, epoch):
+    epochs = track_progress("Applying deltas", range(tip.state.epoch, epoch))
+    for _, (_, next_tip) in zip(epochs, iterate_checkpoints(source, learner, tip, epoch), strict=True):
         tip = next_tip
     return tip

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from loom_mesh.audit.change_pool import Change, LearnerFactory, StagedLearner, SubmitTask, open_change_pool
 from loom_mesh.audit.ledger import (
     ChainSource,
+    ProgressTracker,
     create_initial_tip,
     iterate_checkpoints,
     iterate_ledger,
@@ -89,7 +90,7 @@ def replay_update(
     *,
     include_sketch: bool,
     worker_count: int = 1,
-    track_epochs: Callable[[range], Iterable[int]] = iter,
+    track_progress: ProgressTracker = lambda description, epochs: epochs,
 ) -> tuple[Commitment, Commitment]:
     """Return the chain's commitment to an update, and the replayed one.
 
@@ -102,10 +103,13 @@ def replay_update(
         raise ValueError(f"{epoch=} has no credited update of {group=}; it has those of groups {committed_groups}")
     epochs = range(merged.assignment.era.start_epoch if include_sketch else epoch, epoch + 1)
     learner = create_learner()
-    tip = load_verified_tip(source, learner, max(0, epochs[0] - source.rules.genesis.config.mesh.pipeline_depth))
+    base_epoch = max(0, epochs[0] - source.rules.genesis.config.mesh.pipeline_depth)
+    tip = load_verified_tip(source, learner, base_epoch, track_progress)
     with open_change_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_task:
         pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, [group], submit_task), worker_count)
-        for _, (_, updates) in zip(track_epochs(epochs), _sketch_epochs(learner, pending_epochs), strict=True):
+        for _, (_, updates) in zip(
+            track_progress("Replaying", epochs), _sketch_epochs(learner, pending_epochs), strict=True
+        ):
             replayed = create_commitment(updates[group])
     return commitment, replayed
 

@@ -23,6 +23,10 @@ def format_duration(seconds: float) -> str:
     return f"{seconds:.1f} s"
 
 
+def describe_error(error: Exception) -> str:
+    return f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else str(error)
+
+
 def escape_text(text: str) -> str:
     """Escape control characters, so that text from a peer cannot control the terminal."""
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)

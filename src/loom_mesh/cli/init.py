@@ -40,7 +40,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     config = read_toml(arguments.config, RunConfig)
     members = [read_json(path, Member) for path in arguments.members]
     _check_distinct_addresses(members)
-    config = msgspec.structs.replace(config, data=pin_data_config(config.data))
+    config = msgspec.structs.replace(config, data=pin_data_config(config.data, show_progress=True))
     # Data that does not fit the model must fail here, not on every node.
     open_dataset(config.data, config.model.vocabulary_size).sample_batch(b"", 1, config.model.sequence_length)
 

@@ -6,6 +6,8 @@ import os
 import sys
 from collections.abc import Sequence
 
+from loom_mesh.cli.formatting import describe_error
+
 # Each command is the module `loom_mesh.cli.<name>`, with `add_arguments` and `run_command`. Only one is imported.
 COMMANDS = {
     "demo": "train on a local mesh with hostile nodes and a crash, then verify the chain",
@@ -72,6 +74,5 @@ def main(argv: Sequence[str] | None = None) -> int:
 def _report_error(command: str, error: ValueError | OSError) -> int:
     from loom_mesh.chain.transition import ChainError
 
-    message = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else error
-    print(f"loom {command}: error: {message}", file=sys.stderr)
+    print(f"loom {command}: error: {describe_error(error)}", file=sys.stderr)
     return EXIT_MISMATCH if isinstance(error, ChainError) else EXIT_USAGE

@@ -15,7 +15,7 @@ from loom_mesh.cli.node_files import (
     read_run_files,
     store_run_files,
 )
-from loom_mesh.cli.options import add_training_options, parse_count, parse_rate, parse_socket_address
+from loom_mesh.cli.options import add_training_options, parse_rate, parse_socket_address
 from loom_mesh.cli.status import describe_phase
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.udp import format_address
@@ -41,7 +41,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--no-api", dest="api", action="store_const", const=None, help="serve no HTTP API")
     parser.add_argument("--uplink", type=parse_rate, metavar="RATE", help="such as 20Mbit (default: the run's rate)")
-    parser.add_argument("--threads", type=parse_count, metavar="N", help="CPU threads for training")
     parser.add_argument(
         "--cpu-share", type=float, default=1.0, metavar="SHARE", help="share of the time to train, up to 1"
     )

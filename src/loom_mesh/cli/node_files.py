@@ -10,7 +10,7 @@ from msgspec import Struct
 from loom_mesh.chain.genesis import Genesis, Member, Ticket, build_admission_message, is_valid_address
 from loom_mesh.chain.records import Digest, Identity, NodeAddress
 from loom_mesh.cli.files import read_json, write_json
-from loom_mesh.cli.options import add_data_directory_option, parse_path, parse_socket_address
+from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.interface import Address, Peer
 from loom_mesh.network.udp import format_address
@@ -43,6 +43,7 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
     run_options.add_argument("--ticket", type=parse_path, metavar="FILE", help="first start of an admitted volunteer")
     run_options.add_argument("--genesis", type=parse_path, metavar="FILE", help="first start of a genesis member")
     add_data_directory_option(parser)
+    parser.add_argument("--threads", type=parse_count, metavar="N", help="CPU threads for training")
     parser.add_argument(
         "--listen",
         type=parse_socket_address,

@@ -54,7 +54,7 @@ def compute_run_forgery_bound(
 
 def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
     mesh, group_count, model_bytes = config.mesh, plan.group_count, resources.get_model_bytes(config)
-    epoch_count = mesh.final_epoch or resources.DEFAULT_EPOCH_COUNT
+    epoch_count = resources.get_epoch_count(config)
     planned_bound, general_bound = (
         compute_run_forgery_bound(probability, group_count, epoch_count, mesh.max_hostile_fraction)
         for probability in (plan.forgery_probability, mesh.max_forgery_probability)

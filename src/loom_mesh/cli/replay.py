@@ -1,7 +1,6 @@
 """Replay one update from its base checkpoint and beacon-chosen batch. Exit status 1 on a mismatch."""
 
 import argparse
-import functools
 
 from loom_mesh.audit.verify import replay_update
 from loom_mesh.chain.transition import ChainError
@@ -36,7 +35,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             group,
             include_sketch=arguments.sketch,
             worker_count=arguments.workers or select_worker_count(genesis.config, epoch),
-            track_epochs=functools.partial(create_progress_bar, "Replaying"),
+            track_progress=create_progress_bar,
         )
     names = ["update_key", "sketch_hash"] if arguments.sketch else ["update_key"]
     fields = {name: getattr(replayed, name).hex() for name in names}

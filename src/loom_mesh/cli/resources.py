@@ -9,10 +9,14 @@ from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan
 from loom_mesh.cli.formatting import format_bytes
 from loom_mesh.storage.archive import RETAINED_SNAPSHOT_COUNT
 
-DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
+_DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
 _INTERPRETER_BYTES = 300_000_000
 _MODEL_COPY_COUNT = 6
 _EVENT_LOG_BYTES = 32 << 20
+
+
+def get_epoch_count(config: RunConfig) -> int:
+    return config.mesh.final_epoch or _DEFAULT_EPOCH_COUNT
 
 
 def get_model_bytes(config: RunConfig) -> int:

@@ -7,13 +7,14 @@ from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
 from loom_mesh.api.http_client import is_url
-from loom_mesh.audit.change_pool import LearnerFactory, StagedLearner
+from loom_mesh.audit.change_pool import LearnerFactory
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
 
 
@@ -36,13 +37,9 @@ def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
 
 
 def bind_learner(source: ChainSource, arguments: argparse.Namespace) -> LearnerFactory:
-    return functools.partial(_create_learner, source.rules.genesis, arguments.training_data, arguments.device)
-
-
-def _create_learner(genesis: Genesis, data_location: str | None, device: str) -> StagedLearner:
-    from loom_mesh.node.learner_setup import create_learner
-
-    return create_learner(genesis, data_location, device, thread_count=1)
+    return functools.partial(
+        create_learner, source.rules.genesis, arguments.training_data, arguments.device, thread_count=1
+    )
 
 
 def select_epoch(source: ChainSource, epoch: int | None) -> int:

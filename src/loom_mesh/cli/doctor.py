@@ -1,0 +1,215 @@
+"""Check that this machine can take part in a run, and say what to do where it cannot. Exit status 1 on a failure."""
+
+import argparse
+import contextlib
+import functools
+import importlib.metadata
+import itertools
+import platform
+import shutil
+import statistics
+import time
+from collections.abc import Callable, Iterator
+from typing import Literal, NamedTuple
+
+import psutil
+
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.cli import resources
+from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
+from loom_mesh.cli.node_files import (
+    RunFiles,
+    add_node_options,
+    check_admission,
+    create_node_options,
+    list_bootstrap_peers,
+    read_run_files,
+)
+from loom_mesh.cli.options import add_training_options
+from loom_mesh.cli.probes import poll_peers, probe_own_address
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning.interface import Task, TaskCancelledError
+from loom_mesh.learning.self_test import run_self_test
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.udp import format_address
+from loom_mesh.node.addresses import select_advertised_address, select_listen_address
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import find_genesis_member
+from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.learner_setup import create_learner
+
+SPEED_TEST_SECONDS = 3.0
+MAX_POLLED_PEER_COUNT = 8
+
+
+class Finding(NamedTuple):
+    level: Literal["ok", "warn", "FAIL", "skip"]
+    text: str
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_node_options(parser)
+    add_training_options(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    has_failed = False
+    for name, check in Doctor(arguments).iterate_checks():
+        try:
+            finding = check()
+        except (ValueError, OSError) as error:
+            finding = Finding("FAIL", describe_error(error))
+        print(escape_text(f"{finding.level:<4}  {name:<9}  {finding.text}"), flush=True)
+        has_failed |= finding.level == "FAIL"
+    return int(has_failed)
+
+
+class Doctor:
+    """Each check runs only if the checks that it depends on have passed."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self._arguments = arguments
+        self._directory = DataDirectory(arguments.data_directory.absolute())
+        self._device: str | None = None
+        self._key: NodeKey | None = None
+        self._files: RunFiles | None = None
+        self._has_memory = False
+
+    def iterate_checks(self) -> Iterator[tuple[str, Callable[[], Finding]]]:
+        yield "self-test", self._check_self_test
+        yield "key", self._check_key
+        yield "version", self._check_version
+        if (files := self._files) is None:
+            return
+        if self._key:
+            yield "admission", functools.partial(self._check_admission, files, self._key)
+        yield "disk", functools.partial(self._check_disk, files.genesis)
+        yield "memory", functools.partial(self._check_memory, files.genesis)
+        if self._device and self._has_memory:
+            yield "speed", functools.partial(self._check_speed, files.genesis)
+        if self._key:
+            yield "port", functools.partial(self._check_port, files.genesis, self._key)
+        yield "peers", functools.partial(self._check_peers, files)
+
+    def _check_self_test(self) -> Finding:
+        backend = select_backend(self._arguments.device)
+        run_self_test(backend)
+        self._device = backend.name
+        return Finding("ok", f"device {backend.name} computes the reference bits")
+
+    def _check_key(self) -> Finding:
+        self._key = NodeKey(read_key_file(self._directory.key_path))
+        return Finding("ok", f"{self._directory.key_path} is intact and private")
+
+    def _check_version(self) -> Finding:
+        version = f"loom {importlib.metadata.version('loom-mesh')} on Python {platform.python_version()}"
+        self._files = read_run_files(self._arguments, self._directory)
+        if self._files is None:
+            return Finding("skip", f"{version}; pass --ticket or --genesis to check this machine against a run")
+        genesis = self._files.genesis
+        return Finding("ok", f"{version} supports protocol version {genesis.version} of run {genesis.config.name!r}")
+
+    def _check_admission(self, files: RunFiles, key: NodeKey) -> Finding:
+        check_admission(files, key)
+        return Finding("ok", f"the {'ticket' if files.ticket else 'genesis'} admits this key")
+
+    def _check_disk(self, genesis: Genesis) -> Finding:
+        path = next(path for path in (self._directory.path, *self._directory.path.parents) if path.exists())
+        stored_bytes = sum(file.stat().st_size for file in self._directory.store_path.rglob("*"))
+        usable_bytes = shutil.disk_usage(path).free + stored_bytes
+        epoch_count = resources.get_epoch_count(genesis.config)
+        required_bytes = resources.estimate_disk_bytes(genesis.config, genesis.plan, epoch_count)
+        text = f"{format_bytes(usable_bytes)} usable, {format_bytes(required_bytes)} needed for {epoch_count:,} epochs"
+        if usable_bytes >= required_bytes:
+            return Finding("ok", text)
+        can_start = usable_bytes >= resources.estimate_disk_bytes(genesis.config, genesis.plan, 0)
+        return Finding("warn" if can_start else "FAIL", f"{text}; free some space or select another --data-directory")
+
+    def _check_memory(self, genesis: Genesis) -> Finding:
+        host_bytes = resources.estimate_host_memory_bytes(genesis.config)
+        training_bytes = resources.estimate_training_memory_bytes(genesis.config)
+        available_bytes = psutil.virtual_memory().available
+        pools = [("host", available_bytes, host_bytes + training_bytes)]
+        if self._device == "cuda":
+            import torch
+
+            pools = [("host", available_bytes, host_bytes), ("GPU", torch.cuda.mem_get_info()[0], training_bytes)]
+        text = "; ".join(
+            f"{format_bytes(available)} available on the {name}, about {format_bytes(required)} needed"
+            for name, available, required in pools
+        )
+        self._has_memory = all(available >= required for _, available, required in pools)
+        if self._has_memory:
+            return Finding("ok", text)
+        if self._is_node_running():
+            return Finding("skip", f"{text}; stop the running node to check without its share")
+        return Finding("FAIL", f"{text}; close other programs, or use a machine or --device with more memory")
+
+    def _check_speed(self, genesis: Genesis) -> Finding:
+        config, epoch_seconds = genesis.config, genesis.plan.roofline_epoch_seconds
+        learner = create_learner(
+            genesis, self._arguments.training_data, self._arguments.device, self._arguments.threads
+        )
+        step_times: list[float] = []
+
+        def record_step() -> bool:
+            step_times.append(time.monotonic())
+            return len(step_times) > 2 and step_times[-1] - step_times[0] > SPEED_TEST_SECONDS
+
+        task = Task(1, b"speed test", (False,) * genesis.plan.group_count, record_step)
+        with contextlib.suppress(TaskCancelledError):
+            learner.compute_change(learner.create_initial_checkpoint(), task)
+            record_step()
+        # The median leaves out a first step that compiles kernels.
+        step_seconds = statistics.median_low(end - start for start, end in itertools.pairwise(step_times))
+        task_seconds = step_seconds * config.training.local_step_count
+        text = f"an update takes {format_duration(task_seconds)}, an epoch at least {format_duration(epoch_seconds)}"
+        if task_seconds <= epoch_seconds:
+            return Finding("ok", text)
+        return Finding("warn", f"{text}; a node slower than its group earns no credit, so use a GPU or a faster CPU")
+
+    def _check_port(self, genesis: Genesis, key: NodeKey) -> Finding:
+        options = create_node_options(self._arguments, self._directory, key)
+        member = find_genesis_member(genesis, key)
+        genesis_address = member.address if member else None
+        listen_address = select_listen_address(options, genesis_address)
+        address = select_advertised_address(options, genesis_address, listen_address)
+        if address is None:
+            return Finding("ok", "outbound-only: no open port is needed")
+        if self._is_node_running():
+            is_reachable = bool(poll_peers(genesis, [Peer(key.transport_key, address)]))
+        else:
+            is_reachable = probe_own_address(listen_address, address)
+        remote_check = f"`loom doctor --peer {key.transport_key.hex()}@{format_address(address)}` on another machine"
+        if is_reachable:
+            return Finding("ok", f"reachable from this machine; to test firewalls too, run {remote_check}")
+        return Finding(
+            "warn",
+            f"no datagram to {format_address(address)} arrived; forward it to UDP port {listen_address[1]} of this "
+            f"machine, or use --outbound-only. Some routers forward only outside traffic: run {remote_check}",
+        )
+
+    def _check_peers(self, files: RunFiles) -> Finding:
+        """Every peer that is named with --peer must answer. Of the other ones, one is enough to join."""
+        named_count = len(set(self._arguments.peer))
+        peers = list(list_bootstrap_peers(files, self._arguments.peer))
+        if not named_count:
+            peers += [Peer(member.identity.transport_key, member.address) for member in files.genesis.members]
+            own_key = self._key and self._key.transport_key
+            peers = [peer for peer in dict.fromkeys(peers) if peer.address and peer.transport_key != own_key]
+        peers = peers[: named_count or MAX_POLLED_PEER_COUNT]
+        if not peers:
+            return Finding("skip", "no other node has an address")
+        epochs = poll_peers(files.genesis, peers)
+        silent = [format_address(peer.address) for peer in peers if peer.address and peer.transport_key not in epochs]
+        if epochs and not (named_count and silent):
+            return Finding("ok", f"{len(epochs)} of {len(peers)} answered, at epoch {max(epochs.values())}")
+        return Finding(
+            "FAIL" if named_count or files.ticket else "warn",  # Genesis members check before the run has started.
+            f"no answer from {', '.join(silent)}; check that they are running this run and that UDP is not blocked",
+        )
+
+    def _is_node_running(self) -> bool:
+        info = self._directory.read_runtime_info()
+        return info is not None and psutil.pid_exists(info.pid)
