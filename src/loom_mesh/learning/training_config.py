@@ -1,5 +1,7 @@
 """Run settings of local training, compression and the outer step. They are part of the genesis."""
 
+import math
+
 import msgspec
 
 from loom_mesh.learning.model_config import ModelConfig
@@ -19,7 +21,7 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     local_step_count: int = 32
     sequences_per_step: int = 4
     learning_rate_scale: float = 1.0  # Multiplies the inner rate that is derived from the model and the task size.
-    outer_learning_rate: float = 0.7
+    outer_learning_rate: float = 1.3
     residual_decay: float = 0.9  # Share of the residual that is carried into the next epoch; 0 disables error feedback.
 
     def __post_init__(self) -> None:
@@ -30,3 +32,8 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def get_task_token_count(self, model: ModelConfig) -> int:
         return self.local_step_count * self.sequences_per_step * model.sequence_length
+
+    def get_learning_rate(self, epoch: int, step_index: int) -> float:
+        """Return the RMS change of the coefficients in one local step."""
+        peak = self.learning_rate_scale * 0.04 / math.sqrt(math.sqrt(self.local_step_count))
+        return peak * (1 - 0.6 * step_index / self.local_step_count)

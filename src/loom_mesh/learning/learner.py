@@ -1,0 +1,209 @@
+"""Training in a shared subspace, sketching, merging and the outer step. See docs/learning.md."""
+
+import hashlib
+import math
+import threading
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray
+from loom_mesh.learning.averaging import compute_robust_average
+from loom_mesh.learning.basis import Basis, Subspace, compute_subspace, transfer_coefficients
+from loom_mesh.learning.checkpoint import CheckpointCodec, SketchCheckpoint
+from loom_mesh.learning.core_layout import CoreLayout, get_weight_role
+from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
+from loom_mesh.learning.interface import SketchLayout, Task, TaskCancelledError, Update, WeightedSlice
+from loom_mesh.learning.local_training import add_core, train_cores
+from loom_mesh.learning.matrix_functions import PRECISE_BITS
+from loom_mesh.learning.model import INITIAL_WEIGHT_BOUND, Decoder, initialize_weights
+from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.slice_codec import MalformedSliceError, QuantizedSlice, decode_slice, encode_slice
+from loom_mesh.learning.training_config import TrainingConfig
+
+CALIBRATION_TOKENS_PER_WIDTH = 8
+MAX_CALIBRATION_TOKEN_COUNT = 4096
+OVERLAP_CORRECTION = 0.4  # Share of the previous step that a delta trained without it is assumed to repeat.
+MAX_COEFFICIENT = 16.0  # Far above honest values. It keeps the recursions of the residual and the overlap bounded.
+
+
+class Change(NamedTuple):
+    """A task's weight change before quantization, as coefficients in its epoch's subspace."""
+
+    coefficients: FloatArray
+    hash: bytes
+
+
+class SketchResidual(NamedTuple):
+    """A group's error feedback after `epoch`. All vectors are in the coordinates of the epoch that they belong to."""
+
+    epoch: int
+    error: FloatArray  # Assumes that all of `sketches` will be merged.
+    sketches: dict[int, tuple[bytes, ...]]  # By epoch: those whose blocks the group has not seen.
+    subspace: Subspace | None  # That of `epoch`, if a sketch of the epoch before is among `sketches`.
+
+
+def _hash_vector(vector: FloatArray) -> bytes:
+    return hashlib.sha256((vector + 0.0).astype("<f4", copy=False).data).digest()
+
+
+class SketchLearner:
+    def __init__(
+        self,
+        model: ModelConfig,
+        training: TrainingConfig,
+        layout: SketchLayout,
+        dataset: Dataset,
+        backend: Backend,
+        *,
+        recompute_activations: bool = False,  # See `Decoder`.
+    ) -> None:
+        self.model, self.training, self.layout, self.dataset, self.backend = model, training, layout, dataset, backend
+        self.core_layout = CoreLayout(model, layout)
+        self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
+        self._codec = CheckpointCodec(model, self.core_layout)
+        self._subspace_lock = threading.Lock()
+
+    def create_initial_checkpoint(self) -> SketchCheckpoint:
+        weights = initialize_weights(self.model, self.training.seed)
+        for name in self.core_layout.cores:
+            weights[name] *= get_weight_role(self.model, name).initial_deviation * math.sqrt(3) / INITIAL_WEIGHT_BOUND
+        bases = self._compute_subspace(weights, self.layout.pipeline_depth - 1, {}).bases
+        return SketchCheckpoint(0, weights, bases, np.zeros(self.core_layout.vector_length, np.float32))
+
+    def compute_update(self, base: SketchCheckpoint, task: Task, residual: SketchResidual | None) -> Update:
+        return self.sketch_change(base, task, self.compute_change(base, task), residual)
+
+    def compute_change(self, base: SketchCheckpoint, task: Task) -> Change:
+        """Run the local steps, which are the costly part of `compute_update` and do not depend on the residual."""
+        if task.epoch < 1 or base.epoch != max(0, task.epoch - self.layout.pipeline_depth):
+            raise ValueError(f"{task.epoch=} does not train on {base.epoch=} at depth {self.layout.pipeline_depth}")
+        bases, steps = self._get_bases(base, task.epoch), self._generate_steps(task)
+        coefficients = train_cores(self._decoder, self.core_layout, base.weights, bases, steps)
+        return Change(coefficients, _hash_vector(coefficients))
+
+    def sketch_change(
+        self, base: SketchCheckpoint, task: Task, change: Change, residual: SketchResidual | None
+    ) -> Update:
+        """Add the residual to `change` and encode the sum."""
+        total, sketches, subspace = change.coefficients, {}, None
+        if residual is not None and self.training.residual_decay:
+            if residual.epoch != task.epoch - 1:
+                raise ValueError(f"{residual.epoch=} is not the epoch before {task.epoch=}")
+            total = total + self._carry_residual(base, task, residual) * np.float32(self.training.residual_decay)
+            sketches = {epoch: slices for epoch, slices in residual.sketches.items() if epoch > base.epoch}
+            subspace = self._get_next_subspace(base) if sketches else None
+        total = total.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
+        byte_limit = self.layout.sketch_slice_bytes
+        slices = tuple(encode_slice(values, byte_limit) for values in self.core_layout.split_vector(total))
+        sketches[task.epoch] = slices
+        error = total - self._decode_vector(slices)
+        digests = [hashlib.sha256(payload).digest() for sketch in sketches.values() for payload in sketch]
+        residual_hash = hashlib.sha256(b"".join([_hash_vector(error), *digests])).digest()
+        return Update(change.hash, slices, SketchResidual(task.epoch, error, sketches, subspace), residual_hash)
+
+    def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
+        inputs = [item for item in inputs if item.weight > 0]
+        if not inputs:
+            return b""
+        slices = [self._decode_slice(item.payload) for item in inputs]
+        average = compute_robust_average(slices, [item.weight for item in inputs])
+        return encode_slice(average, self.layout.delta_slice_bytes)
+
+    def apply_delta(
+        self, parent: SketchCheckpoint, epoch: int, slices: Sequence[WeightedSlice | None]
+    ) -> SketchCheckpoint:
+        group_count, backend = self.layout.group_count, self.backend
+        if epoch != parent.epoch + 1 or len(slices) != group_count:
+            raise ValueError(f"{epoch=} with {len(slices)} slices does not follow {parent.epoch=} with {group_count=}")
+        # An average of fewer groups is noisier, so it takes a shorter step.
+        shares = [min(max(item.weight, 0), group_count) / group_count if item else 0.0 for item in slices]
+        delta = self._decode_vector([item.payload if item else b"" for item in slices]).reshape(-1, group_count)
+        rates = (np.sqrt(shares) * self.training.outer_learning_rate * delta.any(0)).astype(np.float32)
+        step = ((delta - parent.overlap.reshape(delta.shape) * np.float32(OVERLAP_CORRECTION)) * rates).ravel()
+        step = step.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
+
+        weights, bases = dict(parent.weights), self._get_bases(parent, epoch)
+        for name, cores in self.core_layout.cores.items() if step.any() else ():
+            weight = backend.upload_array(weights[name])
+            keys = {key for core in cores for key in (core.output_basis, core.input_basis)}
+            matrices = {key: bases[key].upload_matrix(backend) for key in keys}
+            for core in cores:
+                coefficients = backend.upload_array(core.select_coefficients(step))
+                add_core(backend, weight, core, coefficients, matrices, PRECISE_BITS)
+            weights[name] = backend.download_array(weight)
+
+        subspace, overlap = self._get_next_subspace(parent), parent.overlap
+        if self.layout.pipeline_depth == 2:
+            overlap = transfer_coefficients(backend, self.core_layout, subspace, step) + np.float32(0)
+        return SketchCheckpoint(epoch, weights, subspace.bases, overlap)
+
+    def serialize_checkpoint(self, checkpoint: SketchCheckpoint) -> Iterator[bytes | memoryview]:
+        return self._codec.encode_checkpoint(checkpoint)
+
+    def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> SketchCheckpoint:
+        return self._codec.decode_checkpoint(chunks)
+
+    def get_weights(self, checkpoint: SketchCheckpoint) -> dict[str, FloatArray]:
+        """Return the model's weights. They share the checkpoint's memory and must not be modified."""
+        return dict(checkpoint.weights)
+
+    def compute_validation_loss(
+        self, weights: Mapping[str, FloatArray], sequence_count: int = VALIDATION_SEQUENCE_COUNT
+    ) -> float:
+        """Return nats per held-out token. Entries of `weights` that the model does not have are ignored."""
+        tokens = self.dataset.get_validation_batch(sequence_count, self.model.sequence_length)
+        names = self.model.weight_shapes.keys() & weights.keys()
+        return self._decoder.compute_loss(self._decoder.upload_weights({name: weights[name] for name in names}), tokens)
+
+    def _generate_steps(self, task: Task) -> Iterator[tuple[IntegerArray, float]]:
+        for index in range(self.training.local_step_count):
+            if task.is_cancelled():
+                raise TaskCancelledError(f"the task of epoch {task.epoch} was cancelled before step {index}")
+            seed = b"step/%d/" % index + task.batch_seed
+            tokens = self.dataset.sample_batch(seed, self.training.sequences_per_step, self.model.sequence_length)
+            yield tokens, self.training.get_learning_rate(task.epoch, index)
+
+    def _compute_subspace(
+        self, weights: Mapping[str, FloatArray], epoch: int, previous_bases: Mapping[str, Basis]
+    ) -> Subspace:
+        seed, length = b"calibration/%d/%d" % (self.training.seed, epoch), self.model.sequence_length
+        token_count = min(CALIBRATION_TOKENS_PER_WIDTH * self.model.width, MAX_CALIBRATION_TOKEN_COUNT)
+        tokens = self.dataset.sample_batch(seed, -(-token_count // length), length)
+        return compute_subspace(self._decoder, self.core_layout, weights, tokens, seed, previous_bases)
+
+    def _get_next_subspace(self, checkpoint: SketchCheckpoint) -> Subspace:
+        """Return the subspace of the tasks on `checkpoint`. A node that trains has it cached when the delta arrives."""
+        if not checkpoint.subspace_cache:
+            with self._subspace_lock:
+                if not checkpoint.subspace_cache:
+                    epoch = checkpoint.epoch + self.layout.pipeline_depth
+                    checkpoint.subspace_cache.append(
+                        self._compute_subspace(checkpoint.weights, epoch, checkpoint.bases)
+                    )
+        return checkpoint.subspace_cache[0]
+
+    def _get_bases(self, checkpoint: SketchCheckpoint, epoch: int) -> Mapping[str, Basis]:
+        is_stored = epoch < checkpoint.epoch + self.layout.pipeline_depth
+        return checkpoint.bases if is_stored else self._get_next_subspace(checkpoint).bases
+
+    def _carry_residual(self, base: SketchCheckpoint, task: Task, residual: SketchResidual) -> FloatArray:
+        """Return the quantization error plus the slices that the base's block omitted, in the task's subspace."""
+        error = residual.error
+        if base.epoch in residual.sketches and not all(task.merged_slices):
+            outcomes = zip(residual.sketches[base.epoch], task.merged_slices, strict=True)
+            lost = self._decode_vector([b"" if is_merged else payload for payload, is_merged in outcomes])
+            if residual.subspace is not None:
+                lost = transfer_coefficients(self.backend, self.core_layout, residual.subspace, lost)
+            error = error + lost
+        return transfer_coefficients(self.backend, self.core_layout, self._get_next_subspace(base), error)
+
+    def _decode_slice(self, payload: bytes) -> QuantizedSlice:
+        try:
+            return decode_slice(payload, self.core_layout.slice_length)
+        except MalformedSliceError:
+            return decode_slice(b"", self.core_layout.slice_length)
+
+    def _decode_vector(self, payloads: Sequence[bytes]) -> FloatArray:
+        return self.core_layout.join_slices([self._decode_slice(payload).dequantize() for payload in payloads])
