@@ -1,0 +1,108 @@
+"""Run a scenario on real node processes, inject its faults, and check promises P1 to P6 from outside."""
+
+import argparse
+import functools
+import signal
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from loom_mesh.cli.files import convert_document, parse_file, write_json
+
+DEFAULT_TUNNEL_PORT = 7469
+_OVERRIDDEN_KEYS = ("node_count", "seed", "duration_epochs")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    subparsers = parser.add_subparsers(dest="action", required=True)
+    run = subparsers.add_parser("run", help="run a scenario and write report.json", description=__doc__)
+    run.add_argument("scenario", type=Path, help="TOML file")
+    for key in _OVERRIDDEN_KEYS:
+        run.add_argument(f"--{key.replace('_', '-')}", type=int, help=f"override the scenario's {key}")
+    run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="override any key, in TOML syntax")
+    run.add_argument("--node-directory", type=Path, help="for node data (default: OUTPUT_DIRECTORY/nodes)")
+    machines = run.add_argument_group("several machines", "Run the same command on each, with its own index.")
+    machines.add_argument("--hosts", default="", help=f"HOST[:PORT],... (default UDP port: {DEFAULT_TUNNEL_PORT})")
+    machines.add_argument("--machine-index", type=int, default=0, help="this machine's index in --hosts")
+    machines.add_argument("--resume", action="store_true", help="rejoin the run after this machine failed")
+    report = subparsers.add_parser("report", help="merge the histories of several machines into report.json")
+    report.add_argument("histories", type=Path, nargs="+", help="history files, or directories that contain them")
+    for subparser in (run, report):
+        subparser.add_argument("--output-directory", type=Path, required=True)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    if arguments.action == "report":
+        return write_report(arguments.histories, arguments.output_directory)
+
+    from loom_mesh.network.udp import parse_address, resolve_address
+    from loom_mesh.testbed.scenario import Scenario
+
+    scenario = convert_document(_read_document(arguments), Scenario, arguments.scenario)
+    addresses = [parse_address(host, DEFAULT_TUNNEL_PORT) for host in arguments.hosts.split(",") if host]
+
+    from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
+
+    options = LaunchOptions(
+        output_directory=arguments.output_directory,
+        node_directory=arguments.node_directory,
+        hosts=tuple(map(resolve_address, addresses)),
+        machine_index=arguments.machine_index,
+        resume=arguments.resume,
+        log=functools.partial(print, flush=True),
+    )
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    run_machine(scenario, options)
+    if len(options.hosts) > 1:
+        print("Copy every machine's history-*.jsonl.gz into one directory and run `loom cluster report` on it.")
+        return 0
+    return write_report(list(arguments.output_directory.glob("history-0.jsonl*")), arguments.output_directory)
+
+
+def _read_document(arguments: argparse.Namespace) -> object:
+    document: Any = parse_file(arguments.scenario, tomllib.loads, "TOML")
+    for assignment in arguments.set:
+        try:
+            _merge_tables(document, tomllib.loads(assignment))
+        except tomllib.TOMLDecodeError as error:
+            raise ValueError(f"--set {assignment!r} is not a TOML assignment (quote strings): {error}") from None
+    return document | {key: value for key in _OVERRIDDEN_KEYS if (value := getattr(arguments, key)) is not None}
+
+
+def _merge_tables(table: dict[str, Any], overrides: dict[str, Any]) -> None:
+    for key, value in overrides.items():
+        if isinstance(value, dict) and isinstance(table.get(key), dict):
+            _merge_tables(table[key], value)
+        else:
+            table[key] = value
+
+
+def write_report(history_paths: list[Path], output_directory: Path) -> int:
+    """Check the histories, write and summarize `report.json`, and return the exit status."""
+    from loom_mesh.testbed.checker.history import read_history
+    from loom_mesh.testbed.checker.report import build_report, list_failures
+
+    report = build_report(read_history(history_paths))
+    write_json(output_directory / "report.json", report)
+    print(_format_summary(report))
+    for failure in (failures := list_failures(report)):
+        print(f"FAILED    {failure}")
+    print(f"Report    {output_directory / 'report.json'}")
+    return 1 if failures else 0
+
+
+def _format_summary(report: dict[str, Any]) -> str:
+    templates = [
+        "Epochs    {finalized_epoch_count} on {node_count} nodes; median {median_epoch_seconds} s, "
+        "slowest {max_epoch_seconds} s, roofline {roofline_epoch_seconds} s",
+        "Traffic   worst node and epoch {max_traffic_fraction:.2%} of the model size ({traffic_source} counters)",
+        "Replay    {replayed_update_count} updates bit-exact, {invalid_merged_count} invalid",
+        "Nodes     {credited_node_count} credited; {hostile_node_count} hostile; "
+        "{hostile_banned_count} hostile and {honest_banned_count} honest banned",
+    ]
+    lines = [template.format_map(report) for template in templates]
+    if losses := report["validation_losses"]:
+        initial_loss, bigram_loss = report["initial_validation_loss"], report["bigram_loss"]
+        lines.insert(1, f"Loss      {initial_loss:.3f} -> {losses[-1]:.3f} (bigram baseline {bigram_loss:.3f})")
+    verdicts = (f"{promise} {'kept' if is_kept else 'BROKEN'}" for promise, is_kept in report["promises"].items())
+    return "\n".join(["", *lines, f"Promises  {', '.join(verdicts)}"])

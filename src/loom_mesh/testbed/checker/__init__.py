@@ -1,0 +1,1 @@
+"""Checks the promises and computes the report, as pure functions of a recorded history."""

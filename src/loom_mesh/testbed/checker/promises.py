@@ -1,0 +1,154 @@
+"""One function per promise. Each yields a description of every violation in the history."""
+
+import bisect
+import collections
+import math
+from collections.abc import Iterator
+
+from loom_mesh.testbed.checker.history import (
+    ChainEvaluated,
+    FaultChanged,
+    Finalized,
+    HashReported,
+    History,
+    HoldingsProbed,
+    NodePaused,
+    NodeStarted,
+    NodeStopped,
+    SignerProbed,
+    TaskStarted,
+)
+from loom_mesh.testbed.checker.recorded_chain import RecordedChain
+from loom_mesh.testbed.checker.traffic import list_traffic_windows
+
+MAX_BASE_LAG_EPOCHS = 2
+
+
+def _list_reports(history: History) -> list[Finalized | HashReported]:
+    return [*history.select_honest(Finalized), *history.select_honest(HashReported)]
+
+
+def _is_quorum(node_count: int, registry_size: int) -> bool:
+    """Stated again here, so that the checker does not inherit an error in the product's threshold."""
+    return 3 * node_count > 2 * registry_size
+
+
+def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
+    """P1: whatever an honest node called final has a quorum's signatures, and f + 1 nodes serve it at the end."""
+    yield from chain.errors
+    latest = max(_list_reports(history), key=lambda report: report.epoch, default=None)
+    if latest and latest.epoch > chain.last_epoch:
+        yield f"{latest.node} reported epoch {latest.epoch} as final, but the chain ends at epoch {chain.last_epoch}"
+    for probe in history.select_honest(SignerProbed):
+        if not probe.is_served:
+            yield f"{probe.node} signed epoch {probe.epoch} but did not serve its delta"
+    holders = collections.defaultdict(set)
+    for holdings in history.select_honest(HoldingsProbed):
+        for first_epoch, last_epoch in holdings.epoch_ranges:
+            for epoch in range(first_epoch, last_epoch + 1):
+                holders[epoch].add(holdings.node)
+    for epoch, entry in enumerate(chain.entries, start=1):
+        registry_size = len(chain.states[epoch - 1].registry)
+        signer_count = int.from_bytes(entry.certificate.aggregate.signers).bit_count()
+        if not _is_quorum(signer_count, registry_size):
+            yield f"epoch {epoch} has {signer_count=} of {registry_size=}"
+        if len(holders[epoch]) <= (fault_bound := (registry_size - 1) // 3):
+            yield f"epoch {epoch} is served by {len(holders[epoch])} honest nodes, expected at least {fault_bound + 1}"
+    for evaluation in history.select_all(ChainEvaluated):
+        if evaluation.weights_failure:
+            yield evaluation.weights_failure
+
+
+def check_single_chain(history: History, chain: RecordedChain) -> Iterator[str]:
+    """P2: every hash that an honest node logged or served for an epoch is the same."""
+    hashes = {state.epoch: state.block_hash.hex() for state in chain.states}
+    for report in _list_reports(history):
+        if report.hash != (expected := hashes.setdefault(report.epoch, report.hash)):
+            yield f"{report.node} reported hash {report.hash} for epoch {report.epoch}, expected {expected}"
+
+
+def check_replay(history: History, chain: RecordedChain) -> Iterator[str]:
+    """P3: every merged or credited update replays bit-exactly."""
+    evaluations = history.select_all(ChainEvaluated)
+    for evaluation in evaluations:
+        yield from evaluation.replay_failures
+    replayed_epoch_count = max((evaluation.replayed_epoch_count for evaluation in evaluations), default=0)
+    if replayed_epoch_count < chain.last_epoch:
+        yield f"only {replayed_epoch_count} of {chain.last_epoch} epochs were replayed"
+
+
+def check_base_freshness(history: History, chain: RecordedChain) -> Iterator[str]:
+    """P4: no task starts on a base more than two epochs behind the latest epoch that any node has finalized."""
+    times = list(chain.finalization_times.values())
+    for task in history.select_honest(TaskStarted):
+        # The update is merged on top of checkpoint `task.epoch - 1`, so that one counts as well.
+        latest_epoch = max(bisect.bisect_right(times, task.time) - 1, task.epoch - 1)
+        if latest_epoch - task.base_epoch > MAX_BASE_LAG_EPOCHS:
+            yield f"{task.node} trained on base_epoch={task.base_epoch} at {task.time} s, with {latest_epoch=}"
+
+
+def check_traffic(history: History, chain: RecordedChain) -> Iterator[str]:
+    """P5: each honest node's bytes in each epoch stay under the cap."""
+    cap_bytes = history.genesis.plan.traffic_cap_bytes
+    for window in list_traffic_windows(history):
+        if window.charged_bytes >= cap_bytes:
+            yield f"{window.charged_bytes:.0f} bytes per epoch exceed {cap_bytes=} in {window}"
+
+
+def _list_uptimes(history: History) -> dict[str, list[list[float]]]:
+    """Return, by node, the start and end times of the intervals in which its process ran."""
+    uptimes: dict[str, list[list[float]]] = {}
+    for event in history.observations:
+        match event:
+            case NodeStarted() | NodePaused(is_paused=False):
+                uptimes.setdefault(event.node, []).append([event.time, math.inf])
+            case NodeStopped() | NodePaused() if event.node in uptimes:
+                uptimes[event.node][-1][1] = min(uptimes[event.node][-1][1], event.time)
+    return uptimes
+
+
+def _list_partitions(history: History) -> Iterator[tuple[float, float, set[str]]]:
+    """Yield the interval in which all machines enforced each partition, and the nodes of its first side."""
+    for index, fault in enumerate(history.scenario.faults):
+        changes = [change for change in history.select_all(FaultChanged) if change.fault_index == index]
+        if fault.is_partition and changes:
+            slots = set(changes[0].slots)
+            yield (
+                max(change.time for change in changes if change.is_active),
+                min((change.time for change in changes if not change.is_active), default=math.inf),
+                {start.node for start in history.select_all(NodeStarted) if start.slot in slots},
+            )
+
+
+def check_pause_and_resumption(history: History, chain: RecordedChain) -> Iterator[str]:
+    """P6: no epoch begins and ends without a quorum of connected, running nodes, and the run reaches its end."""
+    uptimes, partitions, times = _list_uptimes(history), list(_list_partitions(history)), chain.finalization_times
+    for epoch in range(1, len(times)):
+        start_time, end_time, state = times[epoch - 1], times[epoch], chain.states[epoch - 1]
+        running = {
+            name
+            for name in (state.accounts[node_id].identity.name for node_id in state.registry)
+            if any(start <= end_time and end >= start_time for start, end in uptimes.get(name, ()))
+        }
+        connected_count = len(running)
+        for start, end, side in partitions:
+            if start <= start_time and end_time <= end:
+                connected_count = min(connected_count, max(len(running & side), len(running - side)))
+        if not _is_quorum(connected_count, len(state.registry)):
+            yield f"epoch {epoch} was finalized while {connected_count} of {len(state.registry)} nodes were connected"
+    if chain.last_epoch < history.scenario.duration_epochs:
+        yield f"finalization stopped at epoch {chain.last_epoch} of {history.scenario.duration_epochs}"
+
+
+PROMISE_CHECKS = {
+    "P1": check_durability,
+    "P2": check_single_chain,
+    "P3": check_replay,
+    "P4": check_base_freshness,
+    "P5": check_traffic,
+    "P6": check_pause_and_resumption,
+}
+
+
+def find_violations(history: History, chain: RecordedChain) -> dict[str, list[str]]:
+    return {promise: list(check(history, chain)) for promise, check in PROMISE_CHECKS.items()}

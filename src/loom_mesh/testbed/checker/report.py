@@ -1,0 +1,213 @@
+"""Computes `report.json`. docs/testbed.md describes each field."""
+
+import collections
+import itertools
+import statistics
+from collections.abc import Sequence
+from typing import Any, TypeAlias
+
+from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.planner import BYTES_PER_PARAMETER
+from loom_mesh.testbed.checker.history import (
+    ChainEvaluated,
+    FaultChanged,
+    Finalized,
+    History,
+    MachineFinished,
+    MachineStarted,
+    NodeLoaded,
+    NodeStarted,
+    NodeStopped,
+    ResourcesSampled,
+    TaskFinished,
+)
+from loom_mesh.testbed.checker.promises import find_violations
+from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
+from loom_mesh.testbed.checker.traffic import list_traffic_windows
+
+Report: TypeAlias = dict[str, Any]
+
+REPORT_VERSION = 1
+MAX_LISTED_COUNT = 20
+CREDIT_DELAY_EPOCHS = 4  # Receipts for the last epochs of a run have no block left to enter.
+
+
+def build_report(history: History) -> Report:
+    chain = build_chain(history)
+    violations = find_violations(history, chain)
+    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history)
+    durations = [round(end - start, 3) for start, end in itertools.pairwise(chain.finalization_times.values())]
+    return {
+        "version": REPORT_VERSION,
+        "promises": {promise: not found for promise, found in violations.items()},
+        "violation_counts": {promise: len(found) for promise, found in violations.items() if found},
+        "violations": {promise: found[:MAX_LISTED_COUNT] for promise, found in violations.items() if found},
+        "node_count": history.scenario.node_count,
+        "hostile_node_count": history.scenario.hostile_node_count,
+        "parameter_count": history.genesis.config.model.parameter_count,
+        "time_compression": history.scenario.time_compression,
+        "finalized_epoch_count": chain.last_epoch,
+        "median_epoch_seconds": _compute_median(durations),
+        "max_epoch_seconds": max(durations, default=None),
+        "roofline_epoch_seconds": max(traffic["link_roofline_seconds"], learning["compute_roofline_seconds"]),
+        "view_change_count": sum(entry.certificate.topic.index for entry in chain.entries),
+        **traffic,
+        **_summarize_membership(history, chain),
+        **_summarize_credit(history, chain),
+        **_summarize_processes(history, chain),
+        "faults": _summarize_faults(history, chain),
+        **learning,
+        "epoch_durations_seconds": durations,
+        "checkpoint_hashes": [state.block_hash.hex() for state in chain.states[1:]],
+        "run_id": history.genesis.run_id.hex(),
+        "plan": history.genesis.plan,
+        "scenario": history.scenario,
+    }
+
+
+def list_failures(report: Report) -> list[str]:
+    """Return the reasons for exit status 1."""
+    failures = [f"{promise}: {text}" for promise, found in report["violations"].items() for text in found[:3]]
+    return failures + [f"unexpected exit of {text}" for text in report["unexpected_exits"][:3]]
+
+
+def _compute_median(values: Sequence[float]) -> float | None:
+    return round(statistics.median(values), 3) if values else None
+
+
+def _compute_ratio(numerator: float, denominator: float) -> float | None:
+    return round(numerator / denominator, 4) if denominator else None
+
+
+def _summarize_learning(history: History, chain: RecordedChain) -> Report:
+    config, times = history.genesis.config, chain.finalization_times
+    evaluation = next(reversed(history.select_all(ChainEvaluated)), None)
+    losses = evaluation.validation_losses if evaluation else ()
+    update_counts = [sum(bool(item and item.commitment) for item in entry.manifest) for entry in chain.entries]
+    token_count = sum(update_counts) * config.training.get_task_token_count(config.model)
+    return {
+        "merged_token_count": token_count,
+        "merged_tokens_per_second": _compute_ratio(token_count, max(times.values())),
+        "merged_update_share": _compute_ratio(sum(update_counts), chain.last_epoch * history.genesis.plan.group_count),
+        "replayed_update_count": evaluation.replayed_update_count if evaluation else 0,
+        "invalid_merged_count": len(evaluation.replay_failures) if evaluation else None,
+        "compute_roofline_seconds": evaluation.task_seconds if evaluation else 0.0,
+        "median_task_seconds": _compute_median([task.seconds for task in history.select_honest(TaskFinished)]),
+        "bigram_loss": evaluation.bigram_loss if evaluation else None,
+        "time_to_target_seconds": {
+            str(target): next((times.get(epoch) for epoch, loss in enumerate(losses) if loss <= target), None)
+            for target in history.scenario.target_losses
+        },
+        "initial_validation_loss": losses[0] if losses else None,
+        "validation_losses": list(losses[1:]),
+    }
+
+
+def _summarize_traffic(history: History) -> Report:
+    plan, windows = history.genesis.plan, list_traffic_windows(history)
+    model_bytes = BYTES_PER_PARAMETER * history.genesis.config.model.parameter_count
+    single = [window for window in windows if window.epoch_count == 1 and window.is_complete]
+    resyncs = [window for window in windows if window.epoch_count > 1]
+    worst = max(windows, key=lambda window: window.charged_bytes, default=None)
+    worst_literal = max(single, key=lambda window: window.total_bytes, default=None)
+    mean_sent_bytes = sum(window.sent_bytes for window in single) // max(1, len(single))
+    sources = {machine.traffic_source for machine in history.select_all(MachineStarted)}
+    return {
+        "traffic_source": "kernel" if sources == {"kernel"} else "process",
+        "traffic_cap_bytes": plan.traffic_cap_bytes,
+        "max_traffic_fraction": worst.charged_bytes / model_bytes if worst else 0.0,
+        "max_literal_traffic_fraction": worst_literal.total_bytes / model_bytes if worst_literal else 0.0,
+        "worst_window": worst,
+        "worst_literal_window": worst_literal,
+        "largest_resync_window": max(resyncs, key=lambda window: window.total_bytes, default=None),
+        "mean_sent_bytes_per_epoch": mean_sent_bytes,
+        "link_roofline_seconds": round(mean_sent_bytes / plan.uplink_bytes_per_second, 3),
+        "payload_share": _compute_ratio(
+            sum(window.payload_bytes for window in single), sum(window.total_bytes for window in single)
+        ),
+    }
+
+
+def _summarize_membership(history: History, chain: RecordedChain) -> Report:
+    state, starts = chain.states[-1], history.select_all(NodeStarted)
+    banned = {state.accounts[node_id].identity.name for node_id in state.banned}
+    first_starts = {start.slot: start for start in reversed(starts)}
+    return {
+        "final_registry_size": len(state.registry),
+        "min_registry_size": min(len(earlier.registry) for earlier in chain.states),
+        "genesis_identities_remaining": sum(node_id < len(history.genesis.members) for node_id in state.registry),
+        "restart_counts": dict(
+            collections.Counter(item.disk for item in starts if item is not first_starts[item.slot])
+        ),
+        "honest_banned_count": len(banned - history.hostile_nodes),
+        "hostile_banned_count": len(banned & history.hostile_nodes),
+    }
+
+
+def _summarize_credit(history: History, chain: RecordedChain) -> Report:
+    state = chain.states[-1]
+    merged_epochs = {merged.assignment.epoch: merged for earlier in chain.states for merged in earlier.recent}
+    credited = {
+        (state.accounts[node_id].identity.name, epoch)
+        for epoch, merged in merged_epochs.items()
+        for bitmap, members in zip(merged.credited, merged.assignment.era.groups, strict=True)
+        for node_id in select_members(decode_mask(bitmap), members)
+    }
+    tasks = [task for task in history.select_honest(TaskFinished) if task.epoch <= state.epoch - CREDIT_DELAY_EPOCHS]
+    in_time = {(task.node, task.epoch) for task in tasks if task.in_time}
+    return {
+        "credited_node_count": sum(credit > 0 for credit in state.credits),
+        "in_time_task_count": len(in_time),
+        "late_task_count": sum(not task.in_time for task in tasks),
+        "in_time_credited_share": _compute_ratio(len(in_time & credited), len(in_time)),
+        "hostile_credit_count": sum(name in history.hostile_nodes for name, _ in credited),
+        "max_audit_backlog": max(len(earlier.audits.pending) for earlier in chain.states),
+        "passed_audit_count": state.audits.passed_count,
+        "dropped_audit_count": state.audits.dropped_count,
+        "audit_alarm_count": len(state.audits.alarms),
+    }
+
+
+def _summarize_processes(history: History, chain: RecordedChain) -> Report:
+    machines = {machine.machine_index: machine for machine in history.select_all(MachineStarted)}
+    finished, stops = history.select_all(MachineFinished), history.select_honest(NodeStopped)
+    last_epochs = {item.node: item.epoch for item in history.observations if isinstance(item, Finalized | NodeLoaded)}
+    survivors = [stop.node for stop in stops if stop.reason == "run_ended"]
+    lagging = [name for name in survivors if last_epochs.get(name, 0) < chain.last_epoch]
+    exits = [f"{stop.node}: {stop.log_tail}" for stop in history.select_all(NodeStopped) if stop.reason == "exited"]
+    honest_count = history.scenario.node_count - history.scenario.hostile_node_count
+    return {
+        "machine_count": machines[0].machine_count,
+        "unfinished_machines": sorted(set(range(machines[0].machine_count)) - {end.machine_index for end in finished}),
+        "cores_per_node": _compute_ratio(
+            sum(item.core_count for item in machines.values()), history.scenario.node_count
+        ),
+        "cpu_seconds_per_node_epoch": _compute_ratio(
+            sum(stop.cpu_seconds for stop in stops), honest_count * chain.last_epoch
+        ),
+        "max_router_lag_seconds": max((end.router_lag_seconds for end in finished), default=None),
+        "lagging_node_count": len(lagging),
+        "lagging_nodes": lagging[:MAX_LISTED_COUNT],
+        "unexpected_exit_count": len(exits),
+        "unexpected_exits": exits[:MAX_LISTED_COUNT],
+        "resource_samples": history.select_all(ResourcesSampled),
+    }
+
+
+def _summarize_faults(history: History, chain: RecordedChain) -> list[Report]:
+    summaries, times = [], list(chain.finalization_times.values())
+    for index, fault in enumerate(history.scenario.faults):
+        changes = [change for change in history.select_all(FaultChanged) if change.fault_index == index]
+        if changes:
+            start_time, end_time = changes[0].time, changes[-1].time
+            summary = {
+                "kind": fault.kind,
+                "node_count": len(changes[0].slots),
+                "start_seconds": start_time,
+                "end_seconds": end_time,
+                "epochs_finalized_during": sum(start_time < time <= end_time for time in times),
+                "next_epoch_seconds": next((round(time - start_time, 3) for time in times if time > start_time), None),
+                "recovery_seconds": next((round(time - end_time, 3) for time in times if time > end_time), None),
+            }
+            summaries.append(summary)
+    return summaries

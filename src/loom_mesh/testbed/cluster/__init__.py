@@ -1,0 +1,1 @@
+"""Runs a scenario on real node processes: launches them, injects faults and records a history."""

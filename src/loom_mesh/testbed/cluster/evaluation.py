@@ -1,0 +1,74 @@
+"""After the run, when it takes no CPU from the mesh: the loss of every epoch's served weights, and a full replay."""
+
+import functools
+import multiprocessing
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from loom_mesh.api.client import MeshClient, RemoteArchive
+from loom_mesh.api.http_client import ApiError
+from loom_mesh.audit.verify import verify_chain
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.data.bigram import compute_bigram_loss
+from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.testbed.checker.history import ChainEvaluated
+from loom_mesh.testbed.cluster.node_image import NodeImage
+
+_worker_image: NodeImage
+
+
+def evaluate_chain(image: NodeImage, url: str, last_epoch: int, worker_count: int) -> ChainEvaluated:
+    genesis = image.population.genesis
+    model = genesis.config.model
+    losses, weights_failure = _compute_losses(image, url, last_epoch, worker_count)
+    learner_factory = functools.partial(create_learner, genesis, device="cpu", thread_count=1)
+    verification = verify_chain(
+        RemoteArchive(url), learner_factory, last_epoch=last_epoch, worker_count=worker_count, stop_at_failure=False
+    )
+    dataset = open_dataset(genesis.config.data, model.vocabulary_size)
+    return ChainEvaluated(
+        time=image.history.get_time(),
+        validation_losses=tuple(round(loss, 5) for loss in losses),
+        bigram_loss=round(compute_bigram_loss(dataset, model.vocabulary_size, model.sequence_length), 5),
+        task_seconds=image.task_seconds,
+        weights_failure=weights_failure,
+        replayed_epoch_count=verification.last_epoch,
+        replayed_update_count=verification.update_count,
+        replay_failures=tuple(f"epoch {failure.epoch}: {failure.reason}" for failure in verification.failures),
+    )
+
+
+def _compute_losses(image: NodeImage, url: str, last_epoch: int, worker_count: int) -> tuple[list[float], str | None]:
+    client, failure = MeshClient(url, image.population.genesis.run_id.hex()), None
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork"), _start_worker, (image,)) as pool,
+    ):
+        futures = [pool.submit(_compute_loss, None)]
+        for epoch in range(1, last_epoch + 1):
+            path = Path(directory) / f"{epoch}.safetensors"
+            try:
+                client.download_weights(path, epoch)
+            except (ApiError, ChainError) as error:
+                failure = f"the weights of epoch {epoch} were not served: {error}"
+                break
+            futures.append(pool.submit(_compute_loss, path))
+            futures[max(0, epoch - 2 * worker_count)].result()  # Bounds the files that wait on disk.
+        return [future.result() for future in futures], failure
+
+
+def _start_worker(image: NodeImage) -> None:
+    global _worker_image
+    _worker_image = image
+
+
+def _compute_loss(path: Path | None) -> float:
+    """Evaluate and delete a downloaded checkpoint. None stands for the initial one."""
+    learner = _worker_image.learner
+    checkpoint = learner.deserialize_checkpoint([path.read_bytes()]) if path else learner.create_initial_checkpoint()
+    if path:
+        path.unlink()
+    return learner.compute_validation_loss(checkpoint.weights, VALIDATION_SEQUENCE_COUNT)

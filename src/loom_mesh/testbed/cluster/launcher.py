@@ -1,0 +1,255 @@
+"""Runs one machine's share of a scenario. The launcher has one thread, so that it can fork at any time."""
+
+import collections
+import contextlib
+import gc
+import math
+import os
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from loom_mesh.network.interface import Address
+from loom_mesh.testbed.checker.history import (
+    AnyObservation,
+    EntryFetched,
+    FaultChanged,
+    Finalized,
+    HistoryFile,
+    MachineFinished,
+    MachineStarted,
+    NodeLoaded,
+    NodeStarted,
+    NodeStopped,
+)
+from loom_mesh.testbed.cluster.evaluation import evaluate_chain
+from loom_mesh.testbed.cluster.faults import FaultInjector
+from loom_mesh.testbed.cluster.node_image import NodeImage
+from loom_mesh.testbed.cluster.observer import Observer
+from loom_mesh.testbed.cluster.population import Population
+from loom_mesh.testbed.cluster.supervisor import Supervisor
+from loom_mesh.testbed.emulation.network import EmulatedNetwork
+from loom_mesh.testbed.emulation.router import PROGRESS_INTERVAL_SECONDS
+from loom_mesh.testbed.emulation.tunnel import Phase
+from loom_mesh.testbed.scenario import Scenario
+
+POLL_INTERVAL_SECONDS = 0.05
+MIN_STALL_TIMEOUT_SECONDS = 120.0
+STALL_TIMEOUT_EPOCHS = 10  # Nominal epoch durations.
+RESOURCE_SAMPLE_COUNT = 10
+
+
+@dataclass(frozen=True)
+class LaunchOptions:
+    output_directory: Path
+    node_directory: Path | None = None  # By default `output_directory / "nodes"`.
+    hosts: tuple[Address, ...] = ()  # The tunnel address of every machine. Empty on a single machine.
+    machine_index: int = 0
+    start_timeout_seconds: float = 300.0  # For the other machines to load.
+    resume: bool = False  # Continue after this machine failed.
+    core_count: int | None = None  # For the report and the final replay. By default all usable cores.
+    log: Callable[[str], object] = lambda text: None
+    on_epoch: Callable[["Launcher"], object] = lambda launcher: launcher.log_epoch()
+
+
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def run_machine(scenario: Scenario, options: LaunchOptions) -> None:
+    """Run this machine's nodes to the end of the scenario, and leave their history in `output_directory`."""
+    node_directory = options.node_directory or options.output_directory / "nodes"
+    _validate_options(scenario, options, node_directory)
+    population = Population(scenario)
+    run_id, hosts, index = population.genesis.run_id, options.hosts, options.machine_index
+    with contextlib.ExitStack() as stack:
+        network = EmulatedNetwork(scenario.network, population.profiles, run_id, hosts, index)
+        stack.callback(network.close)
+        options.output_directory.mkdir(parents=True, exist_ok=True)
+        history = stack.enter_context(contextlib.closing(HistoryFile(options.output_directory, index)))
+        options.log("Loading the model and compiling its kernels")
+        image = NodeImage(population, network, history)
+        supervisor = stack.enter_context(contextlib.closing(Supervisor(image, node_directory)))
+        gc.collect()
+        gc.freeze()  # A collection in a child would otherwise write to, and so copy, every shared page.
+        stack.callback(gc.unfreeze)
+        Launcher(image, supervisor, options).run_scenario()
+    history.compress_file()
+
+
+def _validate_options(scenario: Scenario, options: LaunchOptions, node_directory: Path) -> None:
+    machine_count = max(1, len(options.hosts))
+    if not 0 <= options.machine_index < machine_count:
+        raise ValueError(f"machine_index={options.machine_index} must be between 0 and {machine_count - 1}")
+    if machine_count > scenario.node_count or len(set(options.hosts)) < len(options.hosts):
+        raise ValueError(f"hosts must hold at most node_count={scenario.node_count} distinct addresses")
+    histories = options.output_directory.glob(f"history-{options.machine_index}.jsonl*")
+    paths = [*(path for path in histories if path.stat().st_size), *node_directory.glob(f"node{options.machine_index}")]
+    if paths and not options.resume:
+        raise FileExistsError(f"{paths[0]} belongs to an earlier run; choose another directory, or resume that run")
+
+
+class Launcher:
+    def __init__(self, image: NodeImage, supervisor: Supervisor, options: LaunchOptions) -> None:
+        self.image, self.supervisor, self.observer = image, supervisor, Observer(image, supervisor)
+        self._options, self._history, self._progress = options, image.history, image.network.progress
+        self._scenario, self._index = image.population.scenario, options.machine_index
+        self._stall_timeout_seconds = self._scenario.stall_timeout_seconds or max(
+            MIN_STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_EPOCHS * image.population.genesis.plan.nominal_epoch_seconds
+        )
+        self._core_count = options.core_count or count_usable_cores()
+
+    def run_scenario(self) -> None:
+        earlier_observations = self._history.read_new_observations()
+        self._wait_for_start(earlier_observations)
+        faults = FaultInjector(self.image, self.supervisor, self.observer)
+        self._restore_state(earlier_observations, faults)
+        self._run_mesh(faults)
+        faults.end_faults(math.inf)
+        self._inspect_mesh()
+
+    def log_event(self, text: str) -> None:
+        self._options.log(f"{self._history.get_time():7.1f} s  {text}")
+
+    def log_epoch(self, suffix: str = "") -> None:
+        state, entry = self.observer.state, self.observer.entries[-1]
+        update_count = sum(bool(item and item.commitment) for item in entry.manifest)
+        self.log_event(
+            f"epoch {state.epoch:3}/{self._scenario.duration_epochs}  {state.block_hash.hex()[:12]}  "
+            f"updates {update_count}/{len(entry.manifest)}  view {entry.certificate.topic.index}  "
+            f"registered {len(state.registry)}  banned {len(state.banned)}{suffix}"
+        )
+
+    def _wait_for_start(self, earlier_observations: list[AnyObservation]) -> None:
+        """Start when all machines are ready, or join a run in progress and adopt its clock."""
+        progress, network, genesis = self._progress, self.image.network, self.image.population.genesis
+        progress.phases[self._index] = Phase.READY
+        starts = [item for item in earlier_observations if isinstance(item, MachineStarted)]
+        if starts and starts[0].run_id != genesis.run_id.hex():
+            raise ValueError(f"{self._history.path} has run_id={starts[0].run_id}, expected {genesis.run_id.hex()}")
+        deadline = time.monotonic() + self._options.start_timeout_seconds
+        while not starts and min(progress.phases) < Phase.READY and max(progress.phases) < Phase.RUNNING:
+            if others := [index for index, differs in enumerate(progress.has_other_run) if differs]:
+                raise ValueError(f"machines {others} run another scenario, data set or release than this machine")
+            if time.monotonic() > deadline:
+                missing = [index for index, phase in enumerate(progress.phases) if phase < Phase.READY]
+                raise TimeoutError(f"machines {missing} were not ready after {self._options.start_timeout_seconds} s")
+            time.sleep(POLL_INTERVAL_SECONDS)
+        run_seconds = starts[-1].time + time.time() - starts[-1].wall_time if starts else 0.0
+        run_seconds = max([run_seconds, *(item.time for item in earlier_observations)])
+        origins = [origin for origin in progress.origins if not math.isnan(origin)]
+        progress.origins[self._index] = self._history.origin = min(origins, default=time.monotonic() - run_seconds)
+        progress.phases[self._index] = Phase.RUNNING
+        started = MachineStarted(
+            time=self._history.get_time(),
+            wall_time=time.time(),
+            machine_index=self._index,
+            machine_count=network.machine_count,
+            core_count=self._core_count,
+            traffic_source=network.traffic_source,
+            run_id=genesis.run_id.hex(),
+            scenario=self._scenario,
+            genesis=None if self._index else genesis,
+            version=1,
+        )
+        self._history.append_observation(started)
+        self.log_event(
+            f"starting {len(network.links)} nodes: {genesis.config.model.parameter_count:,} parameters, "
+            f"{genesis.plan.group_count} groups, {genesis.plan.uplink_bytes_per_second / 125:.1f} kbit/s uplinks, "
+            f"{network.traffic_source} counters"
+        )
+
+    def _restore_state(self, observations: list[AnyObservation], faults: FaultInjector) -> None:
+        running = set()
+        for observation in observations:
+            match observation:
+                case NodeStarted():
+                    node = self.supervisor.nodes[observation.slot]
+                    node.generation, node.name = observation.generation, observation.node
+                    running.add(observation.node)
+                case NodeStopped():
+                    running.discard(observation.node)
+                case FaultChanged():
+                    faults.pending_faults.pop(observation.fault_index, None)
+                case EntryFetched() if observation.epoch == self.observer.state.epoch + 1:
+                    self.observer.append_entry(observation.entry)
+        for name in sorted(running):
+            self._history.append_observation(NodeStopped(observations[-1].time, name, "machine_failed"))
+        self._history.read_new_observations()
+
+    def _run_mesh(self, faults: FaultInjector) -> None:
+        epoch, progress_time = 0, time.monotonic()
+        while epoch < self._scenario.duration_epochs and max(self._progress.phases) == Phase.RUNNING:
+            faults.inject_faults(epoch)
+            self._follow_chain()
+            self._wait_for_events()
+            if max(self._progress.epochs) > epoch or faults.has_timed_fault:
+                epoch, progress_time = max(epoch, *self._progress.epochs), time.monotonic()
+            is_dead = self.image.network.machine_count == 1 and faults.has_lost_all_nodes
+            if is_dead or time.monotonic() - progress_time > self._stall_timeout_seconds:
+                statuses = filter(None, map(self.observer.fetch_status, self.supervisor.list_honest_nodes()))
+                reasons = collections.Counter((item.finalized_epoch, item.stall_reason) for item in statuses)
+                self.log_event(f"finalization has stalled; nodes report (epoch, reason): {reasons.most_common(4)}")
+                return
+
+    def _wait_for_events(self) -> None:
+        time.sleep(POLL_INTERVAL_SECONDS)
+        if (exit_code := self.image.network.router_process.exitcode) is not None:
+            raise OSError(f"the router process ended with {exit_code=}")
+        nodes = {node.name: node for node in self.supervisor.nodes.values()}
+        for observation in self._history.read_new_observations():
+            match observation:
+                case Finalized() | NodeLoaded() if observation.node in nodes:
+                    nodes[observation.node].finalized_epoch = observation.epoch
+                    if not nodes[observation.node].is_hostile:
+                        self._progress.epochs[self._index] = max(self._progress.epochs[self._index], observation.epoch)
+                case NodeStarted() if observation.node in nodes:
+                    nodes[observation.node].finalized_epoch = -1
+                case NodeStopped(reason="exited"):
+                    self.log_event(f"{observation.node} exited: {observation.log_tail.strip().splitlines()[-1]}")
+                case FaultChanged():
+                    kind, slots = self._scenario.faults[observation.fault_index].kind, observation.slots
+                    subject = f"node{slots[0]}" if len(slots) == 1 else f"{len(slots)} nodes"
+                    self.log_event(f"fault: {kind} ({subject})" if observation.is_active else f"fault ends: {kind}")
+
+    def _follow_chain(self) -> None:
+        previous_epoch = self.observer.state.epoch
+        self.observer.follow_chain()
+        epoch, interval = self.observer.state.epoch, math.ceil(self._scenario.duration_epochs / RESOURCE_SAMPLE_COUNT)
+        if epoch > previous_epoch:
+            self._options.on_epoch(self)
+        if self._index == 0 and epoch // interval > previous_epoch // interval:
+            self.supervisor.sample_resources(epoch)
+
+    def _wait_until(self, is_done: Callable[[], bool], timeout_seconds: float) -> None:
+        deadline = time.monotonic() + timeout_seconds
+        while not is_done() and time.monotonic() < deadline:
+            self._wait_for_events()
+            self.supervisor.reap_exited_nodes()
+            self._follow_chain()
+
+    def _has_settled(self) -> bool:
+        epochs = [node.finalized_epoch for node in self.supervisor.list_honest_nodes()]
+        return not epochs or min(self.observer.state.epoch, *epochs) >= max(self._progress.epochs)
+
+    def _inspect_mesh(self) -> None:
+        """Let the nodes reach the last epoch, ask what they serve, and on machine 0 replay the chain."""
+        progress, observer = self._progress, self.observer
+        progress.phases[self._index] = Phase.SETTLING
+        for node in self.supervisor.nodes.values():
+            self.supervisor.set_paused(node, False)
+        self._wait_until(self._has_settled, self._stall_timeout_seconds / 4)
+        source = observer.probe_holdings(observer.max_registry_size // 3 + 1)
+        progress.phases[self._index] = Phase.SETTLED
+        if self.image.network.machine_count > 1:
+            self._wait_until(lambda: min(progress.phases) == Phase.SETTLED, self._stall_timeout_seconds / 4)
+            time.sleep(3 * PROGRESS_INTERVAL_SECONDS)  # The other machines wait for this one's report too.
+        self.supervisor.kill_nodes([node for node in self.supervisor.nodes.values() if node is not source], "run_ended")
+        if source and self._index == 0:
+            self.log_event(f"fetching the weights of {observer.state.epoch} epochs and replaying every update")
+            with observer.connect_node(source) as url:
+                evaluation = evaluate_chain(self.image, url, observer.state.epoch, self._core_count)
+            self._history.append_observation(evaluation)
+        lag_seconds = round(self.image.network.state.max_lag_seconds.value, 4)
+        self._history.append_observation(MachineFinished(self._history.get_time(), self._index, lag_seconds))

@@ -1,0 +1,103 @@
+"""What a machine loads once and every forked node shares, and the code that a forked node runs."""
+
+import dataclasses
+import faulthandler
+import logging
+import os
+import signal
+import sys
+import time
+from multiprocessing.sharedctypes import RawArray
+from typing import Any
+
+from loom_mesh.chain.checkpoints import create_task
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.learning.interface import WeightedSlice
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.environment import Environment, NodeSettings
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.options import NodeOptions
+from loom_mesh.node.runtime import NodeComponents, run_node
+from loom_mesh.testbed.adversaries.catalog import create_hostile_core
+from loom_mesh.testbed.checker.history import Finalized, HistoryFile, NodeLoaded, TaskFinished, TaskStarted
+from loom_mesh.testbed.cluster.population import Population
+from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner
+from loom_mesh.testbed.emulation.network import EmulatedNetwork
+
+LOG_FILE_NAME = "node.log"
+
+
+class NodeImage:
+    def __init__(self, population: Population, network: EmulatedNetwork, history: HistoryFile) -> None:
+        self.population, self.network, self.history = population, network, history
+        self.slowdowns = RawArray("d", [1.0] * population.slot_count)
+        self.audit_stalls = RawArray("B", population.slot_count)
+        self.rules = ChainRules(population.genesis)  # Creating the genesis has decoded and cached every public key.
+        self.learner = create_learner(population.genesis, device="cpu", thread_count=1)
+        # Both values are immutable, so all nodes can share the pages of one copy.
+        state, checkpoint = self.rules.create_initial_state(), self.learner.create_initial_checkpoint()
+        self.rules.create_initial_state = lambda: state  # type: ignore[method-assign]
+        self.learner.create_initial_checkpoint = lambda: checkpoint  # type: ignore[method-assign]
+        self.task_seconds = min(self._run_first_epoch() for _ in range(2))
+
+    def _run_first_epoch(self) -> float:
+        """Compile every kernel before the fork, and return the CPU seconds of one task."""
+        learner, base = self.learner, self.learner.create_initial_checkpoint()
+        start_time = time.process_time()
+        update = learner.compute_update(base, create_task(self.rules.create_initial_state(), 1, 0), None)
+        task_seconds = time.process_time() - start_time
+        merged = [
+            WeightedSlice(learner.merge_slices(1, index, [WeightedSlice(payload, 1)] * 3), 3)
+            for index, payload in enumerate(update.slices)
+        ]
+        learner.apply_delta(base, 1, merged)
+        return round(task_seconds, 3)
+
+    def run_node(self, slot: int, options: NodeOptions) -> None:
+        """Run the ordinary node runtime in this forked process."""
+        name, history, population = options.name or "", self.history, self.population
+        _redirect_output(options)
+        self.network.close_descriptors(kept_slot=slot)
+
+        def create_core(settings: NodeSettings, environment: Environment) -> NodeCore:
+            jobs = SlowJobRunner(environment.jobs, lambda: self.slowdowns[slot], lambda: self.audit_stalls[slot])
+            environment = dataclasses.replace(environment, jobs=jobs)
+            if population.is_hostile(slot):
+                core = create_hostile_core(settings, environment, population.create_adversary_config(slot))
+            else:
+                core = NodeCore(settings, environment)
+            history.append_observation(NodeLoaded(history.get_time(), name, core.get_status().finalized_epoch))
+            return core
+
+        components = NodeComponents(
+            rules=self.rules,
+            learner=self.learner,
+            create_core=create_core,
+            create_socket=self.network.links[slot].open_socket,
+            on_event=lambda event, fields: self._record_event(slot, name, event, fields),
+        )
+        with self.network.links[slot].enter_network():
+            run_node(options, components)
+
+    def _record_event(self, slot: int, name: str, event: str, fields: dict[str, Any]) -> None:
+        """Copy an entry of the event log. The link's counters are read now, so that P5's windows are exact."""
+        append, now = self.history.append_observation, self.history.get_time()
+        match event:
+            case "finalized":
+                counters, payload_bytes = self.network.read_counters(slot), fields["payload_bytes"]
+                append(
+                    Finalized(now, name, fields["epoch"], fields["hash"], fields["is_live"], counters, payload_bytes)
+                )
+            case "task_started":
+                append(TaskStarted(now, name, fields["epoch"], fields["base_epoch"]))
+            case "task_finished":
+                append(TaskFinished(now, name, fields["epoch"], round(fields["seconds"], 3), fields["in_time"]))
+
+
+def _redirect_output(options: NodeOptions) -> None:
+    sys.stdout = sys.stderr = (options.data_directory / LOG_FILE_NAME).open("a", buffering=1, encoding="utf-8")
+    for descriptor in (1, 2):
+        os.dup2(sys.stderr.fileno(), descriptor)
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s", force=True)
+    faulthandler.enable()
+    faulthandler.register(signal.SIGUSR1)

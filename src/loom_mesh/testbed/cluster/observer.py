@@ -1,0 +1,135 @@
+"""Watches one machine's nodes through their HTTP API. While the mesh runs, it makes a few small requests per epoch."""
+
+import contextlib
+import itertools
+from collections.abc import Iterator
+
+import msgspec
+
+from loom_mesh.api.http_client import ApiError, MissingDataError, fetch_json, stream_response
+from loom_mesh.api.views import CheckpointView
+from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.records import LedgerEntry, hash_block
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.node.status import NodeStatus
+from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
+from loom_mesh.testbed.cluster.node_image import NodeImage
+from loom_mesh.testbed.cluster.population import create_random
+from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
+
+LIVE_TIMEOUT_SECONDS = 2.0
+FINAL_TIMEOUT_SECONDS = 60.0
+PROBED_SIGNER_COUNT = 2
+
+
+class Observer:
+    def __init__(self, image: NodeImage, supervisor: Supervisor) -> None:
+        self._image, self._supervisor, self._history = image, supervisor, image.history
+        self._random = create_random(image.population.scenario, "observer")
+        self.entries: list[LedgerEntry] = []
+        self.leader_names: dict[int, str] = {}  # By epoch, in view 0.
+        self.max_registry_size = 0
+        self._set_state(image.rules.create_initial_state())
+
+    @contextlib.contextmanager
+    def connect_node(self, node: Node) -> Iterator[str]:
+        """Enter the node's network and yield its URL."""
+        info = self._supervisor.get_directory(node).read_runtime_info()
+        if info is None or info.api_url is None:
+            raise ApiError(f"{node.name} serves no HTTP API")
+        with self._image.network.links[node.slot].enter_network():
+            yield info.api_url
+
+    def follow_chain(self) -> None:
+        """Fetch the new entries, each from a random node that has announced it."""
+        honest_nodes = self._supervisor.list_honest_nodes()
+        while nodes := [node for node in honest_nodes if node.finalized_epoch > self.state.epoch]:
+            node, parent = self._random.choice(nodes), self.state
+            try:
+                with self.connect_node(node) as url:
+                    view = fetch_json(url, f"/v1/checkpoints/{parent.epoch + 1}", CheckpointView, LIVE_TIMEOUT_SECONDS)
+                entry = msgspec.msgpack.decode(view.entry or b"", type=LedgerEntry)
+                self._history.append_observation(EntryFetched(self._history.get_time(), node.name, view.epoch, entry))
+                self._image.rules.verify_entry(parent, entry)
+            except (ApiError, ChainError, msgspec.DecodeError):
+                return
+            self.append_entry(entry)
+            if all(other.finalized_epoch <= view.epoch for other in nodes):
+                self._probe_signers(parent, entry)
+                self.fetch_status(self._random.choice(honest_nodes))
+
+    def append_entry(self, entry: LedgerEntry) -> None:
+        self.entries.append(entry)
+        self._set_state(self._image.rules.apply_entry(self.state, entry))
+
+    def fetch_status(self, node: Node) -> NodeStatus | None:
+        try:
+            with self.connect_node(node) as url:
+                status = fetch_json(url, "/v1/status", NodeStatus, LIVE_TIMEOUT_SECONDS)
+        except ApiError:
+            return None
+        self._record_hash(node, status.finalized_epoch, status.finalized_hash)
+        return status
+
+    def probe_holdings(self, required_holder_count: int) -> Node | None:
+        """Ask nodes for every epoch until enough serve each. Return the node that serves the most."""
+        holder_counts, held_counts = [0] * len(self.entries), {}
+        for node in sorted(self._supervisor.list_honest_nodes(), key=lambda node: node.start_epoch):
+            self.fetch_status(node)
+            epochs = []
+            for index, entry in enumerate(self.entries):
+                if holder_counts[index] < required_holder_count and self._is_epoch_served(node, entry):
+                    holder_counts[index] += 1
+                    epochs.append(entry.block.epoch)
+            held_counts[node.slot] = len(epochs)
+            self._history.append_observation(HoldingsProbed(self._history.get_time(), node.name, _build_ranges(epochs)))
+        return self._supervisor.nodes[max(held_counts, key=held_counts.__getitem__)] if held_counts else None
+
+    def _set_state(self, state: ChainState) -> None:
+        self.state = state
+        self.max_registry_size = max(self.max_registry_size, len(state.registry))
+        for assignment in state.assignments:
+            self.leader_names[assignment.epoch] = state.accounts[assignment.leader].identity.name
+
+    def _record_hash(self, node: Node, epoch: int, checkpoint_hash: str) -> None:
+        self._history.append_observation(HashReported(self._history.get_time(), node.name, epoch, checkpoint_hash))
+
+    def _probe_signers(self, parent: ChainState, entry: LedgerEntry) -> None:
+        signer_ids = select_members(decode_mask(entry.certificate.aggregate.signers), parent.registry)
+        names, epoch = {parent.accounts[node_id].identity.name for node_id in signer_ids}, entry.block.epoch
+        # A node that was restarted since it signed may have been given another disk.
+        nodes = [node for node in self._supervisor.list_honest_nodes() if node.start_epoch < max(1, epoch - 2)]
+        signers = [node for node in nodes if node.name in names]
+        for node in self._random.sample(signers, min(len(signers), PROBED_SIGNER_COUNT)):
+            with contextlib.suppress(ApiError), self.connect_node(node) as url:
+                is_served = self._is_delta_served(url, entry, LIVE_TIMEOUT_SECONDS)
+                self._history.append_observation(SignerProbed(self._history.get_time(), node.name, epoch, is_served))
+
+    def _is_epoch_served(self, node: Node, entry: LedgerEntry) -> bool:
+        try:
+            with self.connect_node(node) as url:
+                view = fetch_json(url, f"/v1/checkpoints/{entry.block.epoch}", CheckpointView, FINAL_TIMEOUT_SECONDS)
+                if view.hash == hash_block(entry.block).hex():
+                    return self._is_delta_served(url, entry, FINAL_TIMEOUT_SECONDS)
+        except ApiError:
+            return False
+        self._record_hash(node, entry.block.epoch, view.hash)
+        return False
+
+    def _is_delta_served(self, url: str, entry: LedgerEntry, timeout_seconds: float) -> bool:
+        max_bytes = self._image.population.genesis.plan.delta_slice_bytes
+        try:
+            for digest in (item.digest for item in entry.manifest if item):
+                chunks = stream_response(url, f"/v1/blobs/{digest.hex()}", max_bytes, timeout_seconds)
+                if hash_bytes(b"".join(chunks)) != digest:
+                    return False
+        except MissingDataError:
+            return False
+        return True
+
+
+def _build_ranges(epochs: list[int]) -> tuple[tuple[int, int], ...]:
+    runs = (list(run) for _, run in itertools.groupby(enumerate(epochs), key=lambda pair: pair[1] - pair[0]))
+    return tuple((run[0][1], run[-1][1]) for run in runs)

@@ -1,0 +1,30 @@
+"""Makes one node's processor slower, or stalls its audits, by wrapping its job runner."""
+
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from loom_mesh.node.environment import JobQueue, JobRunner
+
+POLL_INTERVAL_SECONDS = 0.5
+
+Result = TypeVar("Result")
+
+
+class SlowJobRunner:
+    """Unlike a task on a slow processor, a job that waits here cannot be cancelled, so this errs on the slow side."""
+
+    def __init__(self, jobs: JobRunner, get_slowdown: Callable[[], float], is_stalled: Callable[[], bool]) -> None:
+        self._jobs, self._get_slowdown, self._is_stalled = jobs, get_slowdown, is_stalled
+
+    def submit_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+        def run_slowly() -> Result:
+            while queue is JobQueue.AUDIT and self._is_stalled():
+                time.sleep(POLL_INTERVAL_SECONDS)
+            # CPU time, because time that the job spends waiting for a shared core is no property of this node.
+            start_time = time.thread_time()
+            result = job()
+            time.sleep((self._get_slowdown() - 1) * (time.thread_time() - start_time))
+            return result
+
+        self._jobs.submit_job(queue, run_slowly, on_done)

@@ -1,0 +1,192 @@
+"""Starts, pauses and stops the node processes of one machine."""
+
+import contextlib
+import os
+import signal
+from collections.abc import Iterable
+from dataclasses import dataclass
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from loom_mesh.chain.genesis import create_ticket
+from loom_mesh.chain.state import ChainState
+from loom_mesh.network.interface import Peer
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.key_file import create_key_file
+from loom_mesh.node.options import NodeOptions
+from loom_mesh.storage.files import write_atomic_file
+from loom_mesh.testbed.checker.history import NodePaused, NodeStarted, NodeStopped, ResourcesSampled, StopReason
+from loom_mesh.testbed.cluster.disks import apply_disk_state, back_up_store
+from loom_mesh.testbed.cluster.node_image import LOG_FILE_NAME, NodeImage
+from loom_mesh.testbed.cluster.population import create_random
+from loom_mesh.testbed.emulation.links import LOOPBACK_HOST
+from loom_mesh.testbed.emulation.processes import fork_process
+from loom_mesh.testbed.scenario import DiskState
+
+BOOTSTRAP_PEER_COUNT = 3
+LEAVE_TIMEOUT_SECONDS = 15.0
+LOG_TAIL_CHARACTERS = 1200
+CORRUPT_STORE_MESSAGE = "restart the node"  # A node that finds structural damage while running exits with this advice.
+
+
+@dataclass
+class Node:
+    slot: int
+    is_hostile: bool
+    name: str
+    generation: int = 0
+    process: BaseProcess | None = None
+    is_paused: bool = False
+    leave_deadline: float | None = None
+    next_disk: DiskState = "intact"  # Applied at the next start.
+    has_corrupt_disk: bool = False
+    finalized_epoch: int = -1  # Since the last start; -1 until the node has loaded its store.
+    start_epoch: int = 0  # The mesh's epoch at the last start.
+
+    def send_signal(self, number: int) -> None:
+        if self.process and self.process.pid and self.process.exitcode is None:
+            os.kill(self.process.pid, number)
+
+
+class Supervisor:
+    def __init__(self, image: NodeImage, node_directory: Path) -> None:
+        self._image, self._node_directory = image, node_directory
+        self._population, self._network, self._history = image.population, image.network, image.history
+        self.nodes = {
+            slot: Node(slot, image.population.is_hostile(slot), image.population.get_name(slot, 0))
+            for slot in image.network.links
+        }
+        node_directory.mkdir(parents=True, exist_ok=True)
+        self._genesis_json = msgspec.json.encode(image.population.genesis)
+
+    def get_directory(self, node: Node) -> DataDirectory:
+        return DataDirectory(self._node_directory / node.name)
+
+    def list_honest_nodes(self) -> list[Node]:
+        """Return the honest nodes that can answer a request."""
+        running = (node for node in self.nodes.values() if node.process and node.leave_deadline is None)
+        return [node for node in running if not (node.is_hostile or node.is_paused)]
+
+    def start_node(self, node: Node, state: ChainState) -> None:
+        """`state` is the latest known one. It supplies a newcomer's trusted hash and the bootstrap peers."""
+        population, slot, disk = self._population, node.slot, node.next_disk
+        generator = create_random(population.scenario, "start", slot, state.epoch)
+        apply_disk_state(self.get_directory(node).store_path, disk, generator)
+        node.has_corrupt_disk = disk == "corrupt" or (node.has_corrupt_disk and disk in ("intact", "old"))
+        node.generation += disk == "new_identity"
+        node.name = population.get_name(slot, node.generation)
+        node.next_disk, node.finalized_epoch, node.start_epoch = "intact", -1, state.epoch
+        self._create_directory(node, state)
+        accounts = [state.accounts[node_id] for node_id in state.registry] if state.epoch else []
+        peers = [Peer(account.identity.transport_key, account.address) for account in accounts if account.address]
+        address, profile = population.get_address(slot, node.generation), population.profiles[slot]
+        options = NodeOptions(
+            data_directory=self.get_directory(node).path,
+            name=node.name,
+            listen_address=address,
+            advertised_address=None if profile.is_outbound_only else address,
+            outbound_only=profile.is_outbound_only,
+            bootstrap_peers=tuple(generator.sample(peers, min(len(peers), BOOTSTRAP_PEER_COUNT))),
+            api_address=(LOOPBACK_HOST, 0),
+            uplink_bits_per_second=8 * profile.uplink_bytes_per_second,
+        )
+        now, counters = self._history.get_time(), self._network.read_counters(slot)
+        started = NodeStarted(now, node.name, slot, node.generation, node.is_hostile, disk, counters)
+        self._history.append_observation(started)
+        self._network.state.ports[slot] = address[1]
+        node.process = fork_process(lambda: self._image.run_node(slot, options))
+
+    def _create_directory(self, node: Node, state: ChainState) -> None:
+        population, directory = self._population, self.get_directory(node)
+        directory.path.mkdir(exist_ok=True)
+        directory.runtime_info_path.unlink(missing_ok=True)
+        if directory.key_path.exists():
+            return
+        write_atomic_file(directory.genesis_path, self._genesis_json)
+        if node.generation:
+            identity, run_id = population.create_member(node.slot, node.generation).identity, population.genesis.run_id
+            ticket = create_ticket(run_id, population.admission_key, identity, state.epoch, state.block_hash)
+            write_atomic_file(directory.ticket_path, msgspec.json.encode(ticket))
+        create_key_file(directory.key_path, population.derive_secret(node.slot, node.generation))
+
+    def kill_nodes(self, nodes: Iterable[Node], reason: StopReason = "killed") -> None:
+        """Kill all of `nodes` at one moment, and then reap them."""
+        running = [node for node in nodes if node.process]
+        cpu_seconds = [_read_cpu_seconds(node) for node in running]
+        for node in running:
+            node.send_signal(signal.SIGKILL)
+        for node, seconds in zip(running, cpu_seconds, strict=True):
+            self._reap_node(node, reason, seconds)
+
+    def request_leave(self, node: Node) -> None:
+        if node.process and node.leave_deadline is None:
+            self.set_paused(node, False)
+            node.leave_deadline = self._history.get_time() + LEAVE_TIMEOUT_SECONDS
+            node.send_signal(signal.SIGTERM)
+
+    def set_paused(self, node: Node, is_paused: bool) -> None:
+        if node.process and node.is_paused != is_paused:
+            node.is_paused = is_paused
+            self._history.append_observation(NodePaused(self._history.get_time(), node.name, is_paused))
+            node.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
+
+    def back_up_disk(self, node: Node) -> None:
+        was_paused = node.is_paused
+        self.set_paused(node, True)
+        with contextlib.suppress(OSError):  # A thread may rename a file before it stops; the copy is then just older.
+            back_up_store(self.get_directory(node).store_path)
+        self.set_paused(node, was_paused)
+
+    def reap_exited_nodes(self) -> list[Node]:
+        """Return the nodes that exited although nothing stopped them."""
+        failed = []
+        for node in self.nodes.values():
+            if node.process is None:
+                continue
+            if node.leave_deadline is not None:
+                if node.process.exitcode is not None or self._history.get_time() > node.leave_deadline:
+                    self.kill_nodes([node], "exited" if node.process.exitcode == 1 else "left")
+            elif node.process.exitcode is not None:
+                is_expected = node.has_corrupt_disk and CORRUPT_STORE_MESSAGE in self._read_log_tail(node)
+                self._reap_node(node, "left" if is_expected else "exited", 0.0)
+                failed += [] if is_expected else [node]
+        return failed
+
+    def sample_resources(self, epoch: int) -> None:
+        samples = []
+        for node in self.list_honest_nodes():
+            with contextlib.suppress(psutil.Error):
+                process = psutil.Process(node.process.pid if node.process else None)
+                samples.append((process.memory_info().rss, process.num_threads(), process.num_fds()))
+        if samples:
+            maxima = map(max, zip(*samples, strict=True))
+            self._history.append_observation(ResourcesSampled(self._history.get_time(), epoch, *maxima))
+
+    def close(self) -> None:
+        self.kill_nodes(self.nodes.values(), "run_ended")
+
+    def _read_log_tail(self, node: Node) -> str:
+        path = self.get_directory(node).path / LOG_FILE_NAME
+        return path.read_text(encoding="utf-8", errors="replace")[-LOG_TAIL_CHARACTERS:] if path.exists() else ""
+
+    def _reap_node(self, node: Node, reason: StopReason, cpu_seconds: float) -> None:
+        if (process := node.process) is None:
+            return
+        self._network.state.ports[node.slot] = 0
+        process.join()
+        log_tail = f"exit code {process.exitcode}\n{self._read_log_tail(node)}" if reason == "exited" else ""
+        node.process, node.is_paused, node.leave_deadline = None, False, None
+        process.close()
+        now, counters = self._history.get_time(), self._network.read_counters(node.slot)
+        self._history.append_observation(NodeStopped(now, node.name, reason, counters, cpu_seconds, log_tail))
+
+
+def _read_cpu_seconds(node: Node) -> float:
+    with contextlib.suppress(psutil.Error):
+        if node.process and node.process.exitcode is None:
+            times = psutil.Process(node.process.pid).cpu_times()
+            return round(times.user + times.system, 2)
+    return 0.0

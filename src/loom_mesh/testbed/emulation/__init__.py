@@ -1,0 +1,1 @@
+"""The network between real node processes: throttled links, latency, loss, firewalls and partitions."""

@@ -1,0 +1,235 @@
+"""Small meshes of real processes. Nodes are forked from the test, so a patch that it applies breaks every node."""
+
+import contextlib
+import dataclasses
+import json
+import socket
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain import thresholds
+from loom_mesh.cli.files import read_toml
+from loom_mesh.cli.main import main
+from loom_mesh.node.core import NodeCore
+from loom_mesh.testbed.checker.history import (
+    ChainEvaluated,
+    EntryFetched,
+    FaultChanged,
+    Finalized,
+    HashReported,
+    History,
+    HistoryFile,
+    HoldingsProbed,
+    NodeStopped,
+    SignerProbed,
+    TaskStarted,
+    read_history,
+)
+from loom_mesh.testbed.checker.report import build_report, list_failures
+from loom_mesh.testbed.cluster import node_image
+from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
+from loom_mesh.testbed.emulation.links import EncapsulatingSocket
+from loom_mesh.testbed.scenario import Fault, Scenario
+
+SCENARIO = """
+node_count = 4
+seed = 1
+duration_epochs = 8
+network = {mode = "process", latency_seconds = 0.01}
+model = {width = 32, hidden_width = 64, layer_count = 2, head_count = 2, sequence_length = 32}
+training = {local_step_count = 2, sequences_per_step = 2}
+mesh = {traffic_fraction = 1.0, uplink_bits_per_second = 200_000}
+faults = [
+    {kind = "partition", at_epoch = 2, duration_seconds = 3},
+    {kind = "kill", at_epoch = 5, share = 1.0, duration_seconds = 0.2},
+]
+"""
+
+
+@pytest.fixture(scope="module")
+def scenario_path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("scenario") / "scenario.toml"
+    path.write_text(SCENARIO)
+    return path
+
+
+def record_history(scenario_path, output_directory, **changes):
+    run_machine(replace(read_toml(scenario_path, Scenario), **changes), LaunchOptions(output_directory, core_count=1))
+    return read_history([output_directory])
+
+
+@pytest.fixture(scope="module")
+def history(scenario_path):
+    return record_history(scenario_path, scenario_path.parent / "run")
+
+
+def list_broken_promises(history):
+    return [promise for promise, is_kept in build_report(history)["promises"].items() if not is_kept]
+
+
+def replace_last(history, observation_type, **changes):
+    last = history.select_all(observation_type)[-1]
+    return History(replace(item, **changes) if item is last else item for item in history.observations)
+
+
+def test_partition_and_kill_of_all_nodes_cost_only_time(history):
+    report = build_report(history)
+    assert list_failures(report) == []
+    assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) == 8
+    assert report["validation_losses"][-1] < report["initial_validation_loss"]
+    assert report["restart_counts"] == {"intact": 4}
+    assert report["replayed_update_count"] > 0 and report["mean_sent_bytes_per_epoch"] > 0
+
+
+def test_earlier_run_is_not_overwritten(history, scenario_path):
+    with pytest.raises(FileExistsError, match="earlier run"):
+        record_history(scenario_path, scenario_path.parent / "run")
+
+
+def test_record_with_a_forged_certificate_breaks_p1(history):
+    first, *_, last = (fetched.entry for fetched in history.select_all(EntryFetched))
+    forged = replace(last, certificate=replace(last.certificate, aggregate=first.certificate.aggregate))
+    assert "P1" in list_broken_promises(replace_last(history, EntryFetched, entry=forged))
+
+
+@pytest.mark.parametrize(
+    ("observation_type", "changes", "expected_promise"),
+    [
+        (HoldingsProbed, None, "P1"),
+        (SignerProbed, {"is_served": False}, "P1"),
+        (HashReported, {"epoch": 9}, "P1"),
+        (ChainEvaluated, {"weights_failure": "epoch 3 is missing"}, "P1"),
+        (Finalized, {"hash": "00" * 32}, "P2"),
+        (HashReported, {"hash": "00" * 32}, "P2"),
+        (ChainEvaluated, {"replay_failures": ("epoch 3: mismatch",)}, "P3"),
+        (ChainEvaluated, None, "P3"),
+        (TaskStarted, {"epoch": 3, "base_epoch": 1}, "P4"),
+        (TaskStarted, {"epoch": 8, "base_epoch": 4, "time": 0.0}, "P4"),
+    ],
+)
+def test_altered_record_breaks_its_promise(history, observation_type, changes, expected_promise):
+    """`changes=None` deletes the first observation of the type."""
+    first = history.select_all(observation_type)[0]
+    without_first = History(item for item in history.observations if item is not first)
+    altered = replace_last(history, observation_type, **changes) if changes else without_first
+    assert list_broken_promises(altered) == [expected_promise]
+
+
+@pytest.mark.parametrize(("excess_bytes", "flood_bytes", "expected"), [(-1, 0, []), (0, 0, ["P5"]), (0, 1, [])])
+def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expected):
+    name = history.select_all(NodeStopped)[-1].node
+    start = [event for event in history.select_all(Finalized) if event.node == name and event.is_live][-1]
+    received_bytes = start.counters.received_bytes + history.genesis.plan.traffic_cap_bytes + excess_bytes
+    counters = replace(start.counters, received_bytes=received_bytes, flood_bytes=flood_bytes)
+    assert list_broken_promises(replace_last(history, NodeStopped, time=start.time, counters=counters)) == expected
+
+
+def test_record_of_progress_during_a_partition_breaks_p6(history):
+    end = next(item for item in history.select_all(FaultChanged) if item.fault_index == 0 and not item.is_active)
+    assert list_broken_promises(History(item for item in history.observations if item is not end)) == ["P6"]
+
+
+def test_report_command_exits_with_1_on_a_broken_promise(history, tmp_path, capsys):
+    with contextlib.closing(HistoryFile(tmp_path, 0)) as file:
+        for observation in replace_last(history, Finalized, hash="00" * 32).observations:
+            file.append_observation(observation)
+    with file.path.open("ab") as stream:
+        stream.write(b'{"type":"Finalized","ti')
+    assert main(["cluster", "report", str(tmp_path), "--output-directory", str(tmp_path)]) == 1
+    assert "P2 BROKEN" in capsys.readouterr().out
+    assert json.loads((tmp_path / "report.json").read_text())["promises"]["P2"] is False
+
+
+def test_nodes_that_discard_an_old_delta_break_p1(scenario_path, tmp_path, monkeypatch):
+    def create_core(settings, environment):
+        def record_event(name, fields):
+            if name == "finalized" and fields["epoch"] == 3:
+                environment.store.delete_blobs(item.digest for item in core.archive.read_entry(1).manifest if item)
+            environment.record_event(name, fields)
+
+        core = NodeCore(settings, dataclasses.replace(environment, record_event=record_event))
+        return core
+
+    monkeypatch.setattr(node_image, "NodeCore", create_core)
+    report = build_report(record_history(scenario_path, tmp_path, duration_epochs=3, faults=()))
+    assert "epoch 1 is served by 0 honest nodes, expected at least 2" in report["violations"]["P1"]
+
+
+def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, monkeypatch):
+    monkeypatch.setattr(thresholds.compute_quorum, "__code__", (lambda node_count: node_count // 2).__code__)
+    faults = (Fault("partition", at_epoch=1),)
+    history = record_history(
+        scenario_path, tmp_path, node_count=8, duration_epochs=5, faults=faults, stall_timeout_seconds=40
+    )
+    assert {"P2", "P6"} <= set(list_broken_promises(history))
+
+
+def test_nodes_that_all_train_on_another_batch_break_p3(scenario_path, tmp_path, monkeypatch):
+    def create_core(settings, environment):
+        compute_update = environment.learner.compute_update
+        environment.learner.compute_update = lambda base, task, residual: compute_update(
+            base, dataclasses.replace(task, batch_seed=bytes(32)), residual
+        )
+        return NodeCore(settings, environment)
+
+    monkeypatch.setattr(node_image, "NodeCore", create_core)
+    assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=2, faults=())) == ["P3"]
+
+
+def test_nodes_that_bypass_their_meter_break_p5(scenario_path, tmp_path, monkeypatch):
+    send_datagram = EncapsulatingSocket.send_datagram
+
+    def send_with_padding(self, data, address):
+        send_datagram(self, data, address)
+        for _ in range(20):
+            send_datagram(self, bytes(1400), ("10.0.1.1", 1))  # An unused host of the emulated network.
+
+    monkeypatch.setattr(EncapsulatingSocket, "send_datagram", send_with_padding)
+    assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=2, faults=())) == ["P5"]
+
+
+@contextlib.contextmanager
+def start_launcher(scenario_path, output_directory, *arguments):
+    command = ["cluster", "run", scenario_path, "--output-directory", output_directory, *arguments]
+    with subprocess.Popen([sys.executable, "-m", "loom_mesh", *command], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def find_free_addresses(count):
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
+        for probe in sockets:
+            probe.bind(("127.0.0.1", 0))
+        return [f"127.0.0.1:{probe.getsockname()[1]}" for probe in sockets]
+
+
+def is_running(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux ends the children of a killed process")
+def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, tmp_path):
+    arguments = ["--hosts", ",".join(find_free_addresses(2)), "--set", 'network.mode="auto"', "--machine-index"]
+    with start_launcher(scenario_path, tmp_path / "first", *arguments, "0") as first:
+        with start_launcher(scenario_path, tmp_path / "second", *arguments, "1") as second:
+            assert any("fault: partition" in line for line in second.stdout)
+            children = psutil.Process(second.pid).children()
+        deadline = time.monotonic() + 60
+        while any(map(is_running, children)) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        assert children and not any(map(is_running, children))
+        with start_launcher(scenario_path, tmp_path / "second", *arguments, "1", "--resume") as second:
+            assert (first.wait(300), second.wait(300)) == (0, 0)
+    assert main(["cluster", "report", str(tmp_path), "--output-directory", str(tmp_path)]) == 0
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert (report["machine_count"], report["unfinished_machines"], report["finalized_epoch_count"]) == (2, [], 8)
