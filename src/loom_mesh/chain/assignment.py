@@ -29,6 +29,13 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
     return any(2 * len(set(members) - registry) > max(0, len(members) - era.threshold) for members in era.groups)
 
 
+def list_failed_leaders(parent: ChainState, view: int) -> tuple[int, ...]:
+    """Add the leaders of the views before `view`. At most a sixth of the registry is barred from leading."""
+    limit = len(parent.registry) // 6
+    failed = map(parent.assignments[0].get_leader, range(min(view, limit)))
+    return tuple(dict.fromkeys((*failed, *parent.failed_leaders)))[:limit]
+
+
 def draw_assignment(state: ChainState, epoch: int, era: Era) -> tuple[Assignment, int]:
     """Return the assignment of `epoch`, whose base is `state`, and the leader of the epoch after it."""
     seed = hash_values("epoch", state.beacon, epoch)
@@ -39,4 +46,5 @@ def draw_assignment(state: ChainState, epoch: int, era: Era) -> tuple[Assignment
     relays = shuffle_nodes(active if 2 * len(active) > len(reachable) else reachable, "relays", seed)
     leader = state.next_leader if state.next_leader in relays else relays[len(relays) // 2]
     assignment = Assignment(epoch, state.epoch, state.block_hash, seed, era, state.registry, relays, leader)
-    return assignment, shuffle_nodes(relays, "leader", seed)[0]
+    candidates = sorted(set(relays).difference(state.failed_leaders)) or relays
+    return assignment, shuffle_nodes(candidates, "leader", seed)[0]

@@ -14,10 +14,11 @@ SILENT_FRACTION = 0.2
 MIN_ATTESTATION_PROBABILITY = 0.99
 MAX_DEFAULT_GROUP_COUNT = 64
 CAP_BYTES_PER_GROUP = 20_000  # Each group adds an attestation, offers and a credit receipt to every node's traffic.
-DATAGRAM_OVERHEAD_BYTES = 60
+DATAGRAM_OVERHEAD_BYTES = 56
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
 SKETCH_SHARE = 0.42
-PAYLOAD_HEADROOM = 2.4  # A node receives its payload once and may send it 1.4 times, in place of silent peers.
+# A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
+PAYLOAD_HEADROOM = 2.7
 MIN_SLICE_BYTES = 256
 
 
@@ -91,7 +92,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         raise PlanError(f"{group_count=} leaves {node_count // group_count} nodes in a group, below {threshold=}")
 
     # Short datagrams cost more headers, but a vote waits for one datagram at every hop.
-    datagram_bytes = min(1280, max(700, cap_bytes // 120))
+    datagram_bytes = min(1280, max(1000, cap_bytes // 100))
     body_bytes = min(2**18, max(cap_bytes // 400, 700 + 160 * group_count + node_count // 3))
     chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
     stage_count = len(fan_ins) + 1

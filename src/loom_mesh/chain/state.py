@@ -85,6 +85,7 @@ class ChainState(Record, frozen=True, dict=True):
     attendance_epoch: int  # Epoch of the latest heartbeats on the chain.
     assignments: tuple[Assignment, ...]  # Epochs `epoch + 1` to `epoch + pipeline_depth`.
     next_leader: int  # Leader of the first epoch without an assignment; it collects operations now.
+    failed_leaders: tuple[int, ...]  # The latest leaders whose views timed out. They do not lead view 0.
     recent: tuple[MergedEpoch, ...]
     merged_contributors: tuple[bytes, ...]  # By slice of this epoch's delta, a bitmap of groups.
     incomplete_streak: int  # Consecutive blocks that lack some group's update.

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.assignment import draw_assignment, draw_era, is_era_over
+from loom_mesh.chain.assignment import draw_assignment, draw_era, is_era_over, list_failed_leaders
 from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.genesis import Genesis
@@ -65,6 +65,7 @@ class ChainRules:
             attendance_epoch=0,
             assignments=(),
             next_leader=-1,
+            failed_leaders=(),
             recent=(),
             merged_contributors=(b"",) * genesis.plan.group_count,
             incomplete_streak=0,
@@ -121,6 +122,7 @@ class ChainRules:
             block_hash=hash_block(block),
             beacon=hash_values("beacon value", parent.beacon, block.beacon_signature),
             assignments=parent.assignments[1:],
+            failed_leaders=list_failed_leaders(parent, block.view),
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
             merged_contributors=tuple(item.contributors if item else b"" for item in entry.manifest),
             incomplete_streak=0 if all(commitments) else parent.incomplete_streak + 1,

@@ -16,6 +16,8 @@ from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Reques
 
 BULK_CAP_SHARE = 0.86  # Transfers stop at this share of the traffic cap; the rest is reserved for votes.
 FRAMING = 1.1
+OFFER_LEAD_HOPS = 1.5  # An offer leaves this long before the uplink runs idle.
+MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
 MAX_UNSOLICITED_REQUESTS = 2  # Per item.
 MIN_SOURCE_SPEED = 0.4  # Share of the typical uplink below which a source is replaced, and a node makes no offers.
 DISTRUST_EPOCHS = 32
@@ -158,12 +160,16 @@ class Distributor:
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK)
         return used + FRAMING * (size + reserved) <= BULK_CAP_SHARE * context.plan.traffic_cap_bytes
 
+    def _count_backlog_hops(self) -> float:
+        transport = self._context.transport
+        seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
+        return seconds / self._context.timing.hop_seconds
+
     def _send_offers(self) -> None:
-        context, transport, hop_seconds = self._context, self._context.transport, self._context.timing.hop_seconds
+        context, hop_seconds = self._context, self._context.timing.hop_seconds
         while self._pending_offers:
             now = context.clock.time()
-            backlog_seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
-            delay = max(backlog_seconds - 1.5 * hop_seconds, self._next_offer_time - now)
+            delay = max((self._count_backlog_hops() - OFFER_LEAD_HOPS) * hop_seconds, self._next_offer_time - now)
             rank, item, receiver = self._pending_offers[0]
             upload = self._uploads[item]
             if delay < hop_seconds / 16 and not self._fits_budget(item, upload.size):
@@ -177,7 +183,7 @@ class Distributor:
             upload.offered[receiver] = Priority.BULK
             context.send_message([receiver], Offer(item))
             if rank == 0:  # Backup offers are mostly ignored, so only a primary one is worth waiting for.
-                self._open_offer, self._next_offer_time = (item, receiver), now + 1.5 * hop_seconds
+                self._open_offer, self._next_offer_time = (item, receiver), now + OFFER_LEAD_HOPS * hop_seconds
 
     def _serve_request(self, receiver: int, item: ItemId) -> None:
         upload = self._uploads.get(item)
@@ -185,12 +191,17 @@ class Distributor:
             upload is None
             or receiver in upload.served
             or (receiver not in upload.offered and len(upload.served - set(upload.offered)) >= MAX_UNSOLICITED_REQUESTS)
-            or not self._fits_budget(item, upload.size)
         ):
             self._context.send_message([receiver], Cancellation(item))
             return
-        upload.served.add(receiver)
         priority = upload.offered.get(receiver, Priority.BULK)
+        is_busy = priority == Priority.BULK and self._count_backlog_hops() > MAX_BACKLOG_HOPS
+        if is_busy or not self._fits_budget(item, upload.size):
+            self._context.send_message([receiver], Cancellation(item))
+            if upload.offered.pop(receiver, None) is not None:
+                self.queue_offers(item, [[receiver]])
+            return
+        upload.served.add(receiver)
         self._context.send_message([receiver], upload.message, priority, tag=(item, receiver))
         self.payload_bytes += _count_payload_bytes(upload.message)
         if self._open_offer == (item, receiver):
