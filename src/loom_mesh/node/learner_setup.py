@@ -1,0 +1,23 @@
+"""Builds the learner of a run on this machine."""
+
+from threadpoolctl import threadpool_limits
+
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.planner import create_sketch_layout
+from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.learning.self_test import run_self_test
+
+
+def create_learner(
+    genesis: Genesis, data_location: str | None = None, device: str = "auto", thread_count: int | None = None
+) -> SketchLearner:
+    """Raise ValueError if the device fails the self-test or the data differs. `thread_count` limits the process."""
+    config = genesis.config
+    dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
+    backend = select_backend(device)
+    if thread_count is not None:
+        threadpool_limits(thread_count)
+    run_self_test(backend)
+    return SketchLearner(config.model, config.training, create_sketch_layout(config, genesis.plan), dataset, backend)
