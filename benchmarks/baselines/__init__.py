@@ -1,0 +1,1 @@
+"""Reference training runs that the mesh is compared with; see docs/baselines.md."""

@@ -1,0 +1,91 @@
+"""Simulated time: measured seconds per training step, plus uploaded bytes over the uplink rate.
+
+Latency, stragglers, packet loss, download limits and the time to compress are all taken as zero.
+"""
+
+import bisect
+import csv
+import math
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from benchmarks.baselines.compression import TOP_K_BLOCK_SIZE, compute_dense_bytes, compute_top_k_bytes
+
+UPLINK_BYTES_PER_SECOND = 15_400 / 8
+PACKET_OVERHEAD = 1500 / 1472  # IPv4 and UDP headers on full packets.
+# One training step of the default model on one core; measure_step_time.py prints both values.
+SECONDS_PER_STEP = 0.003
+SECONDS_PER_SEQUENCE = 0.005
+HIVEMIND_TRAFFIC_PATH = Path(__file__).parent / "results" / "hivemind_traffic.csv"
+
+
+class Schedule(NamedTuple):
+    local_step_count: int
+    upload_bytes: int  # Per peer and round. Every method receives as much as it sends.
+    overlap: bool
+    step_seconds: float
+
+    def compute_elapsed_seconds(self, round_count):
+        """Return the time at which every peer holds the result of the first `round_count` rounds."""
+        phase_seconds = (self.local_step_count * self.step_seconds, self.upload_bytes / UPLINK_BYTES_PER_SECOND)
+        return sum(phase_seconds) + (round_count - 1) * (max if self.overlap else sum)(phase_seconds)
+
+
+def compute_step_seconds(sequence_count):
+    return SECONDS_PER_STEP + SECONDS_PER_SEQUENCE * sequence_count
+
+
+def resolve_density(settings, parameter_count):
+    """Replace a density of 0 by the largest at which an upload takes no longer than an overlapped round."""
+    if settings.density or settings.method not in ("sparseloco", "choco", "choco_local"):
+        return settings
+    counts = range(2, TOP_K_BLOCK_SIZE // 2)
+    candidates = [msgspec.structs.replace(settings, density=count / TOP_K_BLOCK_SIZE) for count in counts]
+    byte_limit = UPLINK_BYTES_PER_SECOND * settings.duration_seconds / (settings.round_count + 1)
+    index = bisect.bisect(candidates, byte_limit, key=lambda each: compute_upload_bytes(each, parameter_count))
+    return candidates[max(0, index - 1)]
+
+
+def create_schedule(settings, parameter_count, sequence_length):
+    """Choose the largest local step count that `settings.token_count` and `settings.duration_seconds` allow."""
+    upload_bytes = round(compute_upload_bytes(settings, parameter_count))
+    link_seconds, step_seconds = upload_bytes / UPLINK_BYTES_PER_SECOND, compute_step_seconds(settings.sequence_count)
+    duration_seconds, round_count = settings.duration_seconds or math.inf, settings.round_count
+    if settings.overlap:
+        compute_seconds = min(
+            (duration_seconds - link_seconds) / round_count, duration_seconds - round_count * link_seconds
+        )
+    else:
+        compute_seconds = duration_seconds / round_count - link_seconds
+    token_limit = (settings.token_count or math.inf) / (round_count * settings.sequence_count * sequence_length)
+    local_step_count = int(min(compute_seconds / step_seconds, token_limit))
+    if local_step_count < 1:
+        raise ValueError(f"{duration_seconds=} leaves no time to train with {round_count=} and {link_seconds=:.1f}")
+    return Schedule(local_step_count, upload_bytes, settings.overlap, step_seconds)
+
+
+def compute_upload_bytes(settings, parameter_count):
+    peer_count = settings.peer_count
+    match settings.method:
+        case "single":
+            return 0
+        case "diloco":  # Reduce-scatter and all-gather.
+            return PACKET_OVERHEAD * 2 * (peer_count - 1) / peer_count * compute_dense_bytes(parameter_count, settings)
+        case "sparseloco":  # Sparse messages do not add in transit, so each goes to every other peer.
+            return PACKET_OVERHEAD * (peer_count - 1) * compute_top_k_bytes(parameter_count, settings)
+        case "choco" | "choco_local":  # A ring.
+            return PACKET_OVERHEAD * min(2, peer_count - 1) * compute_top_k_bytes(parameter_count, settings)
+        case "powersgd" | "powersgd_gradients":
+            return interpolate_hivemind_bytes(peer_count, settings.rank)
+
+
+def interpolate_hivemind_bytes(peer_count, rank):
+    with HIVEMIND_TRAFFIC_PATH.open() as file:
+        rows = [row for row in csv.DictReader(file) if int(row["peer_count"]) == peer_count]
+    ranks, upload_bytes = ([int(row[column]) for row in rows] for column in ("rank", "upload_bytes"))
+    if not rows or not ranks[0] <= rank <= ranks[-1]:
+        raise ValueError(f"{HIVEMIND_TRAFFIC_PATH} does not cover {peer_count=} and {rank=}")
+    return np.interp(rank, ranks, upload_bytes)

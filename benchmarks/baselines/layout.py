@@ -1,0 +1,24 @@
+"""The position of each weight in a flat vector: matrices first, then the normalization gains."""
+
+import math
+
+import numpy as np
+
+
+class Layout:
+    def __init__(self, shapes):
+        matrix_shapes = {name: shape for name, shape in shapes.items() if len(shape) == 2 and min(shape) > 1}
+        self._shapes = matrix_shapes | shapes
+        self._offsets = np.cumsum([math.prod(shape) for shape in self._shapes.values()])
+        self.matrix_shapes = list(matrix_shapes.values())
+        self.matrix_parameter_count = int(self._offsets[len(matrix_shapes) - 1])
+        self.parameter_count = int(self._offsets[-1])
+
+    def create_views(self, vector):
+        parts = np.split(vector, self._offsets[:-1])
+        return {name: part.reshape(shape) for (name, shape), part in zip(self._shapes.items(), parts, strict=True)}
+
+    def split_vector(self, vector):
+        """Return a view of each matrix, followed by one view of all gains."""
+        matrices = list(self.create_views(vector).values())[: len(self.matrix_shapes)]
+        return [*matrices, vector[self.matrix_parameter_count :]]
