@@ -9,7 +9,7 @@ from loom_mesh.exact.interface import Backend
 
 DEVICES = ("auto", "cpu", "numpy", "cuda")
 _BACKEND_CLASSES = {
-    "cpu": ("loom_mesh.exact.numpy_backend", "NumpyBackend"),
+    "cpu": ("loom_mesh.exact.cpu.backend", "CpuBackend"),
     "numpy": ("loom_mesh.exact.numpy_backend", "NumpyBackend"),
     "cuda": ("loom_mesh.exact.cuda.backend", "CudaBackend"),
 }

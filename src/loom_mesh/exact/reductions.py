@@ -4,8 +4,6 @@ Each slice along the reduction axis is rounded to integer multiples of one power
 enough to hold every partial sum of such values, so only the final result is rounded.
 """
 
-from typing import cast
-
 import numpy as np
 
 from loom_mesh.exact.formulas import OPERAND_BITS, ROUNDING_OFFSET, SUM_BITS, compute_step
@@ -26,7 +24,7 @@ def quantize_axis(values: FloatArray, axis: int, bits: int) -> FloatArray:
 
 def sum_axis(values: FloatArray, axis: int) -> FloatArray:
     """Return the sum along `axis` of `values` quantized to SUM_BITS. The result keeps `axis`, with length 1."""
-    return quantize_axis(values, axis, SUM_BITS).sum(axis, np.float64, keepdims=True).astype(np.float32)
+    return np.asarray(quantize_axis(values, axis, SUM_BITS).sum(axis, np.float64, keepdims=True), np.float32)
 
 
 def multiply_matrices(
@@ -37,9 +35,9 @@ def multiply_matrices(
     sum_bound = length << (left_bits + right_bits - 2)
     if sum_bound > 2**53:
         raise ValueError(f"a reduction of {length=} with {left_bits=} and {right_bits=} is not exact in float64")
-    accumulator = np.float32 if sum_bound <= 2**24 else np.float64
+    accumulator: type[np.floating] = np.float32 if sum_bound <= 2**24 else np.float64
     left_operand = quantize_axis(left, -1, left_bits).astype(accumulator, copy=False)
     right_operand = quantize_axis(right, -2, right_bits).astype(accumulator, copy=False)
-    product = (left_operand @ right_operand).astype(np.float32, copy=False)
+    product: FloatArray = (left_operand @ right_operand).astype(np.float32, copy=False)
     product += 0.0  # BLAS libraries disagree on the sign of a zero sum.
-    return cast(FloatArray, product)
+    return product

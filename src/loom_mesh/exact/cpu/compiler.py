@@ -1,0 +1,68 @@
+"""Compilation settings of the CPU kernels. fastmath stays off: it would permit FMA contraction and reassociation."""
+
+import hashlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+from numba import types
+from numba.core.codegen import get_host_cpu_features
+from numba.extending import register_jitable
+
+from loom_mesh.exact import formulas
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+# Parameter types of kernels. All arrays are C-contiguous.
+INPUT = types.Array(types.float32, 2, "C", readonly=True)
+OUTPUT = types.Array(types.float32, 2, "C")
+WIDE_OUTPUT = types.Array(types.float64, 2, "C")
+INDICES = types.Array(types.int64, 1, "C", readonly=True)
+INTEGER, FLOAT, BOOLEAN = types.int64, types.float32, types.boolean
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}
+
+
+def _read_target_features() -> frozenset[str]:
+    """Return the instruction set extensions that numba compiles for, which NUMBA_CPU_FEATURES can restrict."""
+    override = vars(numba.config)["CPU_FEATURES"]
+    features = get_host_cpu_features() if override is None else override
+    return frozenset(feature[1:] for feature in features.split(",") if feature.startswith("+"))
+
+
+def _compute_cache_key() -> str:
+    sources = [Path(formulas.__file__), *sorted(Path(__file__).parent.glob("*.py"))]
+    content = b"".join(map(Path.read_bytes, sources)) + ",".join(sorted(TARGET_FEATURES)).encode()
+    return hashlib.sha256(content).hexdigest()[:12]
+
+
+TARGET_FEATURES = _read_target_features()
+_CACHE_KEY = _compute_cache_key()
+
+
+def compile_kernel(*parameter_types: Any) -> Callable[[Function], Function]:
+    """Compile an entry point, or load it from the disk cache. It releases the GIL and checks no bounds."""
+
+    def compile_function(function: Function) -> Function:
+        # numba names cache files after __qualname__, and does not notice changes to callees in other files.
+        function.__qualname__ += f"_{_CACHE_KEY}"
+        kernel: Any = numba.njit(nogil=True, **_OPTIONS)(function)
+        try:
+            kernel.enable_caching()
+            kernel.compile(parameter_types)
+        except (OSError, RuntimeError):  # No cache directory is writable, or the disk is full.
+            kernel.compile(parameter_types)
+        kernel.disable_compile()
+        return cast(Function, kernel)
+
+    return compile_function
+
+
+def compile_inline(function: Function) -> Function:
+    """Make `function` callable from kernels, inlined at each call."""
+    return register_jitable(forceinline=True, **_OPTIONS)(function)
+
+
+def compile_subroutine(function: Function) -> Function:
+    """Make `function` callable from kernels."""
+    return register_jitable(**_OPTIONS)(function)
