@@ -73,7 +73,7 @@ def _select_fan_ins(node_count: int, cap_bytes: int, mesh: MeshConfig) -> tuple[
     for group_count in range(min(MAX_DEFAULT_GROUP_COUNT, cap_bytes // CAP_BYTES_PER_GROUP, node_count), 1, -1):
         size = node_count // group_count
         spare_count = size - compute_threshold(node_count, math.ceil(node_count / group_count), mesh)
-        failure = compute_tail_probability(node_count, int(SILENT_FRACTION * node_count), size, spare_count + 1)
+        failure = compute_tail_probability(node_count, max(1, int(SILENT_FRACTION * node_count)), size, spare_count + 1)
         if 1 - failure >= MIN_ATTESTATION_PROBABILITY and (fan_ins := factor_group_count(group_count, mesh.max_fan_in)):
             return fan_ins
     return (1,)

@@ -23,10 +23,12 @@ from loom_mesh.gossip.parts import StageResult, get_part_size, verify_part
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.messages import Contribution, ItemId, Part, SignedBody
 
-# Waits, as shares of the epoch latency, from the arrival of the first of a stage's outputs.
+# Shares of the epoch latency. Unsolicited requests start this long after a stage's first output has arrived...
 PURSUIT_DELAY = 0.3
-INPUT_DEADLINE = 0.75
-DELTA_DEADLINE = 1.0
+LATE_PURSUIT_DELAY = 0.1  # ...or, if that was earlier, this long after the previous epoch was finalized.
+# From the start of those requests:
+INPUT_DEADLINE = 0.5
+DELTA_DEADLINE = 0.75
 
 
 class ExchangeHost(Protocol):
@@ -69,6 +71,12 @@ class Exchange:
         self._timers.close()
         for aggregation in self._aggregations:
             aggregation.close()
+
+    def start_deadlines(self) -> None:
+        """The previous epoch is finalized. Until now it had priority on all links, so nothing could be overdue."""
+        for stage, items in enumerate(self._inputs):
+            if any(item in self.parts for item in items):
+                self._schedule_deadlines(stage, LATE_PURSUIT_DELAY)
 
     def list_delta_parts(self) -> list[Part | None]:
         return [self.parts.get(item) for item in self._inputs[-1]]
@@ -214,18 +222,24 @@ class Exchange:
         if item not in self._inputs[stage]:
             return
         self._restart_idle_timer(2)
-        pursue = functools.partial(self._pursue_items, self._inputs[stage])
-        self._timers.schedule(("pursuit", stage), PURSUIT_DELAY * self._context.timing.latency_seconds, pursue)
+        self._schedule_deadlines(stage, PURSUIT_DELAY)
+        if stage == self._last_stage:
+            self._host.handle_delta_progress(self._epoch)
+
+    def _schedule_deadlines(self, stage: int, pursuit_delay: float) -> None:
         missing = [item.group for item in self._inputs[stage] if item not in self.parts]
-        if stage < self._last_stage:
-            delay = self._get_deadline(INPUT_DEADLINE) if missing else 0
-            self._timers.schedule(("merge", stage), delay, functools.partial(self._merge_outputs, stage))
-            return
-        # A group whose sketch reached no other group is unlikely to attest a slice.
-        masks = [decode_mask(held.statement.contributors) for held in self.list_delta_parts() if held]
-        is_waiting = any(mask >> group & 1 for mask in masks for group in missing)
-        self._timers.schedule("ready", self._get_deadline(DELTA_DEADLINE) if is_waiting else 0, self._end_wait)
-        self._host.handle_delta_progress(self._epoch)
+        if stage == self._last_stage:
+            # A group whose sketch reached no other group is unlikely to attest a slice.
+            masks = [decode_mask(held.statement.contributors) for held in self.list_delta_parts() if held]
+            missing = [group for group in missing if any(mask >> group & 1 for mask in masks)]
+        proceed = self._end_wait if stage == self._last_stage else functools.partial(self._merge_outputs, stage)
+        if not missing:
+            self._timers.schedule(("deadline", stage), 0, proceed)
+        elif self._epoch == self._context.state.epoch + 1:
+            pursue = functools.partial(self._pursue_items, self._inputs[stage])
+            self._timers.schedule(("pursuit", stage), pursuit_delay * self._context.timing.latency_seconds, pursue)
+            share = DELTA_DEADLINE if stage == self._last_stage else INPUT_DEADLINE
+            self._timers.schedule(("deadline", stage), self._get_deadline(pursuit_delay + share), proceed)
 
     def _pursue_items(self, items: Sequence[ItemId]) -> None:
         for item in items:

@@ -408,6 +408,8 @@ class NodeCore:
             self._early_messages.clear()
             self._apply_stored_entry()
             return
+        if session:
+            session.exchange.start_deadlines()
         if self.ledger.is_caught_up:
             self._enable_signing()
         self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self)
