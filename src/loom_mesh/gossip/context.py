@@ -72,6 +72,8 @@ class NodeContext:
                 self.transport.send_message(peer, payload, priority, tag=tag, introduce=self.node_id is None)
 
     def send_to_peer(
-        self, peer: Peer, message: Message, priority: Priority = Priority.CONTROL, introduce: bool = False
+        self, peer: Peer, message: Message, priority: Priority = Priority.CONTROL, tag: Hashable = None
     ) -> None:
-        self.transport.send_message(peer, msgspec.msgpack.encode(message), priority, introduce=introduce)
+        self.transport.send_message(
+            peer, msgspec.msgpack.encode(message), priority, tag=tag, introduce=self.node_id is None
+        )

@@ -14,8 +14,10 @@ from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
 
-BULK_CAP_SHARE = 0.86  # Transfers stop at this share of the traffic cap; the rest is reserved for votes.
-FRAMING = 1.1
+# Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
+BULK_CAP_SHARE = 0.84
+PREFETCH_CAP_SHARE = 0.78  # For an epoch whose predecessor is not final yet.
+FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.5  # An offer leaves this long before the uplink runs idle.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
 MAX_UNSOLICITED_REQUESTS = 2  # Per item.
@@ -92,6 +94,9 @@ class Distributor:
             download.holders = [node for node in holders if context.is_reachable(node) and node != context.node_id]
             self._request_item(item)
 
+    def is_receiving(self, item: ItemId) -> bool:
+        return item in self._downloads and self._get_progress(self._downloads[item]) > 0
+
     def cancel_download(self, item: ItemId) -> None:
         download = self._downloads.pop(item, None)
         self._timers.cancel(item)
@@ -158,7 +163,8 @@ class Distributor:
             elif other.epoch <= next_epoch:
                 reserved += download.size
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK)
-        return used + FRAMING * (size + reserved) <= BULK_CAP_SHARE * context.plan.traffic_cap_bytes
+        share = PREFETCH_CAP_SHARE if item.epoch > next_epoch else BULK_CAP_SHARE
+        return used + FRAMING * (size + reserved) <= share * context.plan.traffic_cap_bytes
 
     def _count_backlog_hops(self) -> float:
         transport = self._context.transport

@@ -86,6 +86,13 @@ class Exchange:
         items = select_members(slice_mask, self._inputs[-1])
         self._timers.schedule("delta", delay, functools.partial(self._pursue_items, items))
 
+    def abandon_delta(self) -> bool:
+        """Stop downloading the delta, unless a slice is under way. Return whether it has stopped."""
+        if any(map(self._distributor.is_receiving, self._inputs[-1])):
+            return False
+        self._close_stages(self._last_stage + 1)
+        return True
+
     def submit_result(self, stage: int, result: StageResult) -> None:
         self._results[stage] = result
         self._restart_idle_timer(1.5)

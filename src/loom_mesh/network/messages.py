@@ -100,6 +100,7 @@ class PollReply(Record, frozen=True, tag=10):
 
 class BlobRequest(Record, frozen=True, tag=11):
     digest: Digest
+    is_cancelled: bool = False
 
 
 class BlobReply(Record, frozen=True, tag=12):

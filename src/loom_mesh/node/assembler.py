@@ -183,7 +183,11 @@ class BlockAssembler:
         self.continue_assembly()
 
     def _allow_fetching(self) -> None:
-        if self._target and self._target.is_certified:
+        if not (self._target and self._target.is_certified):
+            return
+        if self._session and not self._session.exchange.abandon_delta():
+            self._timers.schedule("fetch", 4 * self._context.timing.hop_seconds, self._allow_fetching)
+        else:
             self._target.may_fetch = True
             self.continue_assembly()
 

@@ -73,13 +73,15 @@ class BlobFetcher:
         fetch.peer = self._select_peer()
         if fetch.peer:
             self._context.transport.expect_bytes(fetch.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
-            self._context.send_to_peer(fetch.peer, BlobRequest(digest), introduce=self._context.node_id is None)
+            self._context.send_to_peer(fetch.peer, BlobRequest(digest))
         self._await_reply(digest, None, MAX_TIMEOUT_EXTENSIONS)
 
     def _await_reply(self, digest: bytes, previous_progress: int | None, extension_count: int) -> None:
         peer = self._fetches[digest].peer
         progress = self._context.transport.get_inbound_progress(peer.transport_key) if peer else 0
         if progress == previous_progress or extension_count == 0:
+            if peer:
+                self._context.send_to_peer(peer, BlobRequest(digest, is_cancelled=True))
             self._send_request(digest)
         else:
             check = functools.partial(self._await_reply, digest, progress, extension_count - 1)

@@ -62,7 +62,7 @@ class Ledger:
             self._polled_keys = dict.fromkeys([*self._polled_keys, peer.transport_key][-64:])
             context.transport.expect_bytes(peer.transport_key, 2 * context.plan.chunk_bytes + context.plan.body_bytes)
             poll = Poll(self._nonce, self.state.epoch, view, has_proposal, lock_view)
-            context.send_to_peer(peer, poll, introduce=context.node_id is None)
+            context.send_to_peer(peer, poll)
         self._count_confirmations()
 
     def append_entry(self, entry: LedgerEntry) -> None:

@@ -57,7 +57,9 @@ class SyncServer:
         self._send_reply(peer, PollReply(poll.nonce, latest_epoch, tuple(entries)), size)
 
     def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
-        if self._can_reply(peer):
+        if request.is_cancelled:
+            self._context.transport.cancel_messages((peer.transport_key, request.digest))
+        elif self._can_reply(peer):
             blob = self._archive.store.read_blob(request.digest) if self._can_serve(0) else None
             blob = blob if blob and self._can_serve(len(blob)) else None
             self._send_reply(peer, BlobReply(request.digest, blob), len(blob or b""))
@@ -67,7 +69,8 @@ class SyncServer:
         if not data_bytes:
             size = compute_wire_bytes(len(msgspec.msgpack.encode(message)), self._context.plan.datagram_bytes)
             self._short_reply_bytes[peer.transport_key] += size
-        self._context.send_to_peer(peer, message, Priority.BULK if data_bytes else Priority.CONTROL)
+        tag = (peer.transport_key, message.digest) if isinstance(message, BlobReply) else None
+        self._context.send_to_peer(peer, message, Priority.BULK if data_bytes else Priority.CONTROL, tag)
 
     def _can_reply(self, peer: Peer) -> bool:
         if self._context.clock.time() >= self._window_end:
