@@ -18,7 +18,7 @@ DATAGRAM_OVERHEAD_BYTES = 56
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
 SKETCH_SHARE = 0.42
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
-PAYLOAD_HEADROOM = 2.7
+PAYLOAD_HEADROOM = 3.0
 MIN_SLICE_BYTES = 256
 
 

@@ -15,8 +15,8 @@ from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
 
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
-BULK_CAP_SHARE = 0.84
-PREFETCH_CAP_SHARE = 0.78  # For an epoch whose predecessor is not final yet.
+BULK_CAP_SHARE = 0.82
+PREFETCH_CAP_SHARE = 0.76  # For an epoch whose predecessor is not final yet.
 FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.5  # An offer leaves this long before the uplink runs idle.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
