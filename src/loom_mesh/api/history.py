@@ -1,11 +1,12 @@
 """Rebuilds old checkpoints and samples the loss curve, on one thread that starts with the first request."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.node.status import NodeStatus
 from loom_mesh.storage.archive import Archive
@@ -32,7 +33,9 @@ class NodeView(Protocol):
 
 
 class ValidatingLearner(Learner, Protocol):
-    def compute_validation_loss(self, checkpoint: Checkpoint, sequence_count: int) -> float: ...
+    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, FloatArray]: ...
+
+    def compute_validation_loss(self, weights: Mapping[str, FloatArray], sequence_count: int) -> float: ...
 
 
 class History:
@@ -115,9 +118,9 @@ class LossCurve:
             for epoch in self._list_missing_epochs():
                 if asyncio.get_running_loop().time() > self._deadline:
                     break
-                checkpoint = (await self._history.load_tip(epoch)).checkpoint
+                weights = self._learner.get_weights((await self._history.load_tip(epoch)).checkpoint)
                 compute_loss = self._learner.compute_validation_loss
-                self._record_loss(epoch, await self._history.run_job(compute_loss, checkpoint, self._sequence_count))
+                self._record_loss(epoch, await self._history.run_job(compute_loss, weights, self._sequence_count))
             self._error = None
         except (ValueError, OSError) as error:  # History that is not back-filled yet, or an unreachable data mirror.
             self._error = str(error)

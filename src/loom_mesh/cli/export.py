@@ -2,13 +2,12 @@
 
 import argparse
 
-from msgspec.structs import replace
-
+from loom_mesh.api.client import MeshClient
+from loom_mesh.api.http_client import is_url
 from loom_mesh.audit.ledger import load_verified_tip
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_source, select_epoch
-from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.export import export_model
 from loom_mesh.node.learner_setup import create_learner
 
@@ -23,17 +22,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     with open_source(arguments.source, arguments.run_id) as source:
         genesis, epoch = source.rules.genesis, select_epoch(source, arguments.epoch)
-        # Applying deltas reads no training data, so this learner gets the built-in dataset.
-        learner = create_learner(
-            replace(genesis, config=replace(genesis.config, data=DataConfig())), None, arguments.device
-        )
-        tip = load_verified_tip(source, learner, epoch, create_progress_bar)
+        if is_url(arguments.source) and epoch > 0:  # A download needs no training data, unlike applying the deltas.
+            client = MeshClient(arguments.source, genesis.run_id.hex())
+            weights, checkpoint_hash = client.fetch_weights(epoch), client.fetch_checkpoint(epoch).hash
+        else:
+            learner = create_learner(genesis, arguments.training_data, arguments.device)
+            tip = load_verified_tip(source, learner, epoch, create_progress_bar)
+            weights, checkpoint_hash = learner.get_weights(tip.checkpoint), tip.state.block_hash.hex()
     config = genesis.config
-    export_model(tip.checkpoint.weights, config.model, config.data, arguments.output_directory, arguments.training_data)
+    export_model(weights, config.model, config.data, arguments.output_directory, arguments.training_data)
     print_fields(
         [
             ("Run id", genesis.run_id.hex()),
-            ("Checkpoint", f"epoch {epoch}, hash {tip.state.block_hash.hex()}"),
+            ("Checkpoint", f"epoch {epoch}, hash {checkpoint_hash}"),
             ("Model", arguments.output_directory),
         ]
     )

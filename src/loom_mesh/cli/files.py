@@ -40,10 +40,22 @@ def parse_file(path: Path, parse_text: Callable[[str], object], format_name: str
 
 
 def convert_document(document: object, value_type: type[Value], path: Path) -> Value:
+    _check_version(document, value_type, path)
     try:
         return msgspec.convert(document, value_type, str_keys=True)
     except msgspec.ValidationError as error:
         raise ValueError(f"{path}: {_describe_error(error, document, value_type)}") from None
+
+
+def _check_version(document: object, value_type: type, path: Path) -> None:
+    """Report another format version as such, before any of its unknown fields."""
+    if isinstance(document, dict) and (version := document.get("version")) is not None:
+        for schema in _find_field_types(value_type, "version"):
+            if isinstance(schema, msgspec.inspect.LiteralType) and version not in schema.values:
+                raise ValueError(
+                    f"{path}: {version=} is invalid: expected {schema.values[-1]}; "
+                    "install the release of loom-mesh that wrote this file"
+                )
 
 
 def _describe_error(error: msgspec.ValidationError, document: Any, value_type: type) -> str:
@@ -63,8 +75,6 @@ def _describe_error(error: msgspec.ValidationError, document: Any, value_type: t
     for field_type in _find_field_types(value_type, field_path):
         if isinstance(field_type, msgspec.inspect.LiteralType):
             reason = "expected " + " or ".join(map(repr, field_type.values))
-    if field_path.endswith("version"):
-        reason += "; install the release of loom-mesh that the run's operator uses"
     return f"{field_path}={reprlib.repr(document)} is invalid: {reason[0].lower()}{reason[1:]}"
 
 

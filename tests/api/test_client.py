@@ -1,0 +1,55 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.api.client import MeshClient, RemoteArchive
+from loom_mesh.api.http_client import ApiError
+from loom_mesh.chain.transition import ChainError
+
+
+def test_client_returns_verified_weights_and_credits(stored_chain, start_api):
+    client = MeshClient(start_api(stored_chain), stored_chain.run_id)
+    np.testing.assert_equal(client.fetch_weights(3), stored_chain.learner.get_weights(stored_chain.tips[3].checkpoint))
+    stored_chain.append_epoch()
+    assert client.fetch_checkpoint().hash == stored_chain.tips[7].state.block_hash.hex()
+    assert [node.name for node in client.fetch_credits().nodes] == ["ada", "bob", "cyd", "dee"]
+
+
+def test_client_refuses_another_run_or_history(stored_chain, start_api):
+    url = start_api(stored_chain)
+    with pytest.raises(ChainError, match=f"serves run {stored_chain.run_id}"):
+        MeshClient(url, "00" * 32)
+    with pytest.raises(ChainError, match=r"epoch 2: .*expected trusted_hash"):
+        MeshClient(url, stored_chain.run_id, (2, "00" * 32))
+
+
+def test_client_refuses_an_invalid_certificate_of_an_earlier_epoch(stored_chain, start_api):
+    entry, other_entry = map(stored_chain.archive.read_entry, (2, 3))
+    certificate = replace(entry.certificate, aggregate=other_entry.certificate.aggregate)
+    stored_chain.archive.write_values({"entry/2": replace(entry, certificate=certificate)})
+    with pytest.raises(ChainError, match="epoch 2: the certificate"):
+        MeshClient(start_api(stored_chain), stored_chain.run_id).fetch_checkpoint(5)
+
+
+@pytest.mark.parametrize(
+    ("alter_weights", "error_type"),
+    [
+        (lambda data: data[:-1] + bytes([data[-1] ^ 1]), ChainError),
+        (lambda data: b"", ChainError),
+        (lambda data: data * 100, ApiError),
+    ],
+)
+def test_altered_weights_leave_no_file(create_stored_chain, start_api, tmp_path, alter_weights, error_type):
+    chain = create_stored_chain().append_epochs(1)
+    altered = alter_weights(b"".join(chain.learner.serialize_checkpoint(chain.tip.checkpoint)))
+    chain.learner.serialize_checkpoint = lambda checkpoint: [altered]
+    with pytest.raises(error_type):
+        MeshClient(start_api(chain), chain.run_id).download_weights(tmp_path / "weights.safetensors")
+    assert not list(tmp_path.glob("weights*"))
+
+
+def test_remote_blob_must_match_its_digest(create_stored_chain, start_api):
+    chain = create_stored_chain()
+    chain.archive.store.read_blob = lambda digest: b"other bytes"
+    with pytest.raises(ChainError, match=r"epoch 4: .*does not match"):
+        RemoteArchive(start_api(chain)).read_blob(4, bytes(32))

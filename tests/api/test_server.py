@@ -1,0 +1,130 @@
+import contextlib
+import http.client
+import json
+import re
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from urllib.parse import urlsplit
+
+import pytest
+
+from loom_mesh.api import http_server, server
+from loom_mesh.api.history import MAX_LOSS_POINT_COUNT, select_loss_epochs
+
+
+def send_request(url, path, method="GET"):
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=120)) as connection:
+        connection.request(method, path)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def get_json(url, path):
+    status, body = send_request(url, path)
+    assert status == 200, body
+    return json.loads(body)
+
+
+def open_socket(url):
+    return socket.create_connection(("127.0.0.1", urlsplit(url).port), timeout=120)
+
+
+def test_checkpoints_form_a_chain_from_the_run_id(stored_chain, start_api):
+    url = start_api(stored_chain)
+    checkpoints = [get_json(url, f"/v1/checkpoints/{epoch}") for epoch in range(7)]
+    hashes = [tip.state.block_hash.hex() for tip in stored_chain.tips]
+    assert [checkpoint["hash"] for checkpoint in checkpoints] == hashes
+    assert [checkpoint["parent"] for checkpoint in checkpoints] == [None, stored_chain.run_id, *hashes[1:-1]]
+    assert checkpoints[3]["certificate"]["signer_count"] == 4
+    assert get_json(url, "/v1/checkpoints/latest") == checkpoints[6]
+
+
+def test_weights_of_every_epoch_are_served_in_any_order(stored_chain, start_api):
+    url = start_api(stored_chain)
+    for epoch in (6, 2, 3, 5, 0, 4, 1):
+        expected = b"".join(stored_chain.learner.serialize_checkpoint(stored_chain.tips[epoch].checkpoint))
+        assert send_request(url, f"/v1/checkpoints/{epoch}/weights") == (200, expected)
+
+
+def test_stored_entry_after_the_tip_is_not_served(stored_chain, start_api):
+    stored_chain.tips.pop()
+    url = start_api(stored_chain)
+    for path in ("/v1/checkpoints/6", "/v1/checkpoints/6/weights"):
+        status, body = send_request(url, path)
+        assert (status, b"finalized_epoch=5" in body) == (404, True)
+
+
+def test_missing_delta_is_reported_with_its_epoch(stored_chain, start_api):
+    stored_chain.archive.store.delete_blobs([stored_chain.archive.read_entry(2).manifest[0].digest])
+    status, body = send_request(start_api(stored_chain), "/v1/checkpoints/3/weights")
+    assert (status, json.loads(body)["error"][:8]) == (503, "epoch 2:")
+
+
+def test_invalid_requests_get_client_errors(create_stored_chain, start_api):
+    url = start_api(create_stored_chain())
+    expected_statuses = {
+        ("GET", "/v1/checkpoints/-1"): 400,
+        ("GET", "/v1/checkpoints/" + "9" * 5000): 400,
+        ("GET", "/v1/blobs/xyz"): 400,
+        ("GET", "/v1/blobs/" + "0" * 64): 404,
+        ("GET", "/../server.py"): 404,
+        ("GET", "*"): 404,
+        ("POST", "/v1/status"): 405,
+        ("HEAD", "/?query"): 200,
+    }
+    assert {
+        (method, path): send_request(url, path, method)[0] for method, path in expected_statuses
+    } == expected_statuses
+    for request, expected in ((b"\x00\xff\r\n\r\n", b"400"), (b"a" * (http_server.MAX_REQUEST_BYTES + 1), b"431")):
+        with open_socket(url) as connection:
+            connection.sendall(request)
+            assert connection.recv(12) == b"HTTP/1.1 " + expected
+
+
+def test_connections_are_bounded(create_stored_chain, start_api, monkeypatch):
+    monkeypatch.setattr(http_server, "MAX_CONNECTION_COUNT", 2)
+    url = start_api(create_stored_chain())
+    with open_socket(url) as first, open_socket(url), open_socket(url) as excess:
+        assert excess.recv(1) == b""
+        first.sendall(b"GET /v1/status HTTP/1.0\r\n\r\n")
+        assert first.recv(12) == b"HTTP/1.1 200"
+
+
+def test_idle_connection_times_out(create_stored_chain, start_api, monkeypatch):
+    monkeypatch.setattr(http_server, "REQUEST_TIMEOUT_SECONDS", 0.01)
+    with open_socket(start_api(create_stored_chain())) as connection:
+        assert connection.recv(12) == b"HTTP/1.1 408"
+
+
+def test_blocked_rebuild_bounds_its_queue_and_leaves_other_routes_working(stored_chain, start_api, monkeypatch):
+    can_continue, advance_tip = threading.Event(), stored_chain.archive.advance_tip
+    monkeypatch.setattr(
+        stored_chain.archive, "advance_tip", lambda *args: can_continue.wait(120) and advance_tip(*args)
+    )
+    monkeypatch.setattr(server, "MAX_WEIGHT_REQUEST_COUNT", 3)
+    url = start_api(stored_chain)
+    with ThreadPoolExecutor(4) as executor:
+        responses = as_completed([executor.submit(send_request, url, "/v1/checkpoints/1/weights") for _ in range(4)])
+        assert next(responses).result()[0] == 429
+        assert get_json(url, "/v1/status")["finalized_epoch"] == get_json(url, "/v1/credits")["epoch"] == 6
+        can_continue.set()
+        assert [response.result()[0] for response in responses] == [200] * 3
+
+
+def test_metrics_are_in_the_prometheus_format(stored_chain, start_api):
+    text = send_request(start_api(stored_chain), "/metrics")[1].decode()
+    assert re.fullmatch(r'(# HELP (\w+) .+\n# TYPE \2 (gauge|counter)\n(\2(\{\w+="\w+"\})? [\d.e-]+\n)+)+', text)
+    assert {"loom_finalized_epoch 6", 'loom_phase{phase="voting"} 1'} <= set(text.splitlines())
+
+
+def test_loss_points_are_bounded_and_reused():
+    for latest_epoch in range(1, 3000):
+        epochs = select_loss_epochs(latest_epoch)
+        assert min(latest_epoch, MAX_LOSS_POINT_COUNT // 2) <= len(epochs) <= MAX_LOSS_POINT_COUNT
+        assert set(epochs) <= {latest_epoch, *select_loss_epochs(latest_epoch - 1)}
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="requires IPv6")
+def test_api_listens_on_ipv6(create_stored_chain, start_api):
+    assert get_json(start_api(create_stored_chain(), "::1"), "/v1/status")["name"] == "ada"

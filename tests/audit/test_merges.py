@@ -1,0 +1,25 @@
+import pytest
+
+from loom_mesh.audit.merges import recompute_slice
+
+
+class TracingLearner:
+    def merge_slices(self, epoch, slice_index, inputs):
+        assert (epoch, slice_index) == (7, 1)
+        return b"(%s)" % b" ".join(b"%d%s" % (item.weight, item.payload) for item in inputs)
+
+
+@pytest.mark.parametrize(
+    ("fan_ins", "groups", "expected"),
+    [
+        ((3,), [2, 0, 1], b"(1a 1b 1c)"),
+        ((3,), [2], b"(1c)"),
+        ((3,), [], None),
+        ((3, 2), range(6), b"(3(1a 1c 1e) 3(1b 1d 1f))"),
+        ((3, 2), [0, 3, 4], b"(2(1a 1e) 1(1d))"),
+        ((2, 2, 2), [5], b"(1(1(1f)))"),
+    ],
+)
+def test_merges_follow_the_butterfly(fan_ins, groups, expected):
+    sketch_slices = {group: bytes([ord("a") + group]) for group in groups}
+    assert recompute_slice(TracingLearner(), fan_ins, 7, 1, sketch_slices) == expected

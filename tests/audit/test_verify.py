@@ -1,0 +1,67 @@
+import multiprocessing
+
+import msgspec
+import pytest
+
+from loom_mesh.audit.ledger import iterate_ledger
+from loom_mesh.audit.verify import Verification, replay_update, verify_chain
+from loom_mesh.chain.transition import ChainError
+
+
+@pytest.mark.parametrize(("pipeline_depth", "worker_count"), [(1, 1), (2, 1), (2, 2)])
+def test_chain_with_omitted_work_and_several_eras_verifies(create_stored_chain, pipeline_depth, worker_count):
+    chain = create_stored_chain(pipeline_depth=pipeline_depth)
+    chain.append_epoch(contributors=((), ()))
+    chain.append_epoch()
+    chain.append_epoch(contributors=((1,), ()))
+    chain.append_epochs(3)
+    result = verify_chain(chain.archive, chain.create_learner, worker_count=worker_count)
+    assert result == Verification(6, chain.tip.state.block_hash, update_count=9, slice_count=9, failures=[])
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_group", "expected_reason"),
+    [
+        ({"forged_group": 1}, 1, "does not replay"),
+        ({"forged_group": 1, "contributors": ((0, 1), ())}, 0, "is not the merge"),
+        ({"merge_slices": lambda epoch, index, inputs: inputs[0].payload}, 0, "is not the merge"),
+        ({"weights_root": bytes(32)}, None, "the weights have root"),
+    ],
+)
+def test_invalid_result_fails_despite_its_certificate(create_stored_chain, fault, expected_group, expected_reason):
+    chain = create_stored_chain().append_epochs(1)
+    chain.append_epoch(**fault)
+    chain.append_epoch()
+    failure = verify_chain(chain.archive, chain.create_learner).failures[0]
+    assert (failure.epoch, failure.group) == (2, expected_group)
+    assert expected_reason in failure.reason
+
+
+def test_verification_stops_its_workers_or_lists_every_failure(create_stored_chain):
+    chain = create_stored_chain()
+    for forged_group in (0, None, 1, None):
+        chain.append_epoch(forged_group=forged_group)
+    children = set(multiprocessing.active_children())
+    stopped = verify_chain(chain.archive, chain.create_learner, worker_count=2)
+    assert [failure[:2] for failure in stopped.failures] == [(1, 0)]
+    assert set(multiprocessing.active_children()) <= children
+    complete = verify_chain(chain.archive, chain.create_learner, stop_at_failure=False)
+    assert {(1, 0), (3, 1)} <= {failure[:2] for failure in complete.failures}
+
+
+def test_a_change_to_any_byte_of_an_entry_is_detected(create_stored_chain, monkeypatch):
+    chain = create_stored_chain().append_epochs(1)
+    encoded = msgspec.msgpack.encode(chain.archive.read_entry(1))
+    for offset in range(len(encoded)):
+        damaged = encoded[:offset] + bytes([encoded[offset] ^ 1]) + encoded[offset + 1 :]
+        monkeypatch.setattr(chain.archive.store, "read_record", {"entry/1": damaged}.get)
+        with pytest.raises(ChainError, match="epoch 1: "):
+            list(iterate_ledger(chain.archive, 1))
+
+
+@pytest.mark.parametrize("epoch", [1, 2, 4, 6])
+def test_one_update_replays_alone_and_with_its_residual(stored_chain, epoch):
+    arguments = stored_chain.archive, stored_chain.create_learner, epoch, 1
+    expected = stored_chain.archive.read_entry(epoch).manifest[1].commitment
+    assert replay_update(*arguments, include_sketch=True) == (expected, expected)
+    assert replay_update(*arguments, include_sketch=False)[1].update_key == expected.update_key

@@ -1,0 +1,73 @@
+import contextlib
+import json
+import sqlite3
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from loom_mesh.storage.disk import DATABASE_NAME
+
+
+@pytest.fixture(params=["directory", "url"])
+def source(request, stored_chain, start_api):
+    return start_api(stored_chain) if request.param == "url" else stored_chain.directory.path
+
+
+def flip_stored_bit(chain, table, content):
+    with contextlib.closing(sqlite3.connect(chain.directory.store_path / DATABASE_NAME)) as database, database:
+        ((row_id, value),) = database.execute(f"SELECT rowid, value FROM {table} WHERE instr(value, ?)", (content,))
+        damaged = value.replace(content, content[:-1] + bytes([content[-1] ^ 1]))
+        database.execute(f"UPDATE {table} SET value = ? WHERE rowid = ?", (damaged, row_id))
+
+
+def test_intact_chain_verifies_replays_and_exports(run_loom, stored_chain, source):
+    result = run_loom("verify --device numpy --workers 1", source, "--run-id", stored_chain.run_id)
+    assert (result.exit_status, "12 updates" in result.stdout) == (0, True)
+    result = run_loom("replay --device numpy --workers 1 --epoch 3 --group 1 --sketch", source)
+    assert stored_chain.archive.read_entry(3).manifest[1].commitment.sketch_hash.hex() in result.stdout
+    for epoch in (0, 3, 5):
+        run_loom(f"export --device numpy --epoch {epoch} --output-directory model{epoch}", source)
+        head = safetensors.numpy.load_file(f"model{epoch}/model.safetensors")["lm_head.weight"]
+        np.testing.assert_array_equal(head, stored_chain.tips[epoch].checkpoint.weights["head"])
+
+
+def test_verify_names_the_epoch_of_a_changed_byte(run_loom, stored_chain, source):
+    for epoch, table, content in [
+        (5, "blobs", stored_chain.archive.read_blob(5, stored_chain.archive.read_entry(5).manifest[1].digest)),
+        (3, "records", stored_chain.archive.read_entry(3).certificate.aggregate.signature),
+    ]:
+        flip_stored_bit(stored_chain, table, content)
+        result = run_loom("verify --device numpy", source)
+        assert result.exit_status == 1
+        assert f"error: epoch {epoch}: " in result.stderr
+
+
+@pytest.mark.parametrize("command", ["verify", "replay --epoch 2 --group 1"])
+def test_forged_update_fails(run_loom, create_stored_chain, command):
+    chain = create_stored_chain().append_epochs(1)
+    chain.append_epoch(forged_group=1)
+    result = run_loom(f"{command} --device numpy --workers 1", chain.directory.path)
+    assert result.exit_status == 1
+    assert "error: epoch 2: " in result.stderr and "group 1" in result.stderr
+
+
+def test_requests_outside_the_chain_are_refused(run_loom, stored_chain):
+    for command, exit_status, expected in [
+        ("verify --run-id 00", 1, f"holds run {stored_chain.run_id}"),
+        ("verify --last-epoch 7", 2, "epoch=7 is after the source's finalized_epoch=6"),
+        ("replay --group 2", 2, "group=2 must be below the run's group_count=2"),
+    ]:
+        result = run_loom(command, stored_chain.directory.path)
+        assert (result.exit_status, expected in result.stderr) == (exit_status, True), result
+
+
+def test_status_explains_a_stall_and_escapes_control_characters(run_loom, create_stored_chain, start_api):
+    chain = create_stored_chain()
+    chain.status_fields = {"name": "\x1b[2Jada", "stall_reason": "no quorum", "credit_refusals": {4: "too late"}}
+    chain.status_fields |= {"votes_held": 2, "votes_needed": 3}
+    url = start_api(chain)
+    output = run_loom("status", url).stdout
+    for expected in (r"\x1b[2Jada", "no quorum", "epoch 4: too late", "2 held, 3 needed"):
+        assert expected in output
+    assert json.loads(run_loom("status --json", url).stdout)["votes_held"] == 2

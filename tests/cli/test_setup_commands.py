@@ -1,0 +1,118 @@
+import json
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from loom_mesh.cli.main import COMMANDS
+from loom_mesh.cli.plan import compute_run_forgery_bound
+
+
+@pytest.fixture
+def initialized_run(run_loom):
+    """A genesis with ada, and a ticket for bob. No node is started."""
+    for command in (
+        "keygen --name ada --advertise 127.0.0.1:7470 --data-directory ada",
+        "keygen --name bob --data-directory bob",
+        "init run.toml ada/member.json",
+        "admit bob/member.json",
+    ):
+        assert run_loom(command).exit_status == 0
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_every_command_has_help(run_loom, command):
+    assert run_loom(f"{command} --help").stdout.startswith(f"usage: loom {command}")
+
+
+def test_status_imports_no_numerical_library():
+    code = "import sys, loom_mesh.cli.main, loom_mesh.cli.status; print({'numpy', 'numba', 'torch'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"
+
+
+def test_bom_crlf_and_blank_lines_change_nothing(run_loom):
+    Path("ré glage.toml").write_bytes(b"\xef\xbb\xbf" + Path("run.toml").read_bytes().replace(b"\n", b"\r\n\r\n"))
+    expected = run_loom("plan --node-count 16 run.toml")
+    assert "quorum 11" in expected.stdout
+    assert run_loom("plan --node-count 16", "ré glage.toml") == expected
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (b"[mesh]\nfinal_epochs = 3", "unknown field 'mesh.final_epochs'; did you mean 'final_epoch'?"),
+        (b"zzz = 3", "unknown field 'zzz'; expected one of data, mesh, model, name, training"),
+        (b"[mesh]\npipeline_depth = 3", "mesh.pipeline_depth=3 is invalid: expected `int` <= 2"),
+        (b"[model]\nwidth = '128'", "model.width='128' is invalid: expected `int`, got `str`"),
+        (b"[model]\nwidth = 100", "model: width=100 must be a multiple of twice head_count=4"),
+        (b"[data]\nsource = 'files'", "data.source='files' is invalid: expected 'directory' or 'shards'"),
+        (b"[mesh]\ntraffic_fraction = 0.001", "traffic_fraction=0.001 allows 4067"),
+        (b"\n[mesh\n", "is not valid TOML: Expected ']' at the end of a table declaration (at line 2"),
+        ("name = 'a'".encode("utf-16"), "save it as UTF-8"),
+    ],
+)
+def test_invalid_configuration_names_the_field_and_values(run_loom, content, expected):
+    Path("bad.toml").write_bytes(content)
+    result = run_loom("plan bad.toml --node-count 16")
+    assert result.exit_status == 2
+    assert expected in result.stderr
+
+
+def test_run_forgery_bound_counts_every_draw_and_withheld_beacon_values():
+    assert compute_run_forgery_bound(1e-9, 4, 1000, 0.25) == pytest.approx(8e-6)
+    assert compute_run_forgery_bound(0.01, 4, 1000, 0) == 1
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("keygen --data-directory ada", "already exists"),
+        ("keygen --advertise 0.0.0.0:7470", "peers cannot send to '0.0.0.0:7470'"),
+        ("keygen --name " + "n" * 33, "length <= 32"),
+        ("init run.toml ada/member.json", "genesis.json already exists"),
+        ("init run.toml bob/member.json --output-directory other", "at least one must be reachable"),
+        ("init run.toml absent.json --output-directory other", "absent.json: No such file"),
+        ("plan run.toml", "set it or pass --node-count"),
+        ("node", "node.key is missing"),
+        ("node --data-directory ada", "pass --ticket FILE or --genesis FILE"),
+        ("node --data-directory bob --genesis genesis.json", "not in the genesis"),
+        ("node --data-directory ada --ticket bob/member.ticket.json", "differs from this node's"),
+        ("node --data-directory ada --genesis genesis.json --peer 127.0.0.1:7471", "pass KEY@HOST:PORT"),
+        ("node --uplink 20", "such as 500kbit or 20Mbit"),
+        ("status", "no node is running"),
+        ("verify ada", "neither an http:// URL nor a directory with a genesis.json"),
+    ],
+)
+def test_mistake_is_explained_and_changes_no_key(run_loom, initialized_run, command, expected):
+    keys = {path: path.read_bytes() for path in Path().rglob("*.key")}
+    result = run_loom(command)
+    assert result.exit_status == 2
+    assert expected in result.stderr
+    assert {path: path.read_bytes() for path in Path().rglob("*.key")} == keys
+
+
+def test_member_file_is_recreated_from_a_restored_key(run_loom, initialized_run):
+    expected = Path("bob/member.json").rename("expected.json").read_bytes()
+    run_loom("keygen --name bob --data-directory bob --reuse-key")
+    assert Path("bob/member.json").read_bytes() == expected
+
+
+def test_newer_genesis_is_reported_as_a_version_mismatch(run_loom, initialized_run):
+    genesis = {"new_field": 1} | json.loads(Path("genesis.json").read_text()) | {"version": 2}
+    Path("genesis.json").write_text(json.dumps(genesis))
+    result = run_loom("doctor --device numpy --data-directory ada --genesis genesis.json")
+    assert result.exit_status == 1
+    assert "version=2 is invalid: expected 1; install the release" in result.stdout
+
+
+def test_prepared_data_is_pinned_in_the_genesis(run_loom, initialized_run):
+    Path("code").mkdir()
+    for index in range(40):
+        Path(f"code/module_{index}.py").write_text(f"value_{index} = {index}\n" * 500)
+    output = run_loom("data prepare code --output-directory shards").stdout
+    Path("shards.toml").write_text(settings := output[output.index("[model]") :], encoding="utf-8")
+    assert run_loom("init shards.toml ada/member.json --output-directory other").exit_status == 0
+    data = json.loads(Path("other/genesis.json").read_bytes())["config"]["data"]
+    assert tomllib.loads(settings)["data"].items() <= data.items()

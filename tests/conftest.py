@@ -1,0 +1,156 @@
+"""A small trained chain on disk, built without a network, and an HTTP API that serves it."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import threading
+
+import pytest
+
+from loom_mesh.api.server import serve_api
+from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.bitmaps import build_mask, encode_mask
+from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root, create_commitment, create_task
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, LedgerEntry, SliceEntry, Topic, hash_block
+from loom_mesh.chain.signing import build_vote_message
+from loom_mesh.chain.transition import ChainRules, hash_manifest
+from loom_mesh.cli.files import write_json
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.learning.interface import WeightedSlice
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.network.udp import format_address
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.status import NodeStatus
+from loom_mesh.storage.archive import Archive
+
+
+class StoredChain:
+    """Signs whatever it is told to with every key, and stands in for the node behind the API."""
+
+    def __init__(self, path, names=("ada", "bob", "cyd", "dee"), **mesh_settings):
+        self.keys = [NodeKey(hash_values("stored chain", index)) for index in range(len(names))]
+        members = [create_member(key, names[i], ("127.0.0.1", 1 + i)) for i, key in enumerate(self.keys)]
+        defaults = {"traffic_fraction": 0.4, "payload_bytes": 2000, "era_epochs": 4, "snapshot_interval_epochs": 4}
+        config = RunConfig(
+            model=MODEL_PRESETS["tiny"],
+            training=TrainingConfig(local_step_count=4, sequences_per_step=2),
+            mesh=MeshConfig(group_count=2, **defaults | mesh_settings),
+        )
+        self.genesis = create_genesis(config, self.keys[0].public_key, members, b"seed")
+        self.run_id = self.genesis.run_id.hex()
+        self.directory = DataDirectory(path)
+        write_json(self.directory.genesis_path, self.genesis)
+        self.archive = Archive(ChainRules(self.genesis), self.directory.open_store())
+        self.create_learner = functools.partial(create_learner, self.genesis, device="numpy")
+        self.learner = self.create_learner()
+        self.tips = [Tip(self.archive.rules.create_initial_state(), self.learner.create_initial_checkpoint())]
+        self.status_fields = {}
+        self._residuals = {}
+
+    @property
+    def tip(self):
+        return self.tips[-1]
+
+    def get_status(self):
+        fields = dict.fromkeys(NodeStatus.__struct_fields__, 0) | {
+            "name": self.genesis.members[0].identity.name,
+            "run_id": self.run_id,
+            "phase": "voting",
+            "finalized_epoch": self.tip.state.epoch,
+            "finalized_hash": self.tip.state.block_hash.hex(),
+            "is_caught_up": True,
+            "is_registered": True,
+            "stall_reason": None,
+            "traffic_cap_bytes": self.genesis.plan.traffic_cap_bytes,
+            "credit_refusals": {},
+            "audit_alarm_epochs": [],
+        }
+        return NodeStatus(**fields | self.status_fields)
+
+    def append_epochs(self, epoch_count):
+        for _ in range(epoch_count):
+            self.append_epoch()
+        return self
+
+    def append_epoch(self, contributors=((0, 1), (0, 1)), forged_group=None, merge_slices=None, weights_root=None):
+        """`contributors` lists the merged groups of each slice. `forged_group` trains on the other group's batch."""
+        epoch, mesh = self.tip.state.epoch + 1, self.genesis.config.mesh
+        base = self.tips[max(0, epoch - mesh.pipeline_depth)]
+        if base.state.get_assignment(epoch).era.start_epoch == epoch:
+            self._residuals = {}
+        updates = []
+        for group in range(2):
+            task = create_task(base.state, epoch, 1 - group if group == forged_group else group)
+            updates.append(self.learner.compute_update(base.checkpoint, task, self._residuals.get(group)))
+            self._residuals[group] = updates[group].residual
+        manifest, payloads = [None, None], {}
+        for index, groups in enumerate(contributors):
+            if inputs := [WeightedSlice(updates[group].slices[index], 1) for group in groups]:
+                payload = (merge_slices or self.learner.merge_slices)(epoch, index, inputs)
+                payloads[hash_bytes(payload)] = payload
+                commitment = create_commitment(updates[index]) if index in groups else None
+                manifest[index] = SliceEntry(hash_bytes(payload), encode_mask(build_mask(groups)), commitment)
+        checkpoint = apply_manifest(self.learner, self.tip.checkpoint, epoch, manifest, payloads)
+        weights_root = weights_root or compute_weights_root(self.learner, checkpoint, self.genesis.plan.chunk_bytes)
+        entry = self._certify_block(tuple(manifest), weights_root)
+        tip = Tip(self.archive.rules.apply_entry(self.tip.state, entry), checkpoint)
+        self.archive.write_values({}, payloads.values())
+        self.archive.append_entry(entry, tip.state)
+        if epoch % mesh.snapshot_interval_epochs == 0:
+            self.archive.write_snapshot(self.learner, tip)
+        self.tips.append(tip)
+
+    def _certify_block(self, manifest, weights_root):
+        state, run_id, epoch = self.tip.state, self.genesis.run_id, self.tip.state.epoch + 1
+        beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(run_id, epoch))
+        slices = encode_mask(build_mask(index for index, item in enumerate(manifest) if item))
+        block = Block(epoch, 0, state.block_hash, beacon, b"", slices, hash_manifest(manifest), weights_root)
+        topic, digest = Topic(Kind.COMMIT, epoch), hash_block(block)
+        votes = [key.sign_message(build_vote_message(run_id, topic, digest)) for key in self.keys]
+        aggregate = Aggregate(encode_mask(2 ** len(votes) - 1), self.archive.rules.scheme.combine_signatures(votes))
+        return LedgerEntry(block, Certificate(topic, digest, aggregate), (), manifest)
+
+
+@pytest.fixture
+def create_stored_chain(tmp_path):
+    paths = (tmp_path / f"chain {index}" for index in itertools.count())
+    with contextlib.ExitStack() as cleanup:
+
+        def create(**settings):
+            chain = StoredChain(next(paths), **settings)
+            cleanup.callback(chain.archive.store.close)
+            return chain
+
+        yield create
+
+
+@pytest.fixture
+def stored_chain(create_stored_chain):
+    """Six epochs in two eras, with a snapshot of epoch 4."""
+    return create_stored_chain().append_epochs(6)
+
+
+@pytest.fixture
+def start_api(create_stored_chain):
+    """Return a function that serves a chain on a free loopback port and returns the URL."""
+    loop, servers = asyncio.new_event_loop(), contextlib.AsyncExitStack()
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+
+    def start(chain, host="127.0.0.1"):
+        coroutine = servers.enter_async_context(serve_api(chain, chain.learner, (host, 0)))
+        return f"http://{format_address(asyncio.run_coroutine_threadsafe(coroutine, loop).result())}"
+
+    yield start
+    try:
+        asyncio.run_coroutine_threadsafe(servers.aclose(), loop).result()
+    finally:
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()
