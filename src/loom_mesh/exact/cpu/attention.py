@@ -8,9 +8,8 @@ recomputes the weights, so nothing is saved but the projections.
 from typing import NamedTuple
 
 import numpy as np
-from numba import types
 
-from loom_mesh.exact.cpu.compiler import INPUT, OUTPUT, compile_inline, compile_kernel, compile_subroutine
+from loom_mesh.exact.cpu.compiler import INPUT, compile_inline, compile_kernel, compile_subroutine
 from loom_mesh.exact.cpu.matmul import multiply_operands
 from loom_mesh.exact.cpu.matrix import (
     AXIS_MULTIPLE,
@@ -24,18 +23,18 @@ from loom_mesh.exact.cpu.matrix import (
     view_rows,
     write_vector,
 )
-from loom_mesh.exact.cpu.quantize import compute_operand_shape, quantize_columns, quantize_rows
+from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile, keep_alive
+from loom_mesh.exact.cpu.quantize import BY_COLUMN, BY_ROW, LEFT, RIGHT, allocate_operand, quantize_matrix
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
     Pointer,
-    allocate_tile,
     fill_vector,
     get_pointer,
     load_vector,
     store_vector,
 )
 from loom_mesh.exact.formulas import ATTENTION_BLOCK_LENGTH, OPERAND_BITS, compute_exp, rotate_pair, select_maximum
-from loom_mesh.exact.interface import FloatArray
+from loom_mesh.exact.interface import FloatArray, Tensor
 
 _BLOCK, _STRIP = ATTENTION_BLOCK_LENGTH, AXIS_MULTIPLE
 _QUERIES, _KEYS, _VALUES, _GRADIENT = range(4)
@@ -53,26 +52,19 @@ class _Workspace(NamedTuple):
     scores: Matrix
 
 
-_WORKSPACE_ARRAYS = types.UniTuple(OUTPUT, len(_Workspace._fields))
-
-
-def list_workspace_shapes(length: int, head_width: int) -> list[tuple[int, int]]:
-    return [
-        (length, head_width),
-        compute_operand_shape(4 * length, head_width),
-        compute_operand_shape(4 * head_width * -(-length // _BLOCK), _BLOCK),
-        compute_operand_shape(_STRIP, _BLOCK),
+@compile_subroutine
+def _allocate_workspace(length: int, head_width: int) -> tuple[_Workspace, tuple[FloatArray, ...]]:
+    """Return the workspace and the arrays that own its memory."""
+    rotated, positions, channels, strip, scores = arrays = (
+        allocate_matrix(length, head_width),
+        allocate_operand(4 * length, head_width),
+        allocate_operand(4 * head_width * -(-length // _BLOCK), _BLOCK),
+        allocate_operand(_STRIP, _BLOCK),
         # Weights, then their gradient. The extra columns hold products, and spread the rows over the cache sets.
-        (2 * length, _BLOCK + LANE_COUNT),
-    ]
-
-
-@compile_inline
-def _view_workspace(arrays: tuple[FloatArray, ...]) -> _Workspace:
-    rotated, positions, channels, strip, scores = arrays
-    return _Workspace(
-        view_array(rotated), view_array(positions), view_array(channels), view_array(strip), view_array(scores)
+        allocate_matrix(2 * length, _BLOCK + LANE_COUNT),
     )
+    views = view_array(rotated), view_array(positions), view_array(channels), view_array(strip), view_array(scores)
+    return _Workspace(*views), arrays
 
 
 @compile_inline
@@ -120,11 +112,11 @@ def _quantize_head(head: Matrix, tables: Matrix, workspace: _Workspace, part: in
         head = workspace.rotated
     if is_backward or part != _VALUES:
         is_left = part in (_KEYS, _VALUES)
-        quantize_rows(head, _view_position_operand(workspace, part, 0), is_left, OPERAND_BITS, None)
+        quantize_matrix(head, _view_position_operand(workspace, part, 0), BY_ROW, is_left, OPERAND_BITS)
     if is_backward != (part == _VALUES):
         for start in range(0, head.row_count, _BLOCK):
             operand = _view_channel_operand(workspace, part, start)
-            quantize_columns(_view_key_block(head, start), operand, False, OPERAND_BITS, None)
+            quantize_matrix(_view_key_block(head, start), operand, BY_COLUMN, RIGHT, OPERAND_BITS)
 
 
 @compile_inline
@@ -138,7 +130,7 @@ def _multiply_over_channels(workspace: _Workspace, key_part: int, query_part: in
 def _multiply_over_keys(strip: Matrix, workspace: _Workspace, part: int, product: Matrix) -> None:
     for start in range(0, strip.row_count, _BLOCK):
         block, right = _view_key_block(strip, start), _view_channel_operand(workspace, part, start)
-        quantize_columns(block, workspace.strip_operand, True, OPERAND_BITS, None)
+        quantize_matrix(block, workspace.strip_operand, BY_COLUMN, LEFT, OPERAND_BITS)
         addend = view_rows(product, 0, _STRIP if start else 0)
         multiply_operands(workspace.strip_operand, right, 0, block.row_count, product, addend)
 
@@ -151,7 +143,7 @@ def _multiply_over_queries(block: Matrix, workspace: _Workspace, part: int, tota
     for key in range(0, block.row_count, _STRIP):
         skipped_count, product = max(key - start, 0), view_rows(totals, key, _STRIP)
         visible = view_block(block, key, skipped_count, _STRIP, block.column_count - skipped_count)
-        quantize_rows(visible, workspace.strip_operand, True, OPERAND_BITS, None)
+        quantize_matrix(visible, workspace.strip_operand, BY_ROW, LEFT, OPERAND_BITS)
         addend = view_rows(product, 0, _STRIP if key < start else 0)
         multiply_operands(workspace.strip_operand, right, skipped_count, visible.column_count, product, addend)
 
@@ -201,13 +193,12 @@ def _backpropagate_softmax(weights: Matrix, gradient: Matrix, inverse_sums: Poin
             write_vector(gradient, key, column, read_vector(weights, key, column) * centered)
 
 
-@compile_kernel(INPUT, INPUT, OUTPUT, _WORKSPACE_ARRAYS)
-def compute_attention(
-    projections: FloatArray, tables: FloatArray, outputs: FloatArray, scratch: tuple[FloatArray, ...]
-) -> None:
-    workspace = _view_workspace(scratch)
-    _, length, head_width, _ = workspace.rotated
-    width, inverse_sums = outputs.shape[1], allocate_tile()
+@compile_kernel(INPUT, INPUT)
+def compute_attention(projections: FloatArray, tables: FloatArray) -> Tensor:
+    """`tables` is the four rotary tables, stacked to [4 * position, head_width / 2]."""
+    length, head_width, width = len(tables) // 4, 2 * tables.shape[1], projections.shape[1] // 3
+    workspace, buffers = _allocate_workspace(length, head_width)
+    outputs, inverse_sums = allocate_matrix(len(projections), width), allocate_tile(np.float32)
     for row in range(0, len(outputs), length):
         for column in range(0, width, head_width):
             for part in range(_VALUES + 1):
@@ -222,19 +213,19 @@ def compute_attention(
                 for query in range(_STRIP):
                     for channel in range(0, head_width, LANE_COUNT):
                         write_vector(result, query, channel, read_vector(result, query, channel) * inverse_sums[query])
+    keep_alive(buffers)
+    return outputs
 
 
-@compile_kernel(INPUT, INPUT, INPUT, OUTPUT, _WORKSPACE_ARRAYS)
-def backpropagate_attention(
-    projections: FloatArray,
-    tables: FloatArray,
-    output_gradient: FloatArray,
-    result: FloatArray,
-    scratch: tuple[FloatArray, ...],
-) -> None:
-    workspace = _view_workspace(scratch)
-    _, length, head_width, _ = workspace.rotated
-    width, inverse_sums, scores = output_gradient.shape[1], allocate_tile(), workspace.scores
+@compile_kernel(INPUT, INPUT, INPUT)
+def backpropagate_attention(projections: FloatArray, tables: FloatArray, output_gradient: FloatArray) -> Tensor:
+    length, head_width, width = len(tables) // 4, 2 * tables.shape[1], output_gradient.shape[1]
+    workspace, buffers = _allocate_workspace(length, head_width)
+    result, inverse_sums, scores = (
+        allocate_matrix(len(projections), 3 * width),
+        allocate_tile(np.float32),
+        workspace.scores,
+    )
     for row in range(0, len(result), length):
         for column in range(0, width, head_width):
             for part in range(_GRADIENT + 1):
@@ -262,3 +253,5 @@ def backpropagate_attention(
             for part in range(_KEYS + 1):
                 head = _view_head(view_array(result), workspace, row, part * width + column)
                 _rotate_head(head, head, view_array(tables), part, -1.0)
+    keep_alive(buffers)
+    return result

@@ -1,29 +1,28 @@
 """The fast CPU backend.
 
-The kernels have no remainder loops. Matrix products with an axis that is not a multiple of 32 are padded with zeros;
-other operations on such shapes run on the reference backend.
+The kernels have no remainder loops. Matrix products are padded with zeros to multiples of 32; the other operations
+run on the reference backend when an axis is not such a multiple.
 """
+
+import math
+from functools import partial
 
 import numpy as np
 
 from loom_mesh.exact.cpu import attention, row_kernels
 from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE
-from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_array, configure_allocator
+from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_row, configure_allocator
 from loom_mesh.exact.cpu.products import compute_product
 from loom_mesh.exact.cpu.words import INSTRUCTION_SET
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS, AdamWCoefficients
 from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, NormBackward, Tensor
 from loom_mesh.exact.numpy_backend import NumpyBackend
 
+_FLOAT32 = np.dtype(np.float32)
+
 
 def _has_remainder(*lengths: int) -> bool:
     return any(length % AXIS_MULTIPLE for length in lengths)
-
-
-def _pad_matrix(matrix: FloatArray) -> FloatArray:
-    if not _has_remainder(*matrix.shape):
-        return matrix
-    return np.pad(matrix, [(0, -length % AXIS_MULTIPLE) for length in matrix.shape])
 
 
 class CpuBackend(NumpyBackend):
@@ -34,31 +33,31 @@ class CpuBackend(NumpyBackend):
         configure_allocator()
 
     def upload_array(self, values: FloatArray) -> Tensor:
-        result = allocate_array(values.shape)
+        result = allocate_row(values.size).reshape(values.shape)
         result[...] = values
         return result
 
     def create_zeros(self, shape: tuple[int, ...]) -> Tensor:
-        result = allocate_array(shape)
+        result = allocate_row(math.prod(shape)).reshape(shape)
         result.fill(0)
         return result
 
     def multiply_matrices(
         self, left: FloatArray, right: FloatArray, left_bits: int = OPERAND_BITS, right_bits: int = OPERAND_BITS
     ) -> FloatArray:
-        if left_bits <= OPERAND_BITS < right_bits:
-            return np.ascontiguousarray(self.multiply_matrices(right.mT, left.mT, right_bits, left_bits).mT)
         is_supported = (
             left.ndim == right.ndim == 2
-            and left.dtype == right.dtype == np.float32
+            and left.dtype == right.dtype == _FLOAT32
             and 0 < left.shape[1] == len(right) <= MAX_REDUCTION_LENGTH
             and 2 <= left_bits <= SUM_BITS
-            and 2 <= right_bits <= OPERAND_BITS
+            and 2 <= right_bits <= SUM_BITS
+            and len(right) << (left_bits + right_bits - 2) <= 2**53
         )
         if not is_supported:
             return super().multiply_matrices(left, right, left_bits, right_bits)
-        product = compute_product(_pad_matrix(left), _pad_matrix(right), left_bits, right_bits, EMPTY_MATRIX)
-        return np.ascontiguousarray(product[: len(left), : right.shape[1]])
+        if left.itemsize not in left.strides or right.itemsize not in right.strides:
+            left, right = left.copy(), right.copy()
+        return compute_product(left, right, left_bits, right_bits, EMPTY_MATRIX)
 
     def _add_product(self, addend: FloatArray, left: FloatArray, right: FloatArray) -> FloatArray:
         if _has_remainder(len(left), *right.shape):
@@ -80,13 +79,12 @@ class CpuBackend(NumpyBackend):
         if _has_remainder(*inputs.shape):
             return super().apply_norm(inputs, gain)
         gains = np.ascontiguousarray(gain)[None]
-        outputs, inverse_rms = allocate_array(inputs.shape), np.empty((len(inputs), 1), np.float32)
-        row_kernels.normalize_rows(inputs, gains, outputs, inverse_rms)
+        outputs, inverse_rms = row_kernels.normalize_rows(inputs, gains)
 
         def backpropagate(gradient: FloatArray, residual_gradient: FloatArray | None) -> tuple[FloatArray, FloatArray]:
-            result, gain_gradient = allocate_array(inputs.shape), np.zeros(gains.shape, np.float32)
+            gain_gradient = np.zeros(gains.shape, np.float32)
             addend = EMPTY_MATRIX if residual_gradient is None else residual_gradient
-            row_kernels.backpropagate_norm(inputs, gains, inverse_rms, gradient, addend, result, gain_gradient)
+            result = row_kernels.backpropagate_norm(inputs, gains, inverse_rms, gradient, addend, gain_gradient)
             return result, gain_gradient[0]
 
         return outputs, backpropagate
@@ -98,29 +96,13 @@ class CpuBackend(NumpyBackend):
         if _has_remainder(length, 2 * pair_count):
             return super().apply_attention(projections, tables, head_count)
         table_rows = tables.reshape(-1, pair_count)
-        scratch_shapes = attention.list_workspace_shapes(length, 2 * pair_count)
-        outputs = allocate_array((len(projections), projections.shape[1] // 3))
-        attention.compute_attention(projections, table_rows, outputs, tuple(map(allocate_array, scratch_shapes)))
-
-        def backpropagate(gradient: FloatArray) -> Tensor:
-            result, scratch = allocate_array(projections.shape), tuple(map(allocate_array, scratch_shapes))
-            attention.backpropagate_attention(projections, table_rows, gradient, result, scratch)
-            return result
-
-        return outputs, backpropagate
+        backpropagate = partial(attention.backpropagate_attention, projections, table_rows)
+        return attention.compute_attention(projections, table_rows), backpropagate
 
     def apply_swiglu(self, projections: FloatArray) -> tuple[FloatArray, Backward]:
         if _has_remainder(projections.shape[1]):
             return super().apply_swiglu(projections)
-        outputs = allocate_array((len(projections), projections.shape[1] // 2))
-        row_kernels.compute_swiglu(projections, outputs)
-
-        def backpropagate(gradient: FloatArray) -> Tensor:
-            result = allocate_array(projections.shape)
-            row_kernels.backpropagate_swiglu(projections, gradient, result)
-            return result
-
-        return outputs, backpropagate
+        return row_kernels.compute_swiglu(projections), partial(row_kernels.backpropagate_swiglu, projections)
 
     def compute_cross_entropy(
         self, logits: FloatArray, targets: IntegerArray, scale: float

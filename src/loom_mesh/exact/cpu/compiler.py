@@ -14,8 +14,9 @@ from loom_mesh.exact import formulas
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-# Parameter types of kernels. All arrays are C-contiguous.
+# Parameter types of kernels.
 INPUT = types.Array(types.float32, 2, "C", readonly=True)
+STRIDED_INPUT = types.Array(types.float32, 2, "A", readonly=True)
 OUTPUT = types.Array(types.float32, 2, "C")
 WIDE_OUTPUT = types.Array(types.float64, 2, "C")
 INDICES = types.Array(types.int64, 1, "C", readonly=True)

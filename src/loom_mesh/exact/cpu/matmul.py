@@ -1,16 +1,18 @@
 """Exact products of packed int8 operands."""
 
+import numpy as np
+
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
-from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, read_vector, write_vector
+from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, read_vector, view_rows, write_vector
+from loom_mesh.exact.cpu.memory import allocate_tile
 from loom_mesh.exact.cpu.quantize import CODES_OFFSET, CORRECTIONS_OFFSET, ELEMENTS_PER_CODE, STEPS_OFFSET
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
-    allocate_tile,
+    Pointer,
     convert_lanes,
     fill_vector,
     load_vector,
     store_vector,
-    view_as_floats,
     view_as_integers,
 )
 from loom_mesh.exact.cpu.words import INSTRUCTION_SET, add_dot_products
@@ -22,31 +24,36 @@ _RIGHT_BLOCK_BYTES = 2**18  # The part of the right operand that stays in the L2
 
 @compile_inline
 def _multiply_tile(
-    left: Matrix, right: Matrix, right_start: int, length: int, product: Matrix, addend: Matrix, row: int, column: int
+    left: Matrix, right: Matrix, right_start: int, length: int, row: int, column: int, tile: Pointer
 ) -> None:
-    # LLVM unrolls the loops over the tile and keeps `totals` in registers.
-    totals = allocate_tile()
+    # LLVM unrolls the loops over the tile and keeps `totals` and `tile` in registers.
+    totals = allocate_tile(np.int32)
     left_lanes, panel = locate_element(left, row // LANE_COUNT, row % LANE_COUNT), column // LANE_COUNT
     for index in range(_TILE_SIZE):
-        store_vector(totals, index * LANE_COUNT, fill_vector(0.0))
+        correction = view_as_integers(fill_vector(left_lanes[CORRECTIONS_OFFSET + index // _TILE_VECTOR_COUNT]))
+        store_vector(totals, index * LANE_COUNT, 0 - correction)
     for offset in range(CODES_OFFSET, CODES_OFFSET + length * ELEMENTS_PER_CODE, LANE_COUNT):
+        right_offset = offset + right_start * ELEMENTS_PER_CODE
         for index in range(_TILE_SIZE):
-            left_words = fill_vector(left_lanes[offset + index // _TILE_VECTOR_COUNT])
-            right_words = read_vector(
-                right, panel + index % _TILE_VECTOR_COUNT, offset + right_start * ELEMENTS_PER_CODE
-            )
-            total = view_as_integers(load_vector(totals, index * LANE_COUNT))
-            total = add_dot_products(total, view_as_integers(left_words), view_as_integers(right_words))
-            store_vector(totals, index * LANE_COUNT, view_as_floats(total))
+            left_words = view_as_integers(fill_vector(left_lanes[offset + index // _TILE_VECTOR_COUNT]))
+            right_words = view_as_integers(read_vector(right, panel + index % _TILE_VECTOR_COUNT, right_offset))
+            total = add_dot_products(load_vector(totals, index * LANE_COUNT), left_words, right_words)
+            store_vector(totals, index * LANE_COUNT, total)
     for index in range(_TILE_SIZE):
-        lane, vector = index // _TILE_VECTOR_COUNT, index % _TILE_VECTOR_COUNT
-        total = view_as_integers(load_vector(totals, index * LANE_COUNT))
-        total -= view_as_integers(fill_vector(left_lanes[CORRECTIONS_OFFSET + lane]))
-        steps = read_vector(right, panel + vector, STEPS_OFFSET) * left_lanes[STEPS_OFFSET + lane]
-        values = convert_lanes(total, product.pointer) * convert_lanes(steps, product.pointer)
+        right_steps = read_vector(right, panel + index % _TILE_VECTOR_COUNT, STEPS_OFFSET)
+        steps = right_steps * left_lanes[STEPS_OFFSET + index // _TILE_VECTOR_COUNT]
+        total = convert_lanes(load_vector(totals, index * LANE_COUNT), tile)
+        store_vector(tile, index * LANE_COUNT, total * convert_lanes(steps, tile))
+
+
+@compile_inline
+def _write_tile(tile: Pointer, product: Matrix, addend: Matrix, row: int, column: int) -> None:
+    for index in range(_TILE_SIZE):
+        target_row, target_column = row + index // _TILE_VECTOR_COUNT, column + index % _TILE_VECTOR_COUNT * LANE_COUNT
+        values = convert_lanes(load_vector(tile, index * LANE_COUNT), np.float32)
         if addend.row_count:
-            values += read_vector(addend, row + lane, column + vector * LANE_COUNT)
-        write_vector(product, row + lane, column + vector * LANE_COUNT, values)
+            values += read_vector(addend, target_row, target_column)
+        write_vector(product, target_row, target_column, values)
 
 
 @compile_subroutine
@@ -57,8 +64,26 @@ def multiply_operands(
 
     `addend` is added unless it has no rows. It may be `product` itself.
     """
+    tile = allocate_tile(np.float32)
     block_width = (_RIGHT_BLOCK_BYTES // (length * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
     for start in range(0, product.column_count, block_width):
         for row in range(0, product.row_count, _TILE_ROW_COUNT):
             for column in range(start, min(start + block_width, product.column_count), _TILE_VECTOR_COUNT * LANE_COUNT):
-                _multiply_tile(left, right, right_start, length, product, addend, row, column)
+                _multiply_tile(left, right, right_start, length, row, column, tile)
+                _write_tile(tile, product, addend, row, column)
+
+
+@compile_inline
+def multiply_wide_operands(left: Matrix, right: Matrix, length: int, product: Matrix) -> None:
+    """Write the sum of the products of all pairs of limbs, which must be exact in float64."""
+    tile, totals = allocate_tile(np.float64), allocate_tile(np.float64)
+    for row in range(0, product.row_count, _TILE_ROW_COUNT):
+        for column in range(0, product.column_count, _TILE_VECTOR_COUNT * LANE_COUNT):
+            for index in range(_TILE_SIZE):
+                store_vector(totals, index * LANE_COUNT, convert_lanes(fill_vector(0), np.float64))
+            for left_slice in range(row, left.row_count * LANE_COUNT, product.row_count):
+                for right_slice in range(column, right.row_count * LANE_COUNT, product.column_count):
+                    _multiply_tile(left, right, 0, length, left_slice, right_slice, tile)
+                    for offset in range(0, _TILE_SIZE * LANE_COUNT, LANE_COUNT):
+                        store_vector(totals, offset, load_vector(totals, offset) + load_vector(tile, offset))
+            _write_tile(totals, product, view_rows(product, 0, 0), row, column)

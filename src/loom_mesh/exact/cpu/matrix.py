@@ -6,15 +6,19 @@ Unlike numba's array slices, these views need no reference counts and no negativ
 from typing import Any, NamedTuple
 
 import numpy as np
+from numba import types
 
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
+from loom_mesh.exact.cpu.memory import allocate_tile
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
     Pointer,
     Vector,
-    advance_pointer,
-    allocate_tile,
+    VectorType,
     convert_lanes,
+    define_intrinsic,
+    emit_load,
+    emit_store,
     fill_vector,
     find_lane_maximum,
     get_pointer,
@@ -41,9 +45,33 @@ def view_array(array: Any) -> Matrix:
     return Matrix(get_pointer(array), array.shape[0], array.shape[1], array.shape[1])
 
 
-@compile_inline
-def locate_element(matrix: Matrix, row: int, column: int) -> Pointer:
-    return advance_pointer(matrix.pointer, row * matrix.row_stride + column)
+def _emit_address(builder: Any, matrix: Any, row: Any, column: Any) -> Any:
+    pointer, row_stride = (
+        builder.extract_value(matrix, Matrix._fields.index(name)) for name in ("pointer", "row_stride")
+    )
+    return builder.gep(pointer, [builder.add(builder.mul(row, row_stride), column)])
+
+
+@define_intrinsic
+def locate_element(typing_context: Any, matrix: Any, row: Any, column: Any) -> Any:
+    signature = matrix[0](matrix, types.intp, types.intp)
+    return signature, lambda context, builder, signature, arguments: _emit_address(builder, *arguments)
+
+
+@define_intrinsic
+def read_vector(typing_context: Any, matrix: Any, row: Any, column: Any) -> Any:
+    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return emit_load(context, builder, _emit_address(builder, *arguments), signature.return_type)
+
+    return VectorType(matrix[0].dtype)(matrix, types.intp, types.intp), emit_code
+
+
+@define_intrinsic
+def write_vector(typing_context: Any, matrix: Any, row: Any, column: Any, values: Any) -> Any:
+    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        emit_store(builder, _emit_address(builder, *arguments[:3]), arguments[3])
+
+    return types.void(matrix, types.intp, types.intp, VectorType(matrix[0].dtype)), emit_code
 
 
 @compile_inline
@@ -54,16 +82,6 @@ def view_block(matrix: Matrix, row: int, column: int, row_count: int, column_cou
 @compile_inline
 def view_rows(matrix: Matrix, row: int, row_count: int) -> Matrix:
     return view_block(matrix, row, 0, row_count, matrix.column_count)
-
-
-@compile_inline
-def read_vector(matrix: Matrix, row: int, column: int) -> Vector:
-    return load_vector(matrix.pointer, row * matrix.row_stride + column)
-
-
-@compile_inline
-def write_vector(matrix: Matrix, row: int, column: int, values: Vector) -> None:
-    store_vector(matrix.pointer, row * matrix.row_stride + column, values)
 
 
 @compile_inline
@@ -100,7 +118,7 @@ def sum_columns(matrix: Matrix, column: int, magnitudes: Vector) -> Vector:
 @compile_subroutine
 def measure_rows(matrix: Matrix, row: int) -> Vector:
     """Return the largest magnitudes of 16 rows."""
-    magnitudes = allocate_tile()
+    magnitudes = allocate_tile(np.float32)
     for lane in range(LANE_COUNT):
         pointer = locate_element(matrix, row + lane, 0)
         magnitudes[lane] = find_lane_maximum(measure_vectors(pointer, matrix.column_count // LANE_COUNT, LANE_COUNT))
@@ -110,7 +128,7 @@ def measure_rows(matrix: Matrix, row: int) -> Vector:
 @compile_subroutine
 def sum_rows(matrix: Matrix, row: int) -> Vector:
     """Return `sum_axis` of 16 rows."""
-    steps, totals = allocate_tile(), allocate_tile()
+    steps, totals = allocate_tile(np.float32), allocate_tile(np.float32)
     store_vector(steps, 0, compute_step(measure_rows(matrix, row), SUM_BITS))
     for lane in range(LANE_COUNT):
         pointer, count = locate_element(matrix, row + lane, 0), matrix.column_count // LANE_COUNT

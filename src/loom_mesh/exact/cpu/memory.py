@@ -1,12 +1,16 @@
 """Allocation of the arrays that kernels write."""
 
 import ctypes
-import math
 import platform
+from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike
+from numba import types
+from numba.core import cgutils
+from numba.np.arrayobj import populate_array
 
+from loom_mesh.exact.cpu.compiler import INTEGER, OUTPUT, compile_kernel
+from loom_mesh.exact.cpu.simd import LANE_COUNT, VectorType, define_intrinsic
 from loom_mesh.exact.interface import FloatArray, Tensor
 
 _CACHE_LINE_BYTES = 64
@@ -25,8 +29,46 @@ def configure_allocator() -> None:
         library.mallopt(_M_MMAP_THRESHOLD, 2**25)
 
 
-def allocate_array(shape: tuple[int, ...], dtype: DTypeLike = np.float32) -> Tensor:
-    """Return an uninitialized array that starts on a cache line, so that no vector spans two lines."""
-    buffer = np.empty(math.prod(shape) * np.dtype(dtype).itemsize + _CACHE_LINE_BYTES, np.uint8)
-    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer.data))
-    return np.ndarray(shape, dtype, buffer, -address % _CACHE_LINE_BYTES)
+@define_intrinsic
+def allocate_matrix(typing_context: Any, row_count: Any, column_count: Any) -> Any:
+    """Return an uninitialized float32 array that starts on a cache line, so that no vector spans two lines."""
+
+    def emit_code(context: Any, builder: Any, signature: Any, shape: Any) -> Any:
+        item_bytes = context.get_constant(INTEGER, EMPTY_MATRIX.itemsize)
+        row_bytes = builder.mul(shape[1], item_bytes)
+        owner = context.nrt.meminfo_alloc_aligned(builder, builder.mul(shape[0], row_bytes), _CACHE_LINE_BYTES)
+        array = context.make_array(OUTPUT)(context, builder)
+        data = builder.bitcast(context.nrt.meminfo_data(builder, owner), array.data.type)
+        return populate_array(array, data, shape, (row_bytes, item_bytes), item_bytes, owner)._getvalue()
+
+    return OUTPUT(INTEGER, INTEGER), emit_code
+
+
+@define_intrinsic
+def keep_alive(typing_context: Any, arrays: Any) -> Any:
+    """numba frees an array after its last use, and a use through a pointer does not count. This call does."""
+    return types.void(arrays), lambda context, builder, signature, arguments: None
+
+
+@define_intrinsic
+def allocate_tile(typing_context: Any, lane_type: Any) -> Any:
+    """Return a pointer to 16 uninitialized vectors on the caller's stack."""
+
+    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        tile = cgutils.alloca_once(builder, context.get_value_type(VectorType(lane_type.dtype)), LANE_COUNT)
+        return builder.bitcast(tile, context.get_value_type(signature.return_type))
+
+    return types.CPointer(lane_type.dtype)(lane_type), emit_code
+
+
+@define_intrinsic
+def copy_elements(typing_context: Any, target: Any, source: Any, count: Any) -> Any:
+    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        cgutils.raw_memcpy(builder, arguments[0], arguments[1], arguments[2], target.dtype.bitwidth // 8)
+
+    return types.void(target, target, INTEGER), emit_code
+
+
+@compile_kernel(INTEGER)
+def allocate_row(length: int) -> Tensor:
+    return allocate_matrix(1, length)

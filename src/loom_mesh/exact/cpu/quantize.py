@@ -6,17 +6,21 @@ slices. A panel is a sequence of vectors with one lane per slice:
     steps | bias corrections (int32) | codes 0 to 3 (one word) | codes 4 to 7 | ...
 
 Where the instruction set needs right operands stored as code + 128, each sum is too large by 128 times the sum of the
-left slice's codes. That is the left operand's bias correction. Left operands wider than 8 bits are split into limbs:
-signed base-256 digits, least significant first. `limb` is None for 8-bit operands.
+left slice's codes. That is the left operand's bias correction.
+
+Codes wider than 8 bits are split into limbs: base-128 digits that carry the code's sign. The panels of all limbs are
+stacked, least significant first.
 """
+
+import numpy as np
 
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
 from loom_mesh.exact.cpu.matrix import Matrix, locate_element, measure_rows, measure_vectors, read_vector, write_vector
+from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
     Pointer,
     Vector,
-    allocate_tile,
     fill_vector,
     load_vector,
     store_vector,
@@ -24,70 +28,54 @@ from loom_mesh.exact.cpu.simd import (
     view_as_integers,
 )
 from loom_mesh.exact.cpu.words import CODES_PER_WORD, INSTRUCTION_SET, add_dot_products, transpose_codes
-from loom_mesh.exact.formulas import ROUNDING_OFFSET, compute_step, select_maximum
+from loom_mesh.exact.formulas import OPERAND_BITS, ROUNDING_OFFSET, SUM_BITS, compute_step, select_maximum
+from loom_mesh.exact.interface import Tensor
 
 STEPS_OFFSET, CORRECTIONS_OFFSET, CODES_OFFSET = 0, LANE_COUNT, 2 * LANE_COUNT
 ELEMENTS_PER_CODE = LANE_COUNT // CODES_PER_WORD  # Panel elements per position along the reduction axis.
+BY_ROW, BY_COLUMN = True, False
+LEFT, RIGHT = True, False
 _HAS_UNSIGNED_RIGHT = INSTRUCTION_SET.has_unsigned_right
 _BIAS_WORD = 0x80808080
+_LIMB_BITS = OPERAND_BITS - 1
 
 
 @compile_inline
-def compute_operand_shape(slice_count: int, length: int) -> tuple[int, int]:
-    return slice_count // LANE_COUNT, CODES_OFFSET + length * ELEMENTS_PER_CODE
+def count_limbs(bits: int) -> int:
+    return (bits - 2) // _LIMB_BITS + 1
 
 
 @compile_inline
-def _round_vector(values: Vector, offsets: Vector, limb: int | None) -> Vector:
-    """Return a vector whose lanes hold the codes in their low bytes."""
-    if limb is None:
-        return values + offsets
-    carries = 0x8080 & ((1 << 8 * limb) - 1)  # A lower digit of 128 or more is negative and carries one.
-    return view_as_floats((view_as_integers(values + offsets) - view_as_integers(offsets) + carries) >> 8 * limb)
+def allocate_operand(slice_count: int, length: int) -> Tensor:
+    return allocate_matrix(slice_count // LANE_COUNT, CODES_OFFSET + length * ELEMENTS_PER_CODE)
 
 
 @compile_inline
-def _pack_words(tile: Pointer, row: int) -> Vector:
+def _pack_words(codes: Pointer, row: int) -> Vector:
     words = fill_vector(0)
     for byte in range(CODES_PER_WORD):
-        words |= (view_as_integers(load_vector(tile, (row + byte) * LANE_COUNT)) & 0xFF) << 8 * byte
+        words |= (load_vector(codes, (row + byte) * LANE_COUNT) & 0xFF) << 8 * byte
     return words
 
 
 @compile_inline
-def _pack_tile(tile: Pointer) -> tuple[Vector, Vector, Vector, Vector]:
-    return _pack_words(tile, 0), _pack_words(tile, 4), _pack_words(tile, 8), _pack_words(tile, 12)
-
-
-@compile_inline
-def _store_codes(panel: Pointer, position: int, vectors: tuple[Vector, ...], is_left: bool) -> None:
+def _store_codes(codes: Pointer, panel: Pointer, position: int, by_row: bool, is_left: bool) -> None:
+    """Store the low bytes of a 16 x 16 tile of `codes`."""
+    vectors = _pack_words(codes, 0), _pack_words(codes, 4), _pack_words(codes, 8), _pack_words(codes, 12)
+    if by_row:
+        vectors = transpose_codes(vectors)
     corrections = view_as_integers(load_vector(panel, CORRECTIONS_OFFSET)) if position else fill_vector(0)
-    bias = _BIAS_WORD if _HAS_UNSIGNED_RIGHT and not is_left else 0
+    bias, tile_corrections = _BIAS_WORD if _HAS_UNSIGNED_RIGHT and not is_left else 0, fill_vector(0)
     for index in range(len(vectors)):
         offset = CODES_OFFSET + position * ELEMENTS_PER_CODE + index * LANE_COUNT
         store_vector(panel, offset, view_as_floats(vectors[index] ^ bias))
         if _HAS_UNSIGNED_RIGHT:
-            corrections = add_dot_products(corrections, vectors[index], fill_vector(_BIAS_WORD))
-    store_vector(panel, CORRECTIONS_OFFSET, view_as_floats(corrections))
+            tile_corrections = add_dot_products(tile_corrections, vectors[index], fill_vector(_BIAS_WORD))
+    store_vector(panel, CORRECTIONS_OFFSET, view_as_floats(corrections + tile_corrections))
 
 
-@compile_subroutine
-def quantize_rows(matrix: Matrix, operand: Matrix, is_left: bool, bits: int, limb: int | None) -> None:
-    offsets, tile = allocate_tile(), allocate_tile()
-    for row in range(0, matrix.row_count, LANE_COUNT):
-        panel = locate_element(operand, row // LANE_COUNT, 0)
-        steps = compute_step(measure_rows(matrix, row), bits)
-        store_vector(panel, STEPS_OFFSET, steps)
-        store_vector(offsets, 0, steps * ROUNDING_OFFSET)
-        for column in range(0, matrix.column_count, LANE_COUNT):
-            for index in range(LANE_COUNT):
-                codes = _round_vector(read_vector(matrix, row + index, column), fill_vector(offsets[index]), limb)
-                store_vector(tile, index * LANE_COUNT, codes)
-            _store_codes(panel, column, transpose_codes(_pack_tile(tile)), is_left)
-
-
-@compile_subroutine
-def quantize_columns(matrix: Matrix, operand: Matrix, is_left: bool, bits: int, limb: int | None) -> None:
+@compile_inline
+def _store_column_steps(matrix: Matrix, operand: Matrix, bits: int) -> None:
     for row in range(0, matrix.row_count, LANE_COUNT):
         for panel in range(matrix.column_count // LANE_COUNT):
             magnitudes = measure_vectors(locate_element(matrix, row, panel * LANE_COUNT), LANE_COUNT, matrix.row_stride)
@@ -95,12 +83,38 @@ def quantize_columns(matrix: Matrix, operand: Matrix, is_left: bool, bits: int, 
             if row:
                 steps = select_maximum(steps, read_vector(operand, panel, STEPS_OFFSET))
             write_vector(operand, panel, STEPS_OFFSET, steps)
-    tile = allocate_tile()
+
+
+@compile_subroutine
+def quantize_matrix(matrix: Matrix, operand: Matrix, by_row: bool, is_left: bool, bits: int) -> None:
+    """Fill `operand` with the rows of `matrix` if `by_row`, and otherwise with its columns."""
+    row_offsets, codes, digits = allocate_tile(np.float32), allocate_tile(np.int32), allocate_tile(np.int32)
+    panel_count = (matrix.row_count if by_row else matrix.column_count) // LANE_COUNT
+    if not by_row:
+        _store_column_steps(matrix, operand, bits)
     for row in range(0, matrix.row_count, LANE_COUNT):
+        if by_row:
+            steps = compute_step(measure_rows(matrix, row), bits)
+            write_vector(operand, row // LANE_COUNT, STEPS_OFFSET, steps)
+            store_vector(row_offsets, 0, steps * ROUNDING_OFFSET)
         for column in range(0, matrix.column_count, LANE_COUNT):
-            pointer = locate_element(operand, column // LANE_COUNT, 0)
-            offsets = load_vector(pointer, STEPS_OFFSET) * ROUNDING_OFFSET
+            panel, position = (row // LANE_COUNT, column) if by_row else (column // LANE_COUNT, row)
+            steps = read_vector(operand, panel, STEPS_OFFSET)
             for index in range(LANE_COUNT):
-                codes = _round_vector(read_vector(matrix, row + index, column), offsets, limb)
-                store_vector(tile, index * LANE_COUNT, codes)
-            _store_codes(pointer, row, _pack_tile(tile), is_left)
+                offsets = fill_vector(row_offsets[index]) if by_row else steps * ROUNDING_OFFSET
+                # The low 22 bits of the sum are the code in two's complement.
+                store_vector(
+                    codes, index * LANE_COUNT, view_as_integers(read_vector(matrix, row + index, column) + offsets)
+                )
+            if bits <= OPERAND_BITS:
+                _store_codes(codes, locate_element(operand, panel, 0), position, by_row, is_left)
+                continue
+            for limb in range(count_limbs(bits)):
+                for index in range(LANE_COUNT):
+                    code = load_vector(codes, index * LANE_COUNT) << 32 - SUM_BITS
+                    sign = code >> 31
+                    digit = ((code ^ sign) - sign) >> (32 - SUM_BITS + limb * _LIMB_BITS) & 0x7F
+                    store_vector(digits, index * LANE_COUNT, (digit ^ sign) - sign)
+                limb_panel = locate_element(operand, limb * panel_count + panel, 0)
+                store_vector(limb_panel, STEPS_OFFSET, steps * (1 << limb * _LIMB_BITS))
+                _store_codes(digits, limb_panel, position, by_row, is_left)

@@ -14,9 +14,9 @@ from loom_mesh.exact.cpu.matrix import (
     view_array,
     write_vector,
 )
+from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
-    allocate_tile,
     convert_lanes,
     find_lane_maximum,
     get_pointer,
@@ -38,8 +38,9 @@ def scatter_rows(gradient: FloatArray, tokens: IntegerArray, totals: Tensor) -> 
             write_vector(target, token, column, read_vector(target, token, column) + rounded)
 
 
-@compile_kernel(INPUT, INPUT, OUTPUT, OUTPUT)
-def normalize_rows(inputs: FloatArray, gain: FloatArray, outputs: FloatArray, inverse_rms: FloatArray) -> None:
+@compile_kernel(INPUT, INPUT)
+def normalize_rows(inputs: FloatArray, gain: FloatArray) -> tuple[FloatArray, FloatArray]:
+    outputs, inverse_rms = allocate_matrix(len(inputs), gain.size), allocate_matrix(len(inputs), 1)
     source, target, scales = view_array(inputs), view_array(outputs), get_pointer(inverse_rms)
     for start in range(0, source.row_count, LANE_COUNT):
         for row in range(start, start + LANE_COUNT):
@@ -51,22 +52,23 @@ def normalize_rows(inputs: FloatArray, gain: FloatArray, outputs: FloatArray, in
             for column in range(0, source.column_count, LANE_COUNT):
                 normalized = read_vector(source, row, column) * scales[row]
                 write_vector(target, row, column, normalized * load_vector(get_pointer(gain), column))
+    return outputs, inverse_rms
 
 
-@compile_kernel(INPUT, INPUT, INPUT, INPUT, INPUT, OUTPUT, OUTPUT)
+@compile_kernel(INPUT, INPUT, INPUT, INPUT, INPUT, OUTPUT)
 def backpropagate_norm(
     inputs: FloatArray,
     gain: FloatArray,
     inverse_rms: FloatArray,
     output_gradient: FloatArray,
     residual_gradient: FloatArray,
-    input_gradient: FloatArray,
     gain_gradient: FloatArray,
-) -> None:
-    """`residual_gradient` may be empty. `gain_gradient` must be zero on entry."""
+) -> Tensor:
+    """Return the input gradient. `residual_gradient` may be empty. `gain_gradient` must be zero on entry."""
+    input_gradient = allocate_matrix(len(inputs), gain.size)
     source, gradient, target = view_array(inputs), view_array(output_gradient), view_array(input_gradient)
     scales, gains, column_results = get_pointer(inverse_rms), get_pointer(gain), get_pointer(gain_gradient)
-    width, projections = source.column_count, allocate_tile()
+    width, projections = source.column_count, allocate_tile(np.float32)
     for row in range(source.row_count):
         for column in range(0, width, LANE_COUNT):
             products = read_vector(gradient, row, column) * (read_vector(source, row, column) * scales[row])
@@ -88,19 +90,23 @@ def backpropagate_norm(
                 if len(residual_gradient):
                     values += read_vector(view_array(residual_gradient), row, column)
                 write_vector(target, row, column, values)
+    return input_gradient
 
 
-@compile_kernel(INPUT, OUTPUT)
-def compute_swiglu(projections: FloatArray, outputs: FloatArray) -> None:
+@compile_kernel(INPUT)
+def compute_swiglu(projections: FloatArray) -> Tensor:
+    outputs = allocate_matrix(len(projections), projections.shape[1] // 2)
     source, target = view_array(projections), view_array(outputs)
     for row in range(target.row_count):
         for column in range(0, target.column_count, LANE_COUNT):
             gate, up = read_vector(source, row, column), read_vector(source, row, target.column_count + column)
             write_vector(target, row, column, formulas.compute_swiglu(gate, up))
+    return outputs
 
 
-@compile_kernel(INPUT, INPUT, OUTPUT)
-def backpropagate_swiglu(projections: FloatArray, output_gradient: FloatArray, result: FloatArray) -> None:
+@compile_kernel(INPUT, INPUT)
+def backpropagate_swiglu(projections: FloatArray, output_gradient: FloatArray) -> Tensor:
+    result = allocate_matrix(len(projections), projections.shape[1])
     source, gradient, target = view_array(projections), view_array(output_gradient), view_array(result)
     for row in range(gradient.row_count):
         for column in range(0, gradient.column_count, LANE_COUNT):
@@ -108,12 +114,13 @@ def backpropagate_swiglu(projections: FloatArray, output_gradient: FloatArray, r
             gate_gradient, up_gradient = formulas.compute_swiglu_gradients(read_vector(gradient, row, column), gate, up)
             write_vector(target, row, column, gate_gradient)
             write_vector(target, row, gradient.column_count + column, up_gradient)
+    return result
 
 
 @compile_kernel(OUTPUT, INDICES, FLOAT, OUTPUT)
 def compute_cross_entropy(logits: FloatArray, targets: IntegerArray, scale: float, probabilities: FloatArray) -> None:
     """Replace `logits` with their gradient."""
-    matrix, inverse_sums = view_array(logits), allocate_tile()
+    matrix, inverse_sums = view_array(logits), allocate_tile(np.float32)
     for start in range(0, matrix.row_count, LANE_COUNT):
         for row in range(start, start + LANE_COUNT):
             maxima = read_vector(matrix, row, 0)

@@ -24,7 +24,7 @@ Pointer: TypeAlias = Any
 class VectorType(types.Type):
     def __init__(self, lane_type: Any) -> None:
         self.lane_type = lane_type
-        super().__init__(f"Vector({lane_type})")
+        super().__init__(f"Vector({lane_type})")  # type: ignore[no-untyped-call]
 
 
 @register_model(VectorType)
@@ -141,28 +141,18 @@ def get_pointer(typing_context: Any, array: Any) -> Any:
     return types.CPointer(array.dtype)(array), emit_code
 
 
-@define_intrinsic
-def advance_pointer(typing_context: Any, pointer: Any, element_count: Any) -> Any:
-    return pointer(pointer, types.intp), lambda context, builder, _, arguments: builder.gep(arguments[0], arguments[1:])
+def emit_load(context: Any, builder: Any, address: Any, vector_type: VectorType) -> Any:
+    return builder.load(builder.bitcast(address, context.get_value_type(vector_type).as_pointer()), align=1)
 
 
-@define_intrinsic
-def allocate_tile(typing_context: Any) -> Any:
-    """Return a pointer to 16 uninitialized float32 vectors on the caller's stack."""
-
-    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        tile = cgutils.alloca_once(builder, context.get_value_type(FLOAT_VECTOR), LANE_COUNT)
-        return builder.bitcast(tile, context.get_value_type(signature.return_type))
-
-    return types.CPointer(types.float32)(), emit_code
+def emit_store(builder: Any, address: Any, vector: Any) -> None:
+    builder.store(vector, builder.bitcast(address, vector.type.as_pointer()), align=1)
 
 
 @define_intrinsic
 def load_vector(typing_context: Any, pointer: Any, offset: Any) -> Any:
     def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        vector_type = context.get_value_type(signature.return_type)
-        address = builder.bitcast(builder.gep(arguments[0], arguments[1:]), vector_type.as_pointer())
-        return builder.load(address, align=1)
+        return emit_load(context, builder, builder.gep(arguments[0], arguments[1:]), signature.return_type)
 
     return VectorType(pointer.dtype)(pointer, types.intp), emit_code
 
@@ -170,8 +160,7 @@ def load_vector(typing_context: Any, pointer: Any, offset: Any) -> Any:
 @define_intrinsic
 def store_vector(typing_context: Any, pointer: Any, offset: Any, values: Any) -> Any:
     def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        base, index, vector = arguments
-        builder.store(vector, builder.bitcast(builder.gep(base, [index]), vector.type.as_pointer()), align=1)
+        emit_store(builder, builder.gep(arguments[0], arguments[1:2]), arguments[2])
 
     return types.void(pointer, types.intp, VectorType(pointer.dtype)), emit_code
 
