@@ -16,6 +16,7 @@ class Behavior:
     """Every hook's default is the honest action. The learning hooks run on job threads."""
 
     blocked_queue: JobQueue | None = None  # Jobs of this queue are discarded.
+    is_flooding = False  # Whether it sends bytes that the receiver can neither prevent nor budget.
 
     def __init__(self, core: NodeCore, learner: Learner, config: AdversaryConfig) -> None:
         """`learner` is the unaltered one."""

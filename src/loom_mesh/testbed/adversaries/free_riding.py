@@ -1,6 +1,7 @@
 """Behaviors that claim an update without running its task."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update
@@ -12,12 +13,11 @@ from loom_mesh.testbed.adversaries.behavior import Behavior
 class TrainOnStaleBase(Behavior):
     """Keeps training on the base of its first hostile task."""
 
-    _first_base: Checkpoint | None = None
+    _first_task: tuple[Checkpoint, Task] | None = None
 
     def replace_training(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
-        if self._first_base is None:
-            self._first_base = base
-        return self.learner.compute_update(self._first_base, task, residual)
+        first_base, first_task = self._first_task = self._first_task or (base, task)
+        return self.learner.compute_update(first_base, replace(first_task, batch_seed=task.batch_seed), None)
 
 
 class ResubmitUpdate(Behavior):

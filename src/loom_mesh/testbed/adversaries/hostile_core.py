@@ -7,9 +7,10 @@ from typing import Any, cast
 import msgspec
 
 from loom_mesh.chain.beacon import draw_integer
+from loom_mesh.chain.records import Equivocation, FalseResult
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update, WeightedSlice
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.network.messages import Message, decode_message
+from loom_mesh.network.messages import Message, Submission, decode_message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, JobQueue, JobRunner, NodeSettings, Result
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -70,7 +71,10 @@ class HostileCore(NodeCore):
     def _alter_training(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
         behaviors = self._list_active_behaviors(task.epoch)
         replacement = next(filter(None, (item.replace_training(base, task, residual) for item in behaviors)), None)
-        update = replacement or self._honest_environment.learner.compute_update(base, task, residual)
+        if replacement:
+            update = dataclasses.replace(replacement, residual=None)  # The learner refuses another epoch's residual.
+        else:
+            update = self._honest_environment.learner.compute_update(base, task, residual)
         for behavior in behaviors:
             update = behavior.alter_update(base, task, update)
         return update
@@ -85,8 +89,16 @@ class HostileCore(NodeCore):
         if all(behavior.blocked_queue != queue for behavior in self._list_active_behaviors()):
             self._honest_environment.jobs.submit_job(queue, job, on_done)
 
+    def _reports_colluder(self, message: Message | bytes) -> bool:
+        if not (isinstance(message, Submission) and isinstance(message.operation, Equivocation | FalseResult)):
+            return False
+        name = self.tip.state.accounts[message.operation.node_id].identity.name
+        return name in (self.settings.name, *self._adversary_config.colluder_names)
+
     def _rewrite_outbound(self, peer: Peer, payload: bytes, priority: Priority, **options: Any) -> None:
         messages: list[Message | bytes] = [decode_message(payload) or payload]
+        if self._reports_colluder(messages[0]):
+            return
         for behavior in self._list_active_behaviors():
             messages = [
                 rewritten

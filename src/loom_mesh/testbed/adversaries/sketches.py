@@ -9,7 +9,9 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from loom_mesh.chain.planner import create_sketch_layout
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.learning.core_layout import CoreLayout
 from loom_mesh.learning.interface import Checkpoint, Task, Update
 from loom_mesh.learning.slice_codec import MalformedSliceError, decode_slice, encode_slice
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -19,6 +21,10 @@ Coefficients: TypeAlias = NDArray[np.float32]
 
 class SketchForgery(Behavior):
     extra_sample_count = 0  # Further batches to train on, as samples of what other groups send.
+
+    def initialize_state(self) -> None:
+        config = self.context.rules.genesis.config
+        self._slice_length = CoreLayout(config.model, create_sketch_layout(config, self.context.plan)).slice_length
 
     def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
         """`samples` has one row per batch. Row 0 holds the honest coefficients."""
@@ -32,9 +38,8 @@ class SketchForgery(Behavior):
         return dataclasses.replace(update, slices=slices)
 
     def forge_slice(self, epoch: int, slice_index: int, payloads: Sequence[bytes]) -> bytes:
-        coefficient_count = 64
         try:
-            samples = np.stack([decode_slice(payload, coefficient_count).dequantize() for payload in payloads])
+            samples = np.stack([decode_slice(payload, self._slice_length).dequantize() for payload in payloads])
         except MalformedSliceError:  # The slices of the simulator's modelled learner hold no coefficients.
             return hashlib.shake_128(payloads[0]).digest(len(payloads[0]))
         return encode_slice(self.forge_coefficients(samples, slice_index), len(payloads[0]))

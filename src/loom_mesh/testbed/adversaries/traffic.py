@@ -42,6 +42,8 @@ class MisreportEpoch(Behavior):
 class SendMalformed(Behavior):
     """Precedes each message with a mutated copy, and sends only the mutation of a slice."""
 
+    is_flooding = True
+
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
         max_bytes = create_transport_limits(self.context.plan).max_message_bytes
         mutation = mutate_message(message, self.context.random)[:max_bytes]
@@ -50,6 +52,8 @@ class SendMalformed(Behavior):
 
 class SendOversized(Behavior):
     """Pads slices and blobs to the largest message that the transport carries."""
+
+    is_flooding = True
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
         if not isinstance(message, Part | BlobReply):
@@ -64,6 +68,8 @@ class SendOversized(Behavior):
 
 class Flood(Behavior):
     """Fills its uplink with requests and false offers. All colluders address the same few victims in an epoch."""
+
+    is_flooding = True
 
     def handle_tick(self) -> None:
         context, state = self.context, self.context.state

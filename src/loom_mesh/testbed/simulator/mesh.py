@@ -16,7 +16,8 @@ from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Peer
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, create_transport_limits
-from loom_mesh.testbed.adversaries.catalog import create_hostile_core
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.testbed.adversaries.catalog import BEHAVIORS, create_hostile_core
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint
@@ -37,6 +38,8 @@ MAX_CLOCK_OFFSET_SECONDS = 3600
 
 
 def _create_learner(config: SimulationConfig, genesis: Genesis) -> Learner:
+    if config.real_learner:
+        return create_learner(genesis, device="cpu")
     return HashLearner(create_sketch_layout(genesis.config, genesis.plan), config.checkpoint_bytes)
 
 
@@ -108,7 +111,10 @@ class Mesh:
             else NodeCore(host.settings, environment)
         )
         host.process = Process(clock, endpoint, jobs, core)
-        host.link.receiver = (clock, endpoint.receive_datagram)
+        host.link.receiver, host.link.unsolicited_bytes = (clock, endpoint.receive_datagram), 0
+        host.link.is_flooding = bool(
+            host.adversary and any(BEHAVIORS[name].is_flooding for name in host.adversary.behaviors)
+        )
         self.monitor.record_start(host, core.tip.state.epoch)
         clock.call_later(0, core.start)
 

@@ -28,6 +28,7 @@ class TrafficWindow(NamedTuple):
 
     start_time: float
     start_bytes: int
+    start_unsolicited_bytes: int
     start_epoch: int
 
 
@@ -55,7 +56,7 @@ class Monitor:
         self._reported_epochs.pop(host, None)
 
     def record_start(self, host: Host, epoch: int) -> None:
-        self._windows[host] = TrafficWindow(self._scheduler.now, 0, epoch)
+        self._windows[host] = TrafficWindow(self._scheduler.now, 0, 0, epoch)
         self.record_event(host, "started", {"epoch": epoch})
 
     def record_event(self, host: Host, name: str, fields: dict[str, Any]) -> None:
@@ -116,10 +117,11 @@ class Monitor:
 
     def _close_window(self, host: Host, epoch: int, total_bytes: int) -> None:
         window, now, plan = self._windows[host], self._scheduler.now, self._rules.genesis.plan
-        self._windows[host] = TrafficWindow(now, total_bytes, epoch)
+        self._windows[host] = TrafficWindow(now, total_bytes, host.link.unsolicited_bytes, epoch)
         byte_count, epoch_count = total_bytes - window.start_bytes, epoch - window.start_epoch
         if epoch_count == 1:
             self.records.window_bytes.append(byte_count)
+        byte_count -= host.link.unsolicited_bytes - window.start_unsolicited_bytes  # No node can control these.
         renewal_count = math.ceil((now - window.start_time) / plan.nominal_epoch_seconds)
         allowance = plan.traffic_cap_bytes * max(1, epoch_count, renewal_count)
         if byte_count > allowance:

@@ -23,6 +23,8 @@ class Link:
     is_outbound_only: bool
     is_local: bool  # Whether this shard runs the host's node process.
     receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
+    is_flooding: bool = False
+    unsolicited_bytes: int = 0  # Received by the current process from flooding hosts.
     idle_time: float = 0.0
     nat_expiry_times: dict[Address, float] = field(default_factory=dict)
 
@@ -78,4 +80,10 @@ class VirtualNetwork:
             return
         if destination.receiver:
             clock, receive_datagram = destination.receiver
-            clock.call_later(arrival_time - self._scheduler.now, lambda: receive_datagram(data, source.address))
+
+            def handle_arrival() -> None:
+                if source.is_flooding:
+                    destination.unsolicited_bytes += len(data) + get_ip_header_bytes(source.address)
+                receive_datagram(data, source.address)
+
+            clock.call_later(arrival_time - self._scheduler.now, handle_arrival)
