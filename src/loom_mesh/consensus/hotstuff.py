@@ -46,6 +46,7 @@ class VoteLog(Record, frozen=True):
     prepared_view: int = -1
     prepared_digest: bytes = b""
     proposed_view: int = -1
+    has_proposed_successor: bool = False  # In view 0 of the next epoch.
 
     @property
     def lock_view(self) -> int:
@@ -71,6 +72,9 @@ class ConsensusHost(Protocol):
         """Return True once `log` is synced; False if this node may not sign now."""
 
     def report_equivocation(self, evidence: Equivocation) -> None: ...
+
+    def propose_successor(self) -> None:
+        """This node holds a locked block, so the next leader can build on it."""
 
     def handle_commit(self, certificate: Certificate) -> None: ...
 
@@ -122,6 +126,12 @@ class Consensus:
             else:
                 self._context.send_message(self._flood_targets, lock)
 
+    def sign_successor(self, block: Block) -> Proposal | None:
+        """Sign the proposal for view 0 of the next epoch, at most once, while this epoch is still being committed."""
+        if self.log.has_proposed_successor or not self._sync_log(replace(self.log, has_proposed_successor=True)):
+            return None
+        return self._sign_proposal(0, block)
+
     def list_missing_messages(self, poll: Poll) -> list[Certificate | Proposal]:
         """Return what this node knows of the epoch and the sender of `poll` does not."""
         if self.commit_certificate:
@@ -145,7 +155,7 @@ class Consensus:
         ):
             self._accept_certificate(certificate)
 
-    def handle_proposal(self, proposal: Proposal) -> None:
+    def handle_proposal(self, proposal: Proposal, is_forwarded: bool = False) -> None:
         view, block, context = proposal.view, proposal.block, self._context
         known, digest = self._proposals.get(view), hash_block(block)
         topic, leader = Topic(Kind.PROPOSE, self.log.epoch, view), self._assignment.get_leader(view)
@@ -166,7 +176,8 @@ class Consensus:
         lock = self.log.lock if self.log.lock and self.log.lock.digest == digest else None
         if (lock or block.view == view) and context.rules.is_valid_header(self._parent, block):
             self._proposals[view] = replace(proposal, lock=lock if block.view < view else None)
-            context.send_message(self._flood_targets, self._proposals[view])
+            if not is_forwarded:
+                context.send_message(self._flood_targets, self._proposals[view])
             if view == self.log.view:
                 self._restart_view_timer()
                 self.resume_voting()
@@ -241,8 +252,13 @@ class Consensus:
     def _send_proposal(self, view: int, block: Block | None) -> None:
         is_first = block and self._is_current(view) and self.log.proposed_view < view
         if block and is_first and self._sync_log(replace(self.log, proposed_view=view)):
-            signature = self._context.sign_vote(Topic(Kind.PROPOSE, block.epoch, view), hash_block(block))
-            self.handle_proposal(Proposal(view, block, signature, None))
+            self.handle_proposal(self._sign_proposal(view, block))
+
+    def _sign_proposal(self, view: int, block: Block) -> Proposal:
+        self._context.record_event("proposed", epoch=block.epoch, view=view)
+        return Proposal(
+            view, block, self._context.sign_vote(Topic(Kind.PROPOSE, block.epoch, view), hash_block(block)), None
+        )
 
     def _vote_prepare(self, view: int, block: Block | None) -> None:
         if block is None:
@@ -260,6 +276,7 @@ class Consensus:
     def _vote_commit(self, view: int, block: Block | None) -> None:
         if block and self._is_current(view) and self._sync_log(self.log):
             self._get_aggregation(Kind.COMMIT, view).cast_vote(hash_block(block))
+            self._host.propose_successor()
 
     def _vote_timeout(self, view: int) -> None:
         """A timeout only asks for the next view. It cannot conflict with another vote, so it needs no log entry."""

@@ -13,6 +13,9 @@ from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.messages import Contribution
 
 MAX_DIGESTS_PER_SENDER = 3
+MARGIN_PER_LEVEL = 0.04  # Lower ranges gather more than their share, to make up for those that fall short.
+NEAR_SHARE = 0.8
+DEBOUNCE_HOPS = 1.0
 
 
 @dataclass
@@ -123,10 +126,13 @@ class Aggregation:
             return
         # No timer lies on the usual path: a range reports as soon as it holds its share of the threshold.
         share = self._threshold * size / len(self._committee)
-        if count == size or (self._on_certificate and pool.sent_count < share <= count):
+        target = share * (1 + MARGIN_PER_LEVEL * (self._tree.root_level - level))
+        if count == size or (self._on_certificate and pool.sent_count < target <= count):
             hop_count = 0.0
-        elif self._on_certificate and count >= 0.6 * share:
-            hop_count = 1.6**pool.flush_count
+        elif self._on_certificate and count >= NEAR_SHARE * share and pool.sent_count < target:
+            hop_count = DEBOUNCE_HOPS * 1.6**pool.flush_count
+        elif self._on_certificate and count >= share:
+            hop_count = 2 * DEBOUNCE_HOPS * 1.6**pool.flush_count
         else:
             hop_count = 8 * 1.6**pool.flush_count
         flush = functools.partial(self._flush_range, level, index)
@@ -153,8 +159,10 @@ class Aggregation:
             self._timers.schedule("retry", delay, self._retry_contributions)
 
     def _retry_contributions(self) -> None:
-        self._attempt += 1
         self._schedule_retry()
+        if self._topic.index and self._topic.epoch > self._context.state.epoch + 1:
+            return  # Most members merge only once the previous epoch has left them the link.
+        self._attempt += 1
         if self._own_vote:
             self._send_to_parents(self._own_vote)
         for (level, index), pools in list(self._pools.items()):

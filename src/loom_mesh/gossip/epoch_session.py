@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.records import Attendance, Body, Forgery, Kind, Operation, Receipt, Topic
+from loom_mesh.chain.records import Attendance, Body, Forgery, Kind, Operation, Receipt, Topic, hash_block
 from loom_mesh.chain.signing import build_operation_message
 from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.transition import hash_body
@@ -18,7 +18,7 @@ from loom_mesh.gossip.exchange import Exchange, ExchangeHost
 from loom_mesh.gossip.parts import build_attestation, build_result
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.learning.interface import Update
-from loom_mesh.network.messages import BODY_STAGE, Contribution, ItemId, Keepalive, Part, SignedBody
+from loom_mesh.network.messages import BODY_STAGE, Contribution, ItemId, Keepalive, Part, Proposal, SignedBody
 
 HEARTBEAT_INTERVAL_EPOCHS = 2
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
@@ -34,6 +34,7 @@ class EpochSession:
         self.start_time = context.clock.time()
         self.exchange = Exchange(context, assignment, distributor, host)
         self.body: Body = ()
+        self.early_proposal: Proposal | None = None
         self._body_item = ItemId(assignment.epoch, BODY_STAGE)
         self._flood_targets, flood_sources = list_neighbors(assignment.registry, assignment.relays, node_id)
         self._change_hash = b""
@@ -104,6 +105,15 @@ class EpochSession:
         """The leader's operations travel while the epoch trains, off the finalization path."""
         signature = self._context.sign_vote(Topic(Kind.BODY, self.assignment.epoch), hash_body(body))
         self._accept_body(SignedBody(self._body_item, body, signature))
+
+    def relay_early_proposal(self, proposal: Proposal) -> None:
+        """Forward the first proposal although its parent is not final here yet, and keep it until then."""
+        topic, leader = Topic(Kind.PROPOSE, self.assignment.epoch), self.assignment.leader
+        if self.early_proposal is None and self._context.verifier.verify_vote(
+            [leader], topic, hash_block(proposal.block), proposal.signature
+        ):
+            self.early_proposal = Proposal(0, proposal.block, proposal.signature, None)
+            self._context.send_message(self._flood_targets, self.early_proposal)
 
     def pursue_body(self, delay: float) -> None:
         self._timers.schedule(

@@ -1,5 +1,6 @@
 """Timers, and the one measured quantity from which every timeout derives. Only the local monotonic clock is used."""
 
+import math
 import statistics
 from collections import deque
 from collections.abc import Callable, Hashable
@@ -9,20 +10,24 @@ from loom_mesh.network.interface import Clock, Timer
 SAMPLE_COUNT = 7
 MIN_SAMPLE_COUNT = 3
 MIN_LATENCY_SECONDS = 0.5
-HOPS_PER_LATENCY = 64
+HOPS_PER_LATENCY = 64  # With up to 64 nodes.
+HOPS_PER_DOUBLING = 6
 
 
 class LatencyEstimator:
     """Estimates the time from the start of an epoch's task to its finalization."""
 
-    def __init__(self, roofline_epoch_seconds: float) -> None:
+    def __init__(self, roofline_epoch_seconds: float, node_count: int) -> None:
+        self._hop_count = HOPS_PER_LATENCY + HOPS_PER_DOUBLING * max(0, math.log2(node_count / 64))
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self.latency_seconds = max(MIN_LATENCY_SECONDS, 2.2 * roofline_epoch_seconds)
+        self.latency_seconds = max(
+            MIN_LATENCY_SECONDS, 2.4 * roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
+        )
 
     @property
     def hop_seconds(self) -> float:
         """About the time that a short message needs to cross a busy link."""
-        return self.latency_seconds / HOPS_PER_LATENCY
+        return self.latency_seconds / self._hop_count
 
     def record_training(self, seconds: float) -> None:
         if len(self._samples) < MIN_SAMPLE_COUNT:

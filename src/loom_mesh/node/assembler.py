@@ -65,10 +65,13 @@ class BlockAssembler:
         self._blobs: dict[bytes, bytes] = {}
         self._entries: list[SliceEntry | None] = [None] * context.plan.group_count
         self._target: _Target | None = None
+        self._successor: BlockAssembler | None = None
         self.assembled: AssembledBlock | None = None
 
     def close(self) -> None:
         self._timers.close()
+        if self._successor:
+            self._successor.close()
         self._fetcher.cancel_fetches(self._handle_blob)
         self._target = self.assembled = None
 
@@ -97,6 +100,13 @@ class BlockAssembler:
                 on_built(result.block)
 
         self._apply_block(block, body, manifest, handle_result)
+
+    def build_successor(self, digest: bytes, session: EpochSession, on_built: Callable[[Block], None]) -> None:
+        """Build the next epoch's first block, once, if the block `digest` is assembled."""
+        if self._successor is None and self.assembled and hash_block(self.assembled.block) == digest:
+            parent = Tip(replace(self._parent.state, epoch=self._epoch, block_hash=digest), self.assembled.checkpoint)
+            self._successor = BlockAssembler(self._context, self._environment, parent, session, self._fetcher)
+            self._successor.build_block(0, False, on_built)
 
     def check_proposed_block(self, block: Block, on_checked: BlockCallback) -> None:
         self._add_value(block)

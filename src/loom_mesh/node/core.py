@@ -161,6 +161,7 @@ class NodeCore:
 
     def handle_delta_progress(self, epoch: int) -> None:
         if epoch != self.tip.state.epoch + 1:
+            self.propose_successor()
             return
         consensus, session = self._consensus, self._sessions.get(epoch)
         if self._assembler:
@@ -176,6 +177,18 @@ class NodeCore:
     def report_equivocation(self, evidence: Equivocation) -> None:
         self._equivocations[evidence.node_id] = evidence
 
+    def propose_successor(self) -> None:
+        consensus, session = self._consensus, self._sessions.get(self.tip.state.epoch + 2)
+        if not (consensus and consensus.log.lock and self._assembler and session and session.exchange.is_delta_ready):
+            return
+
+        def send_proposal(block: Block) -> None:
+            if proposal := consensus.sign_successor(block):
+                session.relay_early_proposal(proposal)
+
+        if session.assignment.leader == self.context.node_id:
+            self._assembler.build_successor(consensus.log.lock.digest, session, send_proposal)
+
     def handle_commit(self, certificate: Certificate) -> None:
         self._await_block(certificate, self.context.clock.time())
 
@@ -190,6 +203,9 @@ class NodeCore:
             case _:
                 epoch, is_consensus = message.topic.epoch, message.topic.kind in VOTE_KINDS
         lead = epoch - self.tip.state.epoch - (1 if is_consensus else self.context.config.pipeline_depth)
+        if lead == 1 and isinstance(message, Proposal) and message.view == 0 and epoch in self._sessions:
+            self._sessions[epoch].relay_early_proposal(message)
+            return
         if lead > 0:
             self._defer_message(sender, message, lead)
             return
@@ -421,6 +437,9 @@ class NodeCore:
         self._timers.schedule("early", 0, self._route_early_messages)
 
     def _route_early_messages(self) -> None:
+        session = self._sessions.get(self.tip.state.epoch + 1)
+        if self._consensus and session and session.early_proposal:
+            self._consensus.handle_proposal(session.early_proposal, is_forwarded=True)
         early_messages, self._early_messages = self._early_messages, {}
         for sender, messages in early_messages.items():
             for message in messages:

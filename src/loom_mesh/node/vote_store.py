@@ -21,6 +21,8 @@ class VoteStore:
         self._first_signable_epoch: int | None = None  # None until the node has caught up.
 
     def get_log(self, epoch: int) -> VoteLog:
+        if self._log and self._log.epoch == epoch - 1 and self._log.has_proposed_successor:
+            return VoteLog(epoch, proposed_view=0)
         return self._log if self._log and self._log.epoch == epoch else VoteLog(epoch)
 
     def may_sign(self, epoch: int) -> bool:
