@@ -1,0 +1,17 @@
+# Credit that a copier cannot earn
+
+**Problem.** A copier sees its group's digest and can sign it. The starting design has each member commit to a salted
+hash of the weight change, "which any replica can check". But the block is checked by everyone, and non-replicas cannot.
+
+Options, compared on paper:
+
+1. Credit the signers of the attestation. Copiers earn, and an attestation closes at the threshold (21% of a group at
+   4,000 nodes), so most honest work would earn nothing.
+2. Salted hashes on the chain. 8 B x 4,000 nodes is 40% of the cap.
+3. Commit to a BLS aggregate over the hash in one block, reveal the hash in a later one. The leader cannot check the
+   commitment, so it can be spammed, and it needs two records per group.
+4. Use the hash of the weight change as an Ed25519 secret key. Its public key is the attested commitment. A replica
+   checks the members' claims and signs the bitmap.
+
+**Chosen:** 4. It costs one bit per node and 75 B per group in the body, and about 350 B sent per node for the claims
+(simulated). A hostile replica can credit idle members, which is no more than sharing its computation with them.
