@@ -6,10 +6,9 @@ import time
 
 import numpy as np
 import torch
-from torch.nn import functional
 
+from benchmarks.torch_reference import TorchDecoder
 from loom_mesh.exact.backends import select_backend
-from loom_mesh.exact.formulas import NORM_EPSILON
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.optimizer import AdamW
@@ -18,60 +17,14 @@ LEARNING_RATE = 1e-4
 VARIANTS = ("exact", "exact-recompute", "bf16-autocast", "bf16", "bf16-compiled")
 
 
-def apply_layer(values, weights, cosine, sine):
-    attention_norm, query_key_value, attention_output, mlp_norm, gate_up, down = weights
-
-    def rotate_heads(heads):
-        first, second = heads.chunk(2, -1)
-        return torch.cat([first * cosine - second * sine, second * cosine + first * sine], -1)
-
-    projections = functional.linear(apply_norm(values, attention_norm), query_key_value)
-    queries, keys, contents = projections.unflatten(-1, (3, -1, 2 * cosine.shape[-1])).unbind(2)
-    heads = [part.transpose(1, 2) for part in (rotate_heads(queries), rotate_heads(keys), contents)]
-    mixed = functional.scaled_dot_product_attention(*heads, is_causal=True).transpose(1, 2).flatten(2)
-    values = values + functional.linear(mixed, attention_output)
-    gate, up = functional.linear(apply_norm(values, mlp_norm), gate_up).chunk(2, -1)
-    return values + functional.linear(functional.silu(gate) * up, down)
-
-
-def apply_norm(values, gain):
-    return functional.rms_norm(values, gain.shape, gain, NORM_EPSILON)
-
-
-def compute_loss(values, gain, head, targets):
-    return functional.cross_entropy(functional.linear(apply_norm(values, gain), head).flatten(0, 1), targets.flatten())
-
-
-def build_torch_step(decoder, initial_weights, variant):
-    """ "bf16-autocast" keeps float32 weights and moments, like exact training. The other variants store bf16."""
-    use_autocast = variant == "bf16-autocast"
-    dtype = torch.float32 if use_autocast else torch.bfloat16
-    weights = [values.to(dtype, copy=True).requires_grad_() for values in initial_weights.values()]
-    optimizer = torch.optim.AdamW(weights, LEARNING_RATE, (0.9, 0.95), weight_decay=0.1, fused=True)
-    cosine, sine = decoder.rotary_tables[2:, :, None].bfloat16()
-    run_layer, run_head = (
-        map(torch.compile, (apply_layer, compute_loss)) if variant == "bf16-compiled" else (apply_layer, compute_loss)
-    )
-
-    def run_step(tokens):
-        tokens = torch.from_numpy(tokens).to(cosine.device)
-        with torch.autocast("cuda", torch.bfloat16, use_autocast):
-            values = functional.embedding(tokens[:, :-1], weights[0])
-            for start in range(1, len(weights) - 2, 6):
-                values = run_layer(values, weights[start : start + 6], cosine, sine)
-            loss = run_head(values, *weights[-2:], tokens[:, 1:])
-        loss.backward()
-        optimizer.step()
-        optimizer.zero_grad()
-        return loss.item()
-
-    return run_step
-
-
 def build_step(config, initial_weights, variant):
-    decoder = Decoder(config, select_backend("cuda"), recompute_activations=variant == "exact-recompute")
+    """The variant bf16-autocast keeps float32 weights and moments, like exact training. The other two store bf16."""
     if variant.startswith("bf16"):
-        return build_torch_step(decoder, initial_weights, variant)
+        use_autocast, use_compiler = variant == "bf16-autocast", variant == "bf16-compiled"
+        dtype = torch.float32 if use_autocast else torch.bfloat16
+        reference = TorchDecoder(config, initial_weights, dtype, use_autocast=use_autocast, use_compiler=use_compiler)
+        return lambda tokens: reference.run_step(tokens, LEARNING_RATE)
+    decoder = Decoder(config, select_backend("cuda"), recompute_activations=variant == "exact-recompute")
     weights = {name: values.clone() for name, values in initial_weights.items()}
     optimizer = AdamW(decoder.backend, weights)
     return lambda tokens: decoder.stream_gradients(weights, tokens, optimizer.begin_step(LEARNING_RATE))
