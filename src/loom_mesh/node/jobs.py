@@ -13,8 +13,8 @@ from queue import SimpleQueue
 from loom_mesh.node.environment import JobQueue, Result
 
 _THROTTLED_QUEUES = (JobQueue.TRAINING, JobQueue.AUDIT)
-# Votes and merges are on the finalization path of the whole mesh, so they go first on a busy processor.
-_NICENESS = {JobQueue.TRAINING: 5, JobQueue.SNAPSHOT: 5, JobQueue.AUDIT: 12}
+# A thread that is starved while it holds the GIL stalls the event loop, so this is not 19 (journal/node-runtime.md).
+_AUDIT_NICENESS = 7
 
 
 class ThreadJobRunner:
@@ -44,9 +44,9 @@ class ThreadJobRunner:
             thread.join(max(0.0, deadline - time.monotonic()))
 
     def _run_queue(self, queue: JobQueue) -> None:
-        if sys.platform == "linux":  # Elsewhere niceness applies to the whole process.
+        if sys.platform == "linux" and queue is JobQueue.AUDIT:  # Elsewhere niceness applies to the whole process.
             with contextlib.suppress(OSError):
-                os.nice(_NICENESS.get(queue, 0))
+                os.nice(_AUDIT_NICENESS)
         while not self._closed.is_set():
             run_job = self._queues[queue].get()
             start_time = time.monotonic()

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import signal
+import sys
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -35,8 +36,8 @@ logger = logging.getLogger(__name__)
 
 _LEAVE_TIMEOUT_SECONDS = 3.0
 _JOB_EXIT_TIMEOUT_SECONDS = 5.0
-_HEALTH_CHECK_SECONDS = 1.0
 _STATISTICS_INTERVAL_EPOCHS = 16
+_GIL_SWITCH_SECONDS = 0.0005  # After each system call, the event loop may wait this long for a job's thread.
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,7 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
     An exception in the core or in a job stops the node and is raised here. Its state on disk stays valid.
     """
     components = components or NodeComponents()
+    sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     directory = DataDirectory(options.data_directory)
     with directory.hold_lock():
         key = NodeKey(read_key_file(directory.key_path))
@@ -142,20 +144,10 @@ class _NodeProcess:
             udp_socket.start_receiving(asyncio.get_running_loop(), self._endpoint.receive_datagram)
             self._core.start()
             self._components.on_started(self._core)
-            await self._wait_for_stop_request()
+            await self._stop_requested.wait()
             if self._failure is None:
                 await self._leave_mesh()
             self._record_event("stopped", {"error": self._failure and repr(self._failure)})
-
-    async def _wait_for_stop_request(self) -> None:
-        while not self._stop_requested.is_set():
-            if self._store.is_corrupt:
-                self._stop_with_failure(
-                    OSError(f"the store in {self._store.directory} is corrupt; restart the node to replace it")
-                )
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_HEALTH_CHECK_SECONDS):
-                    await self._stop_requested.wait()
 
     async def _leave_mesh(self) -> None:
         self._core.leave()
@@ -168,6 +160,9 @@ class _NodeProcess:
         self._event_log.record_event(name, fields)
         logger.log(logging.WARNING if name == "storage_error" else logging.DEBUG, "%s %s", name, fields)
         self._components.on_event(name, fields)
+        if self._store.is_corrupt:
+            message = f"the store in {self._store.directory} is corrupt; restart the node to replace it"
+            self._stop_with_failure(OSError(message))
         epoch = fields.get("epoch")
         if name == "finalized" and isinstance(epoch, int) and epoch % _STATISTICS_INTERVAL_EPOCHS == 0:
             self._record_event("transport", {"epoch": epoch, **self._endpoint.get_statistics()})

@@ -1,0 +1,158 @@
+"""Four node processes on loopback, with real sockets, signatures and disks."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.network.udp import UdpSocket
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.key_file import create_key_file
+from loom_mesh.storage.disk import DATABASE_NAME
+
+pytestmark = pytest.mark.skipif(sys.platform == "win32", reason="the tests send POSIX signals")
+
+NODE_COUNT = 4
+TIMEOUT_SECONDS = 90
+
+
+class NodeProcess:
+    def __init__(self, path):
+        self.directory = DataDirectory(path)
+        self.command = [sys.executable, Path(__file__).with_name("node_process.py"), path]
+        self.process = None
+
+    def start_process(self):
+        self.process = subprocess.Popen(self.command, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"})
+
+    def stop_process(self, signal_number=None):
+        self.process.send_signal(signal_number or signal.SIGKILL)
+        return self.process.wait(TIMEOUT_SECONDS)
+
+    def read_events(self, name):
+        path = self.directory.event_log_path
+        lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
+        return [event for event in map(json.loads, lines) if event["event"] == name]
+
+    def get_latest_epoch(self, event_name="finalized"):
+        return max((event["epoch"] for event in self.read_events(event_name)), default=0)
+
+    def wait_for_epoch(self, epoch, event_name="finalized"):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while self.get_latest_epoch(event_name) < epoch:
+            assert self.process.poll() is None, f"{self.directory.path} exited"
+            assert time.monotonic() < deadline, f"{self.directory.path} has no {event_name} event of {epoch=}"
+            time.sleep(0.1)
+
+
+@pytest.fixture
+def nodes(request, tmp_path):
+    """Yield a mesh that has finalized some epochs, and finally check that no epoch ever had two hashes."""
+    host = getattr(request, "param", "127.0.0.1")
+    try:
+        with ExitStack() as stack:
+            addresses = [stack.enter_context(closing(UdpSocket((host, 0)))).local_address for _ in range(NODE_COUNT)]
+    except OSError:
+        pytest.skip(f"{host} is not configured")
+    nodes = [NodeProcess(tmp_path / f"nœud {index}") for index in range(NODE_COUNT)]
+    members = [
+        create_member(NodeKey(create_key_file(node.directory.key_path, bytes([index]) * 32)), f"node{index}", address)
+        for index, (node, address) in enumerate(zip(nodes, addresses, strict=True))
+    ]
+    config = RunConfig(mesh=MeshConfig(uplink_bits_per_second=1e6, era_epochs=4, snapshot_interval_epochs=4))
+    genesis = create_genesis(config, NodeKey(b"a" * 32).public_key, members, b"seed")
+    try:
+        for node in nodes:
+            node.directory.genesis_path.write_bytes(msgspec.json.encode(genesis))
+            node.start_process()
+        for node in nodes:
+            node.wait_for_epoch(5)
+        yield nodes
+    finally:
+        for node in nodes:
+            if node.process:
+                node.stop_process()
+    hashes = {(event["epoch"], event["hash"]) for node in nodes for event in node.read_events("finalized")}
+    assert len(hashes) == len(dict(hashes))
+
+
+def advance_epochs(node, epoch_count):
+    node.wait_for_epoch(node.get_latest_epoch() + epoch_count)
+
+
+def assert_first_node_trains_and_votes(nodes):
+    nodes[0].wait_for_epoch(nodes[1].get_latest_epoch() + 4, "task_finished")
+    advance_epochs(nodes[0], 3)
+    nodes[-1].stop_process()  # The quorum of three now needs the first node.
+    advance_epochs(nodes[1], 3)
+
+
+@pytest.mark.parametrize("disk_state", ["intact", "old", "empty", "corrupt"])
+def test_killed_node_recovers(nodes, tmp_path, disk_state):
+    node, store_path = nodes[0], nodes[0].directory.store_path
+    node.stop_process()
+    if disk_state == "old":
+        backup_path = shutil.copytree(store_path, tmp_path / "backup")
+        node.start_process()
+        node.wait_for_epoch(nodes[1].get_latest_epoch() + 4, "locked")
+        node.stop_process()
+        shutil.rmtree(store_path)
+        backup_path.rename(store_path)
+    elif disk_state == "empty":
+        shutil.rmtree(store_path)
+    elif disk_state == "corrupt":
+        for path in store_path.glob(f"{DATABASE_NAME}*"):
+            path.write_bytes(random.Random(0).randbytes(path.stat().st_size))
+    advance_epochs(nodes[1], 3)
+    node.start_process()
+    assert_first_node_trains_and_votes(nodes)
+    assert store_path.with_name("store.corrupt-1").exists() == (disk_state == "corrupt")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
+def test_node_resumes_when_its_disk_accepts_writes_again(nodes):
+    import resource
+
+    pid, original_limits = nodes[0].process.pid, resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, original_limits[1]))
+    advance_epochs(nodes[1], 6)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, original_limits)
+    assert_first_node_trains_and_votes(nodes)
+
+
+@pytest.mark.parametrize("nodes", ["::1"], indirect=True)
+def test_ipv6_mesh_resumes_after_all_nodes_are_killed(nodes):
+    for node in nodes:
+        node.stop_process()
+    latest_epoch = max(node.get_latest_epoch() for node in nodes)
+    for node in nodes:
+        node.start_process()
+    nodes[1].wait_for_epoch(latest_epoch + 1)
+    assert_first_node_trains_and_votes(nodes)
+
+
+def test_data_directory_is_exclusive_and_signals_stop_a_node_cleanly(nodes):
+    def read_start_error():
+        return subprocess.run(nodes[0].command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS).stderr
+
+    assert "in use by another node process" in read_start_error()
+    for node, signal_number in zip(nodes, (signal.SIGTERM, signal.SIGINT), strict=False):
+        assert node.directory.read_runtime_info().pid == node.process.pid
+        assert node.stop_process(signal_number) == 0
+        assert [event["error"] for event in node.read_events("stopped")] == [None]
+        assert node.directory.read_runtime_info() is None
+    genesis_path = nodes[0].directory.genesis_path
+    genesis_path.write_text(json.dumps(json.loads(genesis_path.read_text()) | {"seed": "b3RoZXI="}))
+    assert "use another data directory" in read_start_error()
