@@ -42,10 +42,9 @@ class BoundedFaultSimulation(Simulation):
         names = {host.settings.name for host in hostile[(len(registry) - 1) // 3 :]}
         for host in self.hosts:
             if host.adversary and host.settings.name in names:
-                host.adversary, was_running = replace(host.adversary, behaviors=()), host.is_running
-                self.stop_process(host)
-                if was_running and host.index < self.config.node_count:
-                    self.start_process(host)
+                self.replace_adversary(host, replace(host.adversary, behaviors=()))
+                if host.index >= self.config.node_count:
+                    self.stop_process(host)  # It is a twin.
 
     def check_recovery(self) -> float:
         """Run past the faults, and return the seconds from healing to the next finalization."""

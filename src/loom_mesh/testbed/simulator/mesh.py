@@ -126,6 +126,12 @@ class Mesh:
             host.link.nat_expiry_times.clear()
             self.monitor.record_event(host, "stopped", {})
 
+    def replace_adversary(self, host: Host, adversary: AdversaryConfig) -> None:
+        host.adversary = adversary
+        if host.is_running:
+            self.stop_process(host)
+            self.start_process(host)
+
     def _is_local(self, host_index: int) -> bool:
         return host_index % self.config.shard_count == self._shard_index
 

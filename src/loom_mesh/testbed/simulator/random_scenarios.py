@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -11,7 +12,7 @@ from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import DiskState, Fault, FaultAction, SimulationConfig
 
 HEALING_SECONDS = 150.0
-PAYLOAD_BYTES = 3000  # Small slices shorten the epochs and the simulation.
+SMALL_MESH = MeshConfig(payload_bytes=3000, era_epochs=8, snapshot_interval_epochs=4)
 FAULT_ACTIONS: tuple[FaultAction, ...] = ("partition", "drop_outbound", "delay", "crash", "pause", "join", "leave")
 LOST_DISK_STATES: tuple[DiskState, ...] = ("old", "empty")
 CONSENSUS_BEHAVIORS = (
@@ -25,6 +26,12 @@ CONSENSUS_BEHAVIORS = (
     "evict_honest",
     "misreport_epoch",
 )
+
+
+def create_small_config(mesh_settings: dict[str, Any] | None = None, **settings: Any) -> SimulationConfig:
+    """Return a configuration whose short slices, tasks and eras make it quick to simulate."""
+    run = RunConfig(mesh=replace(SMALL_MESH, **mesh_settings or {}))
+    return replace(SimulationConfig(run=run, training_seconds=0.5), **settings)
 
 
 def _draw_faults(generator: random.Random, node_count: int, actions: Sequence[FaultAction]) -> tuple[Fault, ...]:
@@ -44,14 +51,10 @@ def draw_consensus_scenario(seed: int) -> SimulationConfig:
     node_count = generator.choice((4, 5, 7, 7, 8, 10, 10, 13, 16, 28))
     hostile_count = (node_count - 1) // 3
     behaviors = tuple(generator.sample(CONSENSUS_BEHAVIORS, generator.randint(1, 4)))
-    mesh = MeshConfig(
-        payload_bytes=PAYLOAD_BYTES, pipeline_depth=generator.randint(1, 2), era_epochs=8, snapshot_interval_epochs=4
-    )
-    return SimulationConfig(
+    return create_small_config(
+        {"pipeline_depth": generator.randint(1, 2)},
         seed=seed,
         node_count=node_count,
-        run=RunConfig(mesh=mesh),
-        training_seconds=0.5,
         loss_fraction=generator.choice((0.0, 0.02)),
         hostile_fraction=hostile_count / node_count,
         adversary=AdversaryConfig(behaviors, seed, active_fraction=generator.choice((0.5, 1.0, 1.0))),

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.faults import FaultInjector
+from loom_mesh.testbed.simulator.host import Host
 from loom_mesh.testbed.simulator.mesh import Mesh
 
 POLLS_PER_EPOCH = 20
@@ -41,6 +42,11 @@ class Simulation(Mesh):
                 monitor.add_violation("liveness", f"epoch {state.epoch + 1} exceeded {self.config.stall_seconds=}")
                 return False
         return True
+
+    def get_credit(self, host: Host) -> int:
+        state = self.monitor.latest_state
+        node_id = state.find_node_id(host.settings.key.transport_key)
+        return 0 if node_id is None else state.credits[node_id]
 
     def list_lagging_hosts(self, epoch: int) -> list[int]:
         """Return the running honest hosts that have not finalized `epoch` or are not registered."""
