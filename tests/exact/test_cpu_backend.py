@@ -39,6 +39,14 @@ def test_products_of_all_layouts(shape, bits):
     )
 
 
+@pytest.mark.parametrize("bits", [8, 15])
+@pytest.mark.parametrize("shape", [(3, 38, 21), (2, 64, 32), (1, 1, 1), (0, 4, 4)])
+def test_products_of_stacks(shape, bits):
+    stack = generate_matrix(0, 2 * shape[0] * shape[1], shape[2]).reshape(-1, *shape[1:])[::2]
+    pairs = [(stack, stack.mT), (stack.mT, stack), (stack, stack[:1].mT)]
+    assert_backends_agree(lambda backend: [backend.multiply_matrices(*pair, bits, bits) for pair in pairs])
+
+
 @pytest.mark.parametrize("scale", [0.0, 1e-42, 1e-13, 1e14])
 def test_products_of_extreme_magnitudes(scale):
     matrix = generate_matrix(0, 32, 64, scale)

@@ -38,7 +38,7 @@ class Backend(Protocol):
     def multiply_matrices(
         self, left: Tensor, right: Tensor, left_bits: int = OPERAND_BITS, right_bits: int = OPERAND_BITS
     ) -> Tensor:
-        """Return `reductions.multiply_matrices` of two matrices, which may be transposed views."""
+        """Return `reductions.multiply_matrices` of two matrices or equally long stacks, which may be views."""
 
     def apply_embedding(self, table: Tensor, tokens: IntegerArray) -> tuple[Tensor, Backward]:
         """Return the rows `tokens` of `table`. The backward function returns the gradient of `table`."""

@@ -58,12 +58,10 @@ class NumpyBackend:
             input_gradient = self.multiply_matrices(gradient, weight, gradient_bits)
             return input_gradient, self.multiply_matrices(gradient.T, inputs, gradient_bits)
 
-        if residual is None:
-            return self.multiply_matrices(inputs, weight.T), backpropagate
-        return self._add_product(residual, inputs, weight.T), backpropagate
-
-    def _add_product(self, addend: FloatArray, left: FloatArray, right: FloatArray) -> FloatArray:
-        return self.multiply_matrices(left, right) + addend
+        outputs = self.multiply_matrices(inputs, weight.T)
+        if residual is not None:
+            outputs += residual
+        return outputs, backpropagate
 
     def apply_attention(
         self, projections: FloatArray, tables: FloatArray, head_count: int

@@ -23,7 +23,7 @@ from loom_mesh.exact.cpu.matrix import (
     view_rows,
     write_vector,
 )
-from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile, keep_alive
+from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile, keep_alive, prefetch_line
 from loom_mesh.exact.cpu.quantize import BY_COLUMN, BY_ROW, LEFT, RIGHT, allocate_operand, quantize_matrix
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
@@ -91,6 +91,12 @@ def _view_key_block(matrix: Matrix, start: int) -> Matrix:
     return view_rows(matrix, start, min(_BLOCK, matrix.row_count - start))
 
 
+@compile_inline
+def _prefetch_sequence(matrix: Matrix, row: int, length: int) -> None:
+    for offset in range(0, length * matrix.column_count, LANE_COUNT):
+        prefetch_line(locate_element(matrix, row, offset))
+
+
 @compile_subroutine
 def _rotate_head(source: Matrix, target: Matrix, tables: Matrix, part: int, direction: float) -> None:
     half = tables.column_count
@@ -119,14 +125,14 @@ def _quantize_head(head: Matrix, tables: Matrix, workspace: _Workspace, part: in
             quantize_matrix(_view_key_block(head, start), operand, BY_COLUMN, RIGHT, OPERAND_BITS)
 
 
-@compile_inline
+@compile_subroutine
 def _multiply_over_channels(workspace: _Workspace, key_part: int, query_part: int, product: Matrix) -> None:
     left = _view_position_operand(workspace, key_part, 0)
     right = _view_position_operand(workspace, query_part, product.row_count - _STRIP)
     multiply_operands(left, right, 0, workspace.rotated.column_count, product, view_rows(product, 0, 0))
 
 
-@compile_inline
+@compile_subroutine
 def _multiply_over_keys(strip: Matrix, workspace: _Workspace, part: int, product: Matrix) -> None:
     for start in range(0, strip.row_count, _BLOCK):
         block, right = _view_key_block(strip, start), _view_channel_operand(workspace, part, start)
@@ -135,7 +141,7 @@ def _multiply_over_keys(strip: Matrix, workspace: _Workspace, part: int, product
         multiply_operands(workspace.strip_operand, right, 0, block.row_count, product, addend)
 
 
-@compile_inline
+@compile_subroutine
 def _multiply_over_queries(block: Matrix, workspace: _Workspace, part: int, totals: Matrix) -> None:
     """Add the share of one block of queries to `totals`, which is uninitialized from the block's first position."""
     start = block.row_count - block.column_count
@@ -200,6 +206,7 @@ def compute_attention(projections: FloatArray, tables: FloatArray) -> Tensor:
     workspace, buffers = _allocate_workspace(length, head_width)
     outputs, inverse_sums = allocate_matrix(len(projections), width), allocate_tile(np.float32)
     for row in range(0, len(outputs), length):
+        _prefetch_sequence(view_array(projections), row, length)
         for column in range(0, width, head_width):
             for part in range(_VALUES + 1):
                 head = _view_head(view_array(projections), workspace, row, part * width + column)
@@ -227,6 +234,7 @@ def backpropagate_attention(projections: FloatArray, tables: FloatArray, output_
         workspace.scores,
     )
     for row in range(0, len(result), length):
+        _prefetch_sequence(view_array(projections), row, length)
         for column in range(0, width, head_width):
             for part in range(_GRADIENT + 1):
                 source = view_array(output_gradient if part == _GRADIENT else projections)

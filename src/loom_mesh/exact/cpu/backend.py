@@ -12,10 +12,11 @@ import numpy as np
 from loom_mesh.exact.cpu import attention, row_kernels
 from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE
 from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_row, configure_allocator
-from loom_mesh.exact.cpu.products import compute_product
+from loom_mesh.exact.cpu.products import compute_product, create_operand, multiply_stacks
+from loom_mesh.exact.cpu.quantize import LEFT, RIGHT
 from loom_mesh.exact.cpu.words import INSTRUCTION_SET
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS, AdamWCoefficients
-from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, NormBackward, Tensor
+from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward, Tensor
 from loom_mesh.exact.numpy_backend import NumpyBackend
 
 _FLOAT32 = np.dtype(np.float32)
@@ -23,6 +24,14 @@ _FLOAT32 = np.dtype(np.float32)
 
 def _has_remainder(*lengths: int) -> bool:
     return any(length % AXIS_MULTIPLE for length in lengths)
+
+
+def _ensure_unit_stride(values: FloatArray) -> FloatArray:
+    return values if values.itemsize in values.strides[-2:] and values.flags.aligned else values.copy()
+
+
+def _quantize_array(values: FloatArray, is_left: bool, bits: int = OPERAND_BITS) -> FloatArray:
+    return create_operand(_ensure_unit_stride(values), is_left, bits)
 
 
 class CpuBackend(NumpyBackend):
@@ -46,23 +55,46 @@ class CpuBackend(NumpyBackend):
         self, left: FloatArray, right: FloatArray, left_bits: int = OPERAND_BITS, right_bits: int = OPERAND_BITS
     ) -> FloatArray:
         is_supported = (
-            left.ndim == right.ndim == 2
+            left.ndim == right.ndim in (2, 3)
+            and left.shape[:-2] == right.shape[:-2]
             and left.dtype == right.dtype == _FLOAT32
-            and 0 < left.shape[1] == len(right) <= MAX_REDUCTION_LENGTH
+            and 0 < left.shape[-1] == right.shape[-2] <= MAX_REDUCTION_LENGTH
             and 2 <= left_bits <= SUM_BITS
             and 2 <= right_bits <= SUM_BITS
-            and len(right) << (left_bits + right_bits - 2) <= 2**53
+            and left.shape[-1] << (left_bits + right_bits - 2) <= 2**53
         )
         if not is_supported:
             return super().multiply_matrices(left, right, left_bits, right_bits)
-        if left.itemsize not in left.strides or right.itemsize not in right.strides:
-            left, right = left.copy(), right.copy()
-        return compute_product(left, right, left_bits, right_bits, EMPTY_MATRIX)
+        shape = (*left.shape[:-1], right.shape[-1])
+        if left.ndim == 2:
+            left, right = left[None], right[None]
+        return multiply_stacks(_ensure_unit_stride(left), _ensure_unit_stride(right), left_bits, right_bits).reshape(
+            shape
+        )
 
-    def _add_product(self, addend: FloatArray, left: FloatArray, right: FloatArray) -> FloatArray:
-        if _has_remainder(len(left), *right.shape):
-            return super()._add_product(addend, left, right)
-        return compute_product(left, right, OPERAND_BITS, OPERAND_BITS, addend)
+    def apply_linear(
+        self,
+        inputs: FloatArray,
+        weight: FloatArray,
+        residual: FloatArray | None = None,
+        gradient_bits: int = OPERAND_BITS,
+    ) -> tuple[FloatArray, LinearBackward]:
+        token_count, (output_width, input_width) = len(inputs), weight.shape
+        if _has_remainder(token_count, output_width, input_width):
+            return super().apply_linear(inputs, weight, residual, gradient_bits)
+        # The backward operands are made while their sources are in the cache, and are a quarter of their size.
+        left, saved_inputs = _quantize_array(inputs, LEFT), _quantize_array(inputs, RIGHT)
+        right, saved_weight = _quantize_array(weight.T, RIGHT), _quantize_array(weight, RIGHT)
+
+        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray]:
+            by_token, by_output = (_quantize_array(view, LEFT, gradient_bits) for view in (gradient, gradient.T))
+            return (
+                compute_product(by_token, saved_weight, token_count, input_width, EMPTY_MATRIX),
+                compute_product(by_output, saved_inputs, output_width, input_width, EMPTY_MATRIX),
+            )
+
+        addend = EMPTY_MATRIX if residual is None else residual
+        return compute_product(left, right, token_count, output_width, addend), backpropagate
 
     def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
         if _has_remainder(len(tokens), table.shape[1]):

@@ -17,11 +17,12 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 # Parameter types of kernels.
 INPUT = types.Array(types.float32, 2, "C", readonly=True)
 STRIDED_INPUT = types.Array(types.float32, 2, "A", readonly=True)
+STRIDED_STACK = types.Array(types.float32, 3, "A", readonly=True)
 OUTPUT = types.Array(types.float32, 2, "C")
 WIDE_OUTPUT = types.Array(types.float64, 2, "C")
 INDICES = types.Array(types.int64, 1, "C", readonly=True)
 INTEGER, FLOAT, BOOLEAN = types.int64, types.float32, types.boolean
-_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True}
+_OPTIONS: dict[str, Any] = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True}
 
 
 def _read_target_features() -> frozenset[str]:
@@ -47,7 +48,7 @@ def compile_kernel(*parameter_types: Any) -> Callable[[Function], Function]:
     def compile_function(function: Function) -> Function:
         # numba names cache files after __qualname__, and does not notice changes to callees in other files.
         function.__qualname__ += f"_{_CACHE_KEY}"
-        kernel: Any = numba.njit(nogil=True, **_OPTIONS)(function)
+        kernel: Any = numba.njit(**_OPTIONS)(function)
         try:
             kernel.enable_caching()
             kernel.compile(parameter_types)
@@ -66,4 +67,4 @@ def compile_inline(function: Function) -> Function:
 
 def compile_subroutine(function: Function) -> Function:
     """Make `function` callable from kernels."""
-    return register_jitable(**_OPTIONS)(function)
+    return register_jitable(forceinline=False, **_OPTIONS)(function)

@@ -12,6 +12,7 @@ from loom_mesh.exact.cpu.simd import (
     convert_lanes,
     fill_vector,
     load_vector,
+    prevent_inlining,
     store_vector,
     view_as_integers,
 )
@@ -64,6 +65,7 @@ def multiply_operands(
 
     `addend` is added unless it has no rows. It may be `product` itself.
     """
+    prevent_inlining()
     tile = allocate_tile(np.float32)
     block_width = (_RIGHT_BLOCK_BYTES // (length * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
     for start in range(0, product.column_count, block_width):

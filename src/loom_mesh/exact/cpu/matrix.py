@@ -9,7 +9,7 @@ import numpy as np
 from numba import types
 
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
-from loom_mesh.exact.cpu.memory import allocate_tile
+from loom_mesh.exact.cpu.memory import allocate_tile, prefetch_line
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
     Pointer,
@@ -30,6 +30,7 @@ from loom_mesh.exact.cpu.simd import (
 from loom_mesh.exact.formulas import ROUNDING_OFFSET, SUM_BITS, compute_step, select_maximum
 
 AXIS_MULTIPLE = 2 * LANE_COUNT  # Kernels require every axis length to be a multiple of this.
+_PREFETCH_DISTANCE = 2048
 _INT32_TERM_COUNT = 2 ** (32 - SUM_BITS)
 
 
@@ -72,6 +73,13 @@ def write_vector(typing_context: Any, matrix: Any, row: Any, column: Any, values
         emit_store(builder, _emit_address(builder, *arguments[:3]), arguments[3])
 
     return types.void(matrix, types.intp, types.intp, VectorType(matrix[0].dtype)), emit_code
+
+
+@compile_inline
+def stream_vector(matrix: Matrix, row: int, column: int) -> Vector:
+    """Like `read_vector`, for a sequential pass. Hardware prefetchers stop at each page boundary."""
+    prefetch_line(locate_element(matrix, row, column + _PREFETCH_DISTANCE))
+    return read_vector(matrix, row, column)
 
 
 @compile_inline

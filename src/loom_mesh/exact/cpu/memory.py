@@ -5,12 +5,13 @@ import platform
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.np.arrayobj import populate_array
 
 from loom_mesh.exact.cpu.compiler import INTEGER, OUTPUT, compile_kernel
-from loom_mesh.exact.cpu.simd import LANE_COUNT, VectorType, define_intrinsic
+from loom_mesh.exact.cpu.simd import INT32, LANE_COUNT, VectorType, define_intrinsic, emit_call
 from loom_mesh.exact.interface import FloatArray, Tensor
 
 _CACHE_LINE_BYTES = 64
@@ -67,6 +68,19 @@ def copy_elements(typing_context: Any, target: Any, source: Any, count: Any) -> 
         cgutils.raw_memcpy(builder, arguments[0], arguments[1], arguments[2], target.dtype.bitwidth // 8)
 
     return types.void(target, target, INTEGER), emit_code
+
+
+@define_intrinsic
+def prefetch_line(typing_context: Any, pointer: Any) -> Any:
+    """Start loading a cache line. An address outside any array is ignored."""
+
+    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        address = builder.bitcast(arguments[0], cgutils.voidptr_t)
+        emit_call(
+            builder, "llvm.prefetch.p0", ir.VoidType(), [address, INT32(0), INT32(2), INT32(1)]
+        )  # Read, L2, data.
+
+    return types.void(pointer), emit_code
 
 
 @compile_kernel(INTEGER)

@@ -1,19 +1,28 @@
-"""The exact product of two float32 arrays of any shape and strides, in one call."""
+"""Exact products of float32 arrays of any shape. One axis of each input matrix must have a unit stride."""
 
 from loom_mesh.exact.cpu.compiler import (
+    BOOLEAN,
     INPUT,
     INTEGER,
     STRIDED_INPUT,
+    STRIDED_STACK,
     compile_inline,
     compile_kernel,
     compile_subroutine,
 )
 from loom_mesh.exact.cpu.matmul import multiply_operands, multiply_wide_operands
-from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, view_array, write_vector
+from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, view_array, view_rows, write_vector
 from loom_mesh.exact.cpu.memory import allocate_matrix, copy_elements, keep_alive
-from loom_mesh.exact.cpu.quantize import LEFT, RIGHT, allocate_operand, count_limbs, quantize_matrix
-from loom_mesh.exact.cpu.simd import LANE_COUNT, fill_vector, get_pointer
-from loom_mesh.exact.formulas import OPERAND_BITS
+from loom_mesh.exact.cpu.quantize import (
+    CODES_OFFSET,
+    ELEMENTS_PER_CODE,
+    LEFT,
+    RIGHT,
+    allocate_operand,
+    count_limbs,
+    quantize_matrix,
+)
+from loom_mesh.exact.cpu.simd import LANE_COUNT, fill_vector, get_pointer, prevent_inlining
 from loom_mesh.exact.interface import FloatArray
 
 
@@ -23,29 +32,35 @@ def _pad_length(length: int) -> int:
 
 
 @compile_subroutine
-def _resize_matrix(source: Matrix, row_count: int, column_count: int) -> FloatArray:
-    """Return a copy of `source` that is cropped, or padded with zeros to the next multiples of AXIS_MULTIPLE."""
-    result: FloatArray = allocate_matrix(row_count, column_count)
-    target, copied_count = view_array(result), min(column_count, source.column_count)
-    for row in range(row_count):
-        first_zero = source.column_count if row < source.row_count else 0
-        if first_zero < column_count:
-            for column in range(first_zero - first_zero % LANE_COUNT, column_count, LANE_COUNT):
-                write_vector(target, row, column, fill_vector(0.0))
-        if row < source.row_count:
-            copy_elements(locate_element(target, row, 0), locate_element(source, row, 0), copied_count)
-    return result
+def _copy_block(source: Matrix, target: Matrix) -> None:
+    """Copy the rows and columns that both matrices have."""
+    column_count = min(source.column_count, target.column_count)
+    for row in range(min(source.row_count, target.row_count)):
+        copy_elements(locate_element(target, row, 0), locate_element(source, row, 0), column_count)
 
 
 @compile_inline
-def _create_operand(values: FloatArray, is_left: bool, bits: int) -> FloatArray:
+def _pad_matrix(source: Matrix) -> FloatArray:
+    result: FloatArray = allocate_matrix(_pad_length(source.row_count), _pad_length(source.column_count))
+    target = view_array(result)
+    for row in range(target.row_count):
+        start = source.column_count // LANE_COUNT * LANE_COUNT if row < source.row_count else 0
+        for column in range(start, target.column_count, LANE_COUNT):
+            write_vector(target, row, column, fill_vector(0.0))
+    _copy_block(source, target)
+    return result
+
+
+@compile_kernel(STRIDED_INPUT, BOOLEAN, INTEGER)
+def create_operand(values: FloatArray, is_left: bool, bits: int) -> FloatArray:
     """Quantize the rows of a left operand or the columns of a right one."""
+    prevent_inlining()
     inner_axis = int(values.strides[1] == values.itemsize)
     row_count, column_count = values.shape[1 - inner_axis], values.shape[inner_axis]
     matrix = Matrix(get_pointer(values), row_count, column_count, values.strides[1 - inner_axis] // values.itemsize)
     padded = None
     if row_count % AXIS_MULTIPLE or column_count % AXIS_MULTIPLE:
-        padded = copy = _resize_matrix(matrix, _pad_length(row_count), _pad_length(column_count))
+        padded = copy = _pad_matrix(matrix)
         matrix = view_array(copy)
     slice_count, length = values.shape[int(not is_left)], values.shape[int(is_left)]
     operand: FloatArray = allocate_operand(count_limbs(bits) * _pad_length(slice_count), _pad_length(length))
@@ -54,24 +69,40 @@ def _create_operand(values: FloatArray, is_left: bool, bits: int) -> FloatArray:
     return operand
 
 
-@compile_kernel(STRIDED_INPUT, STRIDED_INPUT, INTEGER, INTEGER, INPUT)
-def compute_product(
-    left: FloatArray, right: FloatArray, left_bits: int, right_bits: int, addend: FloatArray
-) -> FloatArray:
-    """Return `reductions.multiply_matrices` plus `addend`. One axis of each operand must have a unit stride.
-
-    `addend` must be empty unless the operands have at most 8 bits and the product needs no padding.
-    """
-    row_count, length, column_count = len(left), _pad_length(len(right)), right.shape[1]
-    operands = _create_operand(left, LEFT, left_bits), _create_operand(right, RIGHT, right_bits)
-    left_operand, right_operand = view_array(operands[0]), view_array(operands[1])
-    padded: FloatArray = allocate_matrix(_pad_length(row_count), _pad_length(column_count))
-    product, result = view_array(padded), padded
-    if left_bits <= OPERAND_BITS and right_bits <= OPERAND_BITS:
-        multiply_operands(left_operand, right_operand, 0, length, product, view_array(addend))
+@compile_subroutine
+def _write_product(left: FloatArray, right: FloatArray, product: Matrix, addend: Matrix) -> None:
+    """`addend` must have no rows if an operand has several limbs."""
+    prevent_inlining()
+    length = (left.shape[1] - CODES_OFFSET) // ELEMENTS_PER_CODE
+    if (len(left) + len(right)) * LANE_COUNT == product.row_count + product.column_count:
+        multiply_operands(view_array(left), view_array(right), 0, length, product, addend)
     else:
-        multiply_wide_operands(left_operand, right_operand, length, product)
-    if row_count < product.row_count or column_count < product.column_count:
-        result = _resize_matrix(product, row_count, column_count)
-    keep_alive((operands, padded))
+        multiply_wide_operands(view_array(left), view_array(right), length, product)
+
+
+@compile_kernel(INPUT, INPUT, INTEGER, INTEGER, INPUT)
+def compute_product(
+    left: FloatArray, right: FloatArray, row_count: int, column_count: int, addend: FloatArray
+) -> FloatArray:
+    """Return the product of two results of `create_operand` that needed no padding, plus `addend` unless it is empty."""
+    result: FloatArray = allocate_matrix(row_count, column_count)
+    _write_product(left, right, view_array(result), view_array(addend))
+    return result
+
+
+@compile_kernel(STRIDED_STACK, STRIDED_STACK, INTEGER, INTEGER)
+def multiply_stacks(left: FloatArray, right: FloatArray, left_bits: int, right_bits: int) -> FloatArray:
+    """Return `reductions.multiply_matrices` as [matrix * row, column]."""
+    row_count, column_count = left.shape[1], right.shape[2]
+    result: FloatArray = allocate_matrix(len(left) * row_count, column_count)
+    needs_padding = row_count % AXIS_MULTIPLE or column_count % AXIS_MULTIPLE
+    padded = allocate_matrix(_pad_length(row_count), _pad_length(column_count)) if needs_padding else result
+    for index in range(len(left)):
+        target = view_rows(view_array(result), index * row_count, row_count)
+        product = view_array(padded) if needs_padding else target
+        left_operand = create_operand(left[index], LEFT, left_bits)
+        _write_product(left_operand, create_operand(right[index], RIGHT, right_bits), product, view_rows(product, 0, 0))
+        if needs_padding:
+            _copy_block(product, target)
+    keep_alive(padded)
     return result

@@ -16,13 +16,14 @@ import numpy as np
 
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
 from loom_mesh.exact.cpu.matrix import Matrix, locate_element, measure_rows, measure_vectors, read_vector, write_vector
-from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile
+from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile, prefetch_line
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
     Pointer,
     Vector,
     fill_vector,
     load_vector,
+    prevent_inlining,
     store_vector,
     view_as_floats,
     view_as_integers,
@@ -88,6 +89,7 @@ def _store_column_steps(matrix: Matrix, operand: Matrix, bits: int) -> None:
 @compile_subroutine
 def quantize_matrix(matrix: Matrix, operand: Matrix, by_row: bool, is_left: bool, bits: int) -> None:
     """Fill `operand` with the rows of `matrix` if `by_row`, and otherwise with its columns."""
+    prevent_inlining()
     row_offsets, codes, digits = allocate_tile(np.float32), allocate_tile(np.int32), allocate_tile(np.int32)
     panel_count = (matrix.row_count if by_row else matrix.column_count) // LANE_COUNT
     if not by_row:
@@ -102,6 +104,7 @@ def quantize_matrix(matrix: Matrix, operand: Matrix, by_row: bool, is_left: bool
             steps = read_vector(operand, panel, STEPS_OFFSET)
             for index in range(LANE_COUNT):
                 offsets = fill_vector(row_offsets[index]) if by_row else steps * ROUNDING_OFFSET
+                prefetch_line(locate_element(matrix, row + LANE_COUNT + index, column))
                 # The low 22 bits of the sum are the code in two's complement.
                 store_vector(
                     codes, index * LANE_COUNT, view_as_integers(read_vector(matrix, row + index, column) + offsets)

@@ -9,6 +9,7 @@ from loom_mesh.exact.cpu.matrix import (
     locate_element,
     measure_vectors,
     read_vector,
+    stream_vector,
     sum_columns,
     sum_rows,
     view_array,
@@ -71,7 +72,7 @@ def backpropagate_norm(
     width, projections = source.column_count, allocate_tile(np.float32)
     for row in range(source.row_count):
         for column in range(0, width, LANE_COUNT):
-            products = read_vector(gradient, row, column) * (read_vector(source, row, column) * scales[row])
+            products = stream_vector(gradient, row, column) * (stream_vector(source, row, column) * scales[row])
             write_vector(target, row, column, products)
             store_vector(column_results, column, select_maximum(abs(products), load_vector(column_results, column)))
     for column in range(0, width, LANE_COUNT):
@@ -88,7 +89,7 @@ def backpropagate_norm(
                 scaled = read_vector(gradient, row, column) * load_vector(gains, column)
                 values = (scaled - read_vector(source, row, column) * scale * projection) * scale
                 if len(residual_gradient):
-                    values += read_vector(view_array(residual_gradient), row, column)
+                    values += stream_vector(view_array(residual_gradient), row, column)
                 write_vector(target, row, column, values)
     return input_gradient
 
@@ -99,7 +100,7 @@ def compute_swiglu(projections: FloatArray) -> Tensor:
     source, target = view_array(projections), view_array(outputs)
     for row in range(target.row_count):
         for column in range(0, target.column_count, LANE_COUNT):
-            gate, up = read_vector(source, row, column), read_vector(source, row, target.column_count + column)
+            gate, up = stream_vector(source, row, column), stream_vector(source, row, target.column_count + column)
             write_vector(target, row, column, formulas.compute_swiglu(gate, up))
     return outputs
 
@@ -110,8 +111,10 @@ def backpropagate_swiglu(projections: FloatArray, output_gradient: FloatArray) -
     source, gradient, target = view_array(projections), view_array(output_gradient), view_array(result)
     for row in range(gradient.row_count):
         for column in range(0, gradient.column_count, LANE_COUNT):
-            gate, up = read_vector(source, row, column), read_vector(source, row, gradient.column_count + column)
-            gate_gradient, up_gradient = formulas.compute_swiglu_gradients(read_vector(gradient, row, column), gate, up)
+            gate, up = stream_vector(source, row, column), stream_vector(source, row, gradient.column_count + column)
+            gate_gradient, up_gradient = formulas.compute_swiglu_gradients(
+                stream_vector(gradient, row, column), gate, up
+            )
             write_vector(target, row, column, gate_gradient)
             write_vector(target, row, gradient.column_count + column, up_gradient)
     return result

@@ -24,14 +24,14 @@ Pointer: TypeAlias = Any
 class VectorType(types.Type):
     def __init__(self, lane_type: Any) -> None:
         self.lane_type = lane_type
-        super().__init__(f"Vector({lane_type})")  # type: ignore[no-untyped-call]
+        super().__init__(f"Vector({lane_type})")
 
 
 @register_model(VectorType)
 class _VectorModel(models.PrimitiveModel):
     def __init__(self, manager: Any, vector_type: VectorType) -> None:
         lane_type = manager.lookup(vector_type.lane_type).get_value_type()
-        super().__init__(manager, vector_type, ir.VectorType(lane_type, LANE_COUNT))
+        super().__init__(manager, vector_type, ir.VectorType(lane_type, LANE_COUNT))  # type: ignore[no-untyped-call]
 
 
 FLOAT_VECTOR, INTEGER_VECTOR = VectorType(types.float32), VectorType(types.int32)
@@ -129,6 +129,12 @@ def _define_formulas() -> None:
 
 _define_operators()
 _define_formulas()
+
+
+@define_intrinsic
+def prevent_inlining(typing_context: Any) -> Any:
+    """Keep LLVM from copying the calling subroutine into its callers, which only lengthens compilation."""
+    return types.void(), lambda context, builder, signature, arguments: builder.function.attributes.add("noinline")
 
 
 @define_intrinsic
