@@ -5,7 +5,7 @@ import itertools
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.state import Assignment, ChainState, Era
-from loom_mesh.chain.thresholds import compute_threshold
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_threshold
 from loom_mesh.crypto.hashing import hash_values
 
 MAX_INCOMPLETE_STREAK = 2
@@ -16,7 +16,8 @@ def draw_era(genesis: Genesis, start_epoch: int, registry: tuple[int, ...], beac
     group_count = genesis.plan.group_count
     bounds = [len(order) * group // group_count for group in range(group_count + 1)]
     groups = tuple(order[start:end] for start, end in itertools.pairwise(bounds))
-    return Era(start_epoch, groups, compute_threshold(len(order), max(map(len, groups)), genesis.config.mesh))
+    attester_count = min(MAX_ATTESTER_COUNT, max(map(len, groups)))
+    return Era(start_epoch, groups, compute_threshold(len(order), attester_count, genesis.config.mesh))
 
 
 def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bool:
@@ -26,7 +27,8 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
     if min(state.incomplete_streak, state.epoch - era.start_epoch + 1) >= MAX_INCOMPLETE_STREAK:
         return True
     registry = set(state.registry)
-    return any(2 * len(set(members) - registry) > max(0, len(members) - era.threshold) for members in era.groups)
+    committees = map(era.get_attesters, range(len(era.groups)))
+    return any(2 * len(set(members) - registry) > max(0, len(members) - era.threshold) for members in committees)
 
 
 def list_failed_leaders(parent: ChainState, view: int) -> tuple[int, ...]:

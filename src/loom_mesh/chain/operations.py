@@ -201,7 +201,7 @@ class StateEditor:
         return (
             evidence.digest != evidence.attestation.digest
             and self._verifier.verify_vote([evidence.node_id], topic, evidence.digest, evidence.signature)
-            and self._verifier.verify_certificate(evidence.attestation, era.groups[topic.group], era.threshold)
+            and self._verifier.verify_certificate(evidence.attestation, era.get_attesters(topic.group), era.threshold)
             and self._ban_nodes([evidence.node_id])
         )
 

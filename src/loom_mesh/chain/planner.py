@@ -5,7 +5,12 @@ import math
 from msgspec import Struct
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.thresholds import compute_tail_probability, compute_threshold, count_hostile_nodes
+from loom_mesh.chain.thresholds import (
+    MAX_ATTESTER_COUNT,
+    compute_tail_probability,
+    compute_threshold,
+    count_hostile_nodes,
+)
 from loom_mesh.learning.interface import SketchLayout
 
 BYTES_PER_PARAMETER = 4
@@ -31,7 +36,7 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
 
     node_count: int
     fan_ins: tuple[int, ...]  # One per gossip round; their product is the group count.
-    group_size: int
+    group_size: int  # Attesters in the largest group.
     threshold: int
     forgery_probability: float  # Per group drawn.
     sketch_slice_bytes: int
@@ -65,14 +70,18 @@ def factor_group_count(group_count: int, max_fan_in: int) -> tuple[int, ...] | N
     return None
 
 
+def _count_attesters(node_count: int, group_count: int) -> int:
+    return min(MAX_ATTESTER_COUNT, math.ceil(node_count / group_count))
+
+
 def _select_fan_ins(node_count: int, cap_bytes: int, mesh: MeshConfig) -> tuple[int, ...]:
     if mesh.group_count is not None:
         if fan_ins := factor_group_count(mesh.group_count, mesh.max_fan_in):
             return fan_ins
         raise PlanError(f"{mesh.group_count=} has a prime factor above {mesh.max_fan_in=}")
     for group_count in range(min(MAX_DEFAULT_GROUP_COUNT, cap_bytes // CAP_BYTES_PER_GROUP, node_count), 1, -1):
-        size = node_count // group_count
-        spare_count = size - compute_threshold(node_count, math.ceil(node_count / group_count), mesh)
+        size = min(MAX_ATTESTER_COUNT, node_count // group_count)
+        spare_count = size - compute_threshold(node_count, _count_attesters(node_count, group_count), mesh)
         failure = compute_tail_probability(node_count, max(1, int(SILENT_FRACTION * node_count)), size, spare_count + 1)
         if 1 - failure >= MIN_ATTESTATION_PROBABILITY and (fan_ins := factor_group_count(group_count, mesh.max_fan_in)):
             return fan_ins
@@ -86,7 +95,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     uplink = (mesh.uplink_bits_per_second or UPLINK_BITS_PER_PARAMETER * config.model.parameter_count) / 8
     fan_ins = _select_fan_ins(node_count, cap_bytes, mesh)
     group_count = math.prod(fan_ins)
-    group_size = math.ceil(node_count / group_count)
+    group_size = _count_attesters(node_count, group_count)
     threshold = compute_threshold(node_count, group_size, mesh)
     if threshold > node_count // group_count:
         raise PlanError(f"{group_count=} leaves {node_count // group_count} nodes in a group, below {threshold=}")

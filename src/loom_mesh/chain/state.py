@@ -3,6 +3,7 @@
 import functools
 
 from loom_mesh.chain.records import Commitment, Identity, NodeAddress, Record
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
 
 KEY_PREFIX_BYTES = 4
@@ -16,8 +17,11 @@ class Account(Record, frozen=True):
 
 class Era(Record, frozen=True):
     start_epoch: int  # Residuals are zero at the start of this epoch.
-    groups: tuple[tuple[int, ...], ...]
+    groups: tuple[tuple[int, ...], ...]  # Each in random order.
     threshold: int
+
+    def get_attesters(self, group: int) -> tuple[int, ...]:
+        return self.groups[group][:MAX_ATTESTER_COUNT]
 
     def find_group(self, node_id: int | None) -> int | None:
         return next((group for group, members in enumerate(self.groups) if node_id in members), None)

@@ -6,6 +6,9 @@ from fractions import Fraction
 
 from loom_mesh.chain.config import MeshConfig
 
+# Only this many members of a group attest. More would lengthen every attestation and add little availability.
+MAX_ATTESTER_COUNT = 64
+
 
 def compute_quorum(node_count: int) -> int:
     return 2 * node_count // 3 + 1

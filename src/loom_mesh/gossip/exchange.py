@@ -51,6 +51,7 @@ class Exchange:
         self.matching = Matching(assignment)
         self.group = assignment.era.find_group(context.node_id)
         self.members = () if self.group is None else assignment.era.groups[self.group]
+        self._attesters = () if self.group is None else assignment.era.get_attesters(self.group)
         self.group_relays = list(filter(set(self.members).__contains__, reversed(assignment.relays)))
         self._flood_targets, self.flood_sources = list_neighbors(self.members, self.group_relays, context.node_id)
         self.parts: dict[ItemId, Part] = {}
@@ -64,7 +65,7 @@ class Exchange:
         self._inputs = [self._list_inputs(stage) for stage in range(self._last_stage + 1)]
         for items in self._inputs:
             for item in items:
-                distributor.expect_item(item, self._get_size(item), self._accept_part)
+                distributor.expect_item(item, get_part_size(context.plan, item.stage), self._accept_part)
         self._restart_idle_timer(1 if self.members else 2)
 
     def close(self) -> None:
@@ -112,15 +113,15 @@ class Exchange:
             attestation.topic.group == self.group
             and stage <= self._last_stage
             and stage not in self._attestations
-            and self._context.verifier.verify_certificate(attestation, self.members, self._assignment.era.threshold)
+            and self._context.verifier.verify_certificate(attestation, self._attesters, self._assignment.era.threshold)
         ):
             self._accept_attestation(attestation)
 
     def _create_aggregation(self, stage: int) -> Aggregation:
         topic = Topic(Kind.ATTEST, self._epoch, stage, self.group or 0)
-        tree = AggregationTree(len(self.members), self.group_relays, role_index=stage + 1)
+        tree = AggregationTree(len(self._attesters), self.group_relays, role_index=stage + 1)
         threshold = self._assignment.era.threshold
-        return Aggregation(self._context, topic, self.members, tree, threshold, self._accept_attestation)
+        return Aggregation(self._context, topic, self._attesters, tree, threshold, self._accept_attestation)
 
     def _list_inputs(self, stage: int) -> list[ItemId]:
         fan_ins = self._context.plan.fan_ins
@@ -132,9 +133,6 @@ class Exchange:
         return [
             ItemId(self._epoch, stage, group, part_index) for group in list_partners(fan_ins, stage + 1, self.group)
         ]
-
-    def _get_size(self, item: ItemId) -> int:
-        return get_part_size(self._context.plan, item.stage, len(self._assignment.era.groups[item.group]))
 
     def _get_deadline(self, latency_share: float) -> float:
         """Deadlines grow while blocks are incomplete, since such blocks give no latency sample."""
@@ -167,12 +165,9 @@ class Exchange:
         self._timers.schedule(("own", stage), delay, functools.partial(self._fetch_own_output, stage))
 
     def _fetch_own_output(self, stage: int) -> None:
-        """Take the group's output from its signers, if this node has not computed it."""
+        """Take the group's output from another member, if this node has not computed it."""
         self._close_stages(stage)
-        signers = select_members(decode_mask(self._attestations[stage].aggregate.signers), self.members)
-        for item in self._inputs[stage]:
-            if item.group == self.group:
-                self._distributor.pursue_item(item, signers)
+        self._pursue_items([item for item in self._inputs[stage] if item.group == self.group])
 
     def _close_stages(self, stage_count: int) -> None:
         for stage in range(stage_count):
@@ -223,7 +218,7 @@ class Exchange:
         if item in self.parts or self._timers.is_closed:
             return
         self.parts[item] = part
-        self._distributor.hold_item(part, self._get_size(item))
+        self._distributor.hold_item(part, get_part_size(self._context.plan, stage))
         if item.group == self.group and self._context.node_id is not None:
             self._offer_part(item, self._context.node_id)
         if item not in self._inputs[stage]:

@@ -30,9 +30,9 @@ def _hash_slices(slices: Sequence[bytes]) -> bytes:
     return hash_values("part", [hash_bytes(payload) for payload in slices])
 
 
-def get_part_size(plan: Plan, stage: int, group_size: int) -> int:
+def get_part_size(plan: Plan, stage: int) -> int:
     slice_bytes = plan.delta_slice_bytes if stage else plan.sketch_slice_bytes
-    return math.prod(plan.fan_ins[stage + 1 :]) * slice_bytes + PART_HEADER_BYTES + group_size // 8
+    return math.prod(plan.fan_ins[stage + 1 :]) * slice_bytes + PART_HEADER_BYTES
 
 
 def build_result(
@@ -69,4 +69,6 @@ def verify_part(verifier: Verifier, plan: Plan, assignment: Assignment, part: Pa
     leaf, part_count = _hash_slices(part.slices), count_parts(plan.fan_ins, item.stage)
     if not verify_merkle_proof(part.statement.output_root, leaf, item.part_index, part_count, part.proof):
         return False
-    return verifier.verify_certificate(build_attestation(assignment, part), era.groups[item.group], era.threshold)
+    return verifier.verify_certificate(
+        build_attestation(assignment, part), era.get_attesters(item.group), era.threshold
+    )

@@ -24,6 +24,7 @@ from loom_mesh.sync.fetcher import BlobFetcher
 
 BLOCK_BYTES = 300
 SLICE_ENTRY_BYTES = 150
+FIRST_LENIENT_VIEW = 2
 # Shares of the epoch latency for which the exchange may still deliver a block's data by itself.
 PROPOSED_GRACE = 0.25
 CERTIFIED_GRACE = 0.25
@@ -135,8 +136,15 @@ class BlockAssembler:
             return
         block = msgspec.msgpack.decode(encoded, type=Block)
         mask = decode_mask(block.slices)
-        if mask >> len(self._entries) or block.slices != encode_mask(mask):
+        # In the first views, a leader may leave out only what this node has also waited for in vain.
+        is_strict = (
+            not target.is_certified and block.view < FIRST_LENIENT_VIEW and mask.bit_count() < len(self._entries)
+        )
+        is_censored = is_strict and mask.bit_count() < sum(map(bool, self._entries))
+        if mask >> len(self._entries) or block.slices != encode_mask(mask) or is_censored:
             self._report_result(target, None)
+        elif is_strict and self._session and not self._session.exchange.is_delta_ready:
+            return
         elif content := self._gather_content(target, block):
             target.is_applying = True
             self._apply_block(block, *content, functools.partial(self._handle_applied, target))
