@@ -29,6 +29,9 @@ def record_memory(path):
         with open(path, "a") as file:
             print(json.dumps({name: round(size / 1e9, 1) for name, size in peaks.items()}), file=file)
 
+if "cuda" in sys.argv:  # What a 24 GB card leaves after the CUDA context.
+    import torch
+    torch.cuda.set_per_process_memory_fraction(min(1.0, 23e9 / torch.cuda.mem_get_info()[1]))
 if sys.argv[1] == "node":
     threading.Thread(target=record_memory, args=[sys.argv[-1] + "/memory.jsonl"], daemon=True).start()
 sys.exit(main())
