@@ -1,6 +1,8 @@
 """Compilation settings of the CPU kernels. fastmath stays off: it would permit FMA contraction and reassociation."""
 
+import contextlib
 import hashlib
+import pickle
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -48,11 +50,15 @@ def compile_kernel(*parameter_types: Any) -> Callable[[Function], Function]:
     def compile_function(function: Function) -> Function:
         # numba names cache files after __qualname__, and does not notice changes to callees in other files.
         function.__qualname__ += f"_{_CACHE_KEY}"
-        kernel: Any = numba.njit(**_OPTIONS)(function)
+        create_kernel: Any = numba.njit(**_OPTIONS)
+        kernel = create_kernel(function)
         try:
             kernel.enable_caching()
             kernel.compile(parameter_types)
-        except (OSError, RuntimeError):  # No cache directory is writable, or the disk is full.
+        except (OSError, RuntimeError, EOFError, pickle.UnpicklingError):  # The cache is unwritable or truncated.
+            with contextlib.suppress(OSError):
+                kernel.recompile()  # Clears the cache index, so that the next process writes a new entry.
+            kernel = create_kernel(function)
             kernel.compile(parameter_types)
         kernel.disable_compile()
         return cast(Function, kernel)

@@ -30,7 +30,7 @@ from loom_mesh.exact.cpu.simd import (
 from loom_mesh.exact.formulas import ROUNDING_OFFSET, SUM_BITS, compute_step, select_maximum
 
 AXIS_MULTIPLE = 2 * LANE_COUNT  # Kernels require every axis length to be a multiple of this.
-_PREFETCH_DISTANCE = 2048
+_PREFETCH_DISTANCE = 2048  # In elements: two pages.
 _INT32_TERM_COUNT = 2 ** (32 - SUM_BITS)
 
 

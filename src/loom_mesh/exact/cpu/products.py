@@ -84,7 +84,7 @@ def _write_product(left: FloatArray, right: FloatArray, product: Matrix, addend:
 def compute_product(
     left: FloatArray, right: FloatArray, row_count: int, column_count: int, addend: FloatArray
 ) -> FloatArray:
-    """Return the product of two results of `create_operand` that needed no padding, plus `addend` unless it is empty."""
+    """Return the product of two results of `create_operand` without padding, plus `addend` unless it is empty."""
     result: FloatArray = allocate_matrix(row_count, column_count)
     _write_product(left, right, view_array(result), view_array(addend))
     return result
