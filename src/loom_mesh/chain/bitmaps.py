@@ -21,3 +21,7 @@ def build_mask(indices: Iterable[int]) -> int:
 
 def select_members(mask: int, members: Sequence[Member]) -> list[Member]:
     return list(itertools.compress(members, map("1".__eq__, reversed(f"{mask:b}"))))
+
+
+def has_member(bitmap: bytes, members: Sequence[Member], member: Member) -> bool:
+    return member in members and bool(decode_mask(bitmap) >> members.index(member) & 1)

@@ -1,9 +1,11 @@
 """The operations that an upcoming leader has been sent, and their selection into a block body."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.records import Attendance, Body, Operation, Receipt
+from loom_mesh.chain.records import Attendance, Body, Operation, Presence, Receipt
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 
@@ -12,13 +14,30 @@ MAX_SENDER_COUNT = 1024
 ARRAY_HEADER_BYTES = 5
 
 
-def _count_covered_nodes(operation: Operation) -> int:
-    match operation:
-        case Attendance():
-            return decode_mask(operation.aggregate.signers).bit_count()
-        case Receipt():
-            return decode_mask(operation.members).bit_count()
-    return 1
+def _count_covered_nodes(operation: Attendance | Receipt) -> int:
+    return decode_mask(operation.members if isinstance(operation, Receipt) else operation.aggregate.signers).bit_count()
+
+
+def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list[Operation]:
+    """The fullest attendance and receipts come first, then the operations that the chain needs, then the others."""
+    summaries: dict[tuple[int, int], list[Attendance | Receipt]] = {}
+    needed: list[Operation] = []
+    needless: list[Operation] = []
+    for operation in operations:
+        match operation:
+            case Attendance() | Receipt():
+                group = operation.group if isinstance(operation, Receipt) else -1
+                summaries.setdefault((operation.epoch, group), []).append(operation)
+            case Presence(node_id, _, address, False) if (
+                node_id not in state.missed_heartbeats
+                and node_id in state.registry
+                and address == state.accounts[node_id].address
+            ):
+                needless.append(operation)
+            case _:
+                needed.append(operation)
+    ranked = [sorted(summaries[key], key=_count_covered_nodes, reverse=True) for key in sorted(summaries)]
+    return [*(items[0] for items in ranked), *needed, *(item for items in ranked for item in items[1:]), *needless]
 
 
 class OperationPool:
@@ -41,7 +60,7 @@ class OperationPool:
         free_bytes = self._rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
         candidates = dict.fromkeys(operation for operations in self._operations.values() for operation in operations)
         body = []
-        for operation in sorted(candidates, key=_count_covered_nodes, reverse=True):
+        for operation in _sort_by_urgency(state, candidates):
             size = len(msgspec.msgpack.encode(operation))
             if size <= free_bytes and editor.apply_operation(operation):
                 body.append(operation)

@@ -12,7 +12,6 @@ from loom_mesh.chain.records import (
     Certificate,
     Digest,
     Index,
-    LedgerEntry,
     Operation,
     OptionalDigest,
     Record,
@@ -22,6 +21,8 @@ from loom_mesh.chain.records import (
 )
 
 BODY_STAGE = 127
+
+BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger entry.
 
 
 class ItemId(Record, frozen=True):
@@ -83,28 +84,29 @@ class Submission(Record, frozen=True, tag=8):
 
 
 class Poll(Record, frozen=True, tag=9):
-    """Asks for whatever the sender lacks: ledger entries, or the consensus messages of its next epoch."""
+    """Asks for the receiver's latest epoch and, for a voter, for the consensus messages that it lacks."""
 
     nonce: Index
     latest_epoch: Index
     view: Index = 0
     has_proposal: bool = False
     lock_view: Annotated[int, Meta(ge=-1)] = -1
+    is_voter: bool = False
 
 
 class PollReply(Record, frozen=True, tag=10):
     nonce: Index
     latest_epoch: Index
-    entries: tuple[LedgerEntry, ...]
+    age_milliseconds: Index | None  # Upper bound on the time since `latest_epoch` was finalized, if one is known.
 
 
 class BlobRequest(Record, frozen=True, tag=11):
-    digest: Digest
+    key: BlobKey
     is_cancelled: bool = False
 
 
 class BlobReply(Record, frozen=True, tag=12):
-    digest: Digest
+    key: BlobKey
     blob: bytes | None  # None if the sender lacks the blob or the traffic budget.
 
 

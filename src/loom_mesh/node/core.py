@@ -9,7 +9,15 @@ import functools
 from collections.abc import Callable, Sequence
 
 from loom_mesh.chain.checkpoints import Tip
-from loom_mesh.chain.records import Block, Body, Certificate, Equivocation, Kind, LedgerEntry, Operation, Presence
+from loom_mesh.chain.records import (
+    Block,
+    Body,
+    Certificate,
+    Equivocation,
+    Kind,
+    LedgerEntry,
+    Topic,
+)
 from loom_mesh.consensus.hotstuff import VOTE_KINDS, Consensus, VoteLog
 from loom_mesh.consensus.operation_pool import OperationPool
 from loom_mesh.gossip.context import NodeContext
@@ -35,25 +43,22 @@ from loom_mesh.network.messages import (
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
-from loom_mesh.node.membership import build_registration, select_submissions
 from loom_mesh.node.resync import Resync
 from loom_mesh.node.status import NodeStatus
 from loom_mesh.node.status_reporter import StatusReporter
+from loom_mesh.node.submitter import Submitter
 from loom_mesh.node.trainer import Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import CONFIRMATION_COUNT, Ledger
+from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.poller import Poller
+from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
 from loom_mesh.sync.server import SyncServer
 
 MAX_EARLY_MESSAGES_PER_PEER = 16
-# Shares of the epoch latency.
-TICK_INTERVAL = 0.125
-MAX_TICK_DELAY = 0.5  # A longer gap between ticks means that the process was paused.
-MAX_CERTIFICATE_AGE = 0.75  # After this time, a commit certificate no longer shows that its epoch is recent.
-POLL_INTERVAL = 0.25
-SUBMISSION_DELAY = 0.15
+SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
 
 EpochMessage = Certificate | Contribution | Proposal | Offer
 
@@ -70,40 +75,47 @@ class NodeCore:
         self.context = context
         self._timers = Timers(clock)
         self._votes = VoteStore(self.archive, settings.key.transport_key)
+        self._recency = Recency(context)
         self.ledger = Ledger(
-            context, self.archive, settings.ticket, settings.bootstrap_peers, self._votes.inspect_entry
+            context,
+            self.archive,
+            settings.ticket,
+            settings.bootstrap_peers,
+            self._votes.inspect_entry,
+            self._handle_entries,
         )
-        self._fetcher = BlobFetcher(context, environment.store, self.ledger.select_peer)
-        self._server = SyncServer(context, self.archive)
-        self._resync = Resync(context, environment, self.archive, self.ledger, self._fetcher, self._handle_snapshot)
+        self._poller = Poller(context, self.ledger, self._recency, self)
+        self._fetcher = BlobFetcher(context, environment.store, self.ledger.fetcher)
+        self._server = SyncServer(context, self.archive, self._recency)
+        checkpoint_bytes = sum(
+            memoryview(part).nbytes for part in environment.learner.serialize_checkpoint(self.tip.checkpoint)
+        )
+        self._resync = Resync(
+            context, environment, self.archive, self.ledger, self._fetcher, checkpoint_bytes, self._handle_snapshot
+        )
         self._distributor = Distributor(context)
         self._pool = OperationPool(rules)
+        self._submitter = Submitter(context, settings, self._pool)
         self._trainer = Trainer(context, environment, self.archive, self._is_base_current, self._submit_update)
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
         self._sessions: dict[int, EpochSession] = {}
         self._early_messages: dict[int, list[EpochMessage]] = {}
-        self._equivocations: dict[int, Equivocation] = {}
         self._consensus: Consensus | None = None
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = False
-        self._tick_time = self._finalization_time = self._poll_time = clock.time()
-        self._certificate_time: float | None = None  # When the tip was last known to be the mesh's latest epoch.
+        self._is_replaying_messages = False
+        self._start_time = clock.time()
 
     def start(self) -> None:
-        self._tick_time = self._finalization_time = self.context.clock.time()
         self._trainer.add_tip(self.tip)
         self._start_next_epoch()
-        self._poll_peers()
-        self._handle_tick()
+        self._poller.start()
 
     def leave(self) -> None:
         self._trainer.stop()
         self._auditor.stop()
-        context = self.context
-        if context.node_id in context.state.registry and self._consensus:
-            presence = Presence(context.node_id, context.state.epoch, self.settings.advertised_address, True, b"")
-            context.send_message([context.state.next_leader], Submission(context.sign_operation(presence)))
+        self._submitter.submit_departure()
 
     def find_transport_keys(self, key_prefix: bytes) -> list[bytes]:
         state = self.ledger.state
@@ -111,7 +123,7 @@ class NodeCore:
 
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch)
-        idle_seconds = self.context.clock.time() - self._finalization_time
+        idle_seconds = self.context.clock.time() - self._poller.finalization_time
         return self._reporter.build_status(self._consensus, is_training, idle_seconds, self._distributor.payload_bytes)
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
@@ -127,11 +139,11 @@ class NodeCore:
             case Poll():
                 self._answer_poll(peer, message)
             case PollReply():
-                self._handle_poll_reply(peer, message)
+                self._poller.handle_reply(peer, message)
             case BlobRequest():
                 self._server.answer_blob_request(peer, message)
             case BlobReply():
-                self._fetcher.handle_reply(peer, message)
+                self.ledger.fetcher.handle_reply(peer, message)
             case Submission():
                 self._pool.add_operation(peer.transport_key, message.operation)
             case _ if sender is None:
@@ -172,10 +184,14 @@ class NodeCore:
     # ConsensusHost
 
     def write_vote_log(self, log: VoteLog) -> bool:
-        return self._votes.may_sign(log.epoch) and self._try_write(lambda: self._votes.write_log(log))
+        is_new_lock = log.lock != self._votes.get_log(log.epoch).lock
+        is_synced = self._votes.may_sign(log.epoch) and self._try_write(lambda: self._votes.write_log(log))
+        if is_synced and is_new_lock:
+            self._recency.record_commit_vote(Topic(Kind.COMMIT, log.epoch, log.lock_view))
+        return is_synced
 
     def report_equivocation(self, evidence: Equivocation) -> None:
-        self._equivocations[evidence.node_id] = evidence
+        self._submitter.add_equivocation(evidence)
 
     def propose_successor(self) -> None:
         consensus, session = self._consensus, self._sessions.get(self.tip.state.epoch + 2)
@@ -190,7 +206,9 @@ class NodeCore:
             self._assembler.build_successor(consensus.log.lock.digest, session, send_proposal)
 
     def handle_commit(self, certificate: Certificate) -> None:
-        self._await_block(certificate, self.context.clock.time())
+        self.ledger.certified_epoch = certificate.topic.epoch
+        self._recency.record_commit_certificate(certificate)
+        self._await_block(certificate, is_live=not self._is_replaying_messages)
 
     # Routing
 
@@ -229,92 +247,56 @@ class NodeCore:
         if lead <= 2 and len(messages) < MAX_EARLY_MESSAGES_PER_PEER:
             messages.append(message)
         if self._consensus and (lead > 1 or not self._is_finalizing):
-            poll = functools.partial(self._send_poll, self.context.get_peer(sender))
-            self._timers.schedule("behind", 8 * self.context.timing.hop_seconds, poll)
-
-    # Polling
-
-    def _handle_tick(self) -> None:
-        now, latency = self.context.clock.time(), self.context.timing.latency_seconds
-        self._detect_pause()
-        self._tick_time = now
-        self._timers.schedule("tick", TICK_INTERVAL * latency, self._handle_tick)
-        # Nothing is flooded to an unregistered node, so it always polls.
-        is_registered = self.context.node_id in self.tip.state.assignments[0].registry
-        is_overdue = now - self._finalization_time > 1.5 * latency / self.context.config.pipeline_depth
-        is_finished = self.tip.state.epoch == self.context.config.final_epoch
-        is_due = now - self._poll_time >= POLL_INTERVAL * latency and not is_finished
-        if not self.ledger.is_caught_up or (is_due and (is_overdue or not is_registered)):
-            self._poll_peers()
-
-    def _detect_pause(self) -> None:
-        now = self.context.clock.time()
-        if now - self._tick_time > MAX_TICK_DELAY * self.context.timing.latency_seconds:
-            self._tick_time = now
-            self.ledger.request_confirmations()
-
-    def _is_base_current(self, base_epoch: int) -> bool:
-        """P4: a task needs recent evidence that the mesh has not moved on. Peers alone may be cut off as well."""
-        self._detect_pause()
-        if not (self._consensus and self.ledger.is_caught_up) or self._certificate_time is None:
-            return False
-        max_age = MAX_CERTIFICATE_AGE * self.context.timing.latency_seconds / (1 + self.tip.state.epoch - base_epoch)
-        return self.context.clock.time() - self._certificate_time <= max_age
-
-    def _poll_peers(self) -> None:
-        was_caught_up = self.ledger.is_caught_up
-        # While entries arrive, each reply prompts the next poll; more polls would fetch the same entries again.
-        is_receiving = self.ledger.reported_epoch > self.ledger.state.epoch + 1
-        for _ in range(1 if was_caught_up or is_receiving else CONFIRMATION_COUNT + 1):
-            self._send_poll(self.ledger.select_peer())
-        if self.ledger.is_caught_up and not was_caught_up:
-            self._handle_caught_up()
-
-    def _send_poll(self, peer: Peer | None) -> None:
-        self._poll_time = self.context.clock.time()
-        if consensus := self._consensus:
-            self.ledger.send_poll(peer, consensus.log.view, consensus.has_proposal(), consensus.log.lock_view)
-        else:
-            self.ledger.send_poll(peer)
+            self._poller.schedule_poll(self.context.get_peer(sender))
 
     def _answer_poll(self, peer: Peer, poll: Poll) -> None:
         consensus = self._consensus if poll.latest_epoch == self.tip.state.epoch else None
         messages = consensus.list_missing_messages(poll) if consensus else []
         self._server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
 
-    def _handle_poll_reply(self, peer: Peer, reply: PollReply) -> None:
-        was_caught_up = self.ledger.is_caught_up
-        if self.ledger.handle_reply(peer, reply, self._get_certified_epoch()):
-            self._close_consensus()
-            if len(reply.entries) > 1:
-                self.context.transport.start_window()
-            self._send_poll(self.ledger.select_peer())
-            self._apply_stored_entry()
-        elif self.ledger.is_caught_up and not was_caught_up:
-            self._handle_caught_up()
-        elif reply.latest_epoch > self.ledger.state.epoch + 1 and not reply.entries:
-            self._timers.schedule(
-                "behind", 2 * self.context.timing.hop_seconds, lambda: self._send_poll(self.ledger.select_peer())
-            )
+    # PollerHost
 
-    def _get_certified_epoch(self) -> int:
-        """Return the latest epoch whose commit certificate this node has verified."""
-        return max(self.ledger.state.epoch, self.tip.state.epoch + self._is_finalizing)
+    def create_poll(self, nonce: int) -> Poll:
+        consensus, state = self._consensus, self.ledger.state
+        if consensus is None or consensus.commit_certificate or self.context.node_id not in state.registry:
+            return Poll(nonce, state.epoch)
+        return Poll(nonce, state.epoch, consensus.log.view, consensus.has_proposal(), consensus.log.lock_view, True)
 
-    def _handle_caught_up(self) -> None:
-        self.context.record_event("caught_up", epoch=self.ledger.state.epoch)
+    def handle_confirmation(self) -> None:
+        if self.ledger.certified_epoch == 0 and not self._votes.has_log():
+            self._recency.add_observation(Observation(0, self.context.clock.time()))  # The run starts now.
+        could_sign = self._votes.may_sign(self.tip.state.epoch + 1)
         self._enable_signing()
-        if self._get_certified_epoch() == 0:
-            self._certificate_time = self.context.clock.time()
-        if self._consensus:
+        if self._consensus and not could_sign and not self._is_finalizing:
             self._consensus.resume_voting()
+        if self._consensus:
             self._trainer.start_next_task()
-        self._apply_stored_entry()
+
+    def apply_stored_entries(self) -> None:
+        is_behind = self.ledger.state.epoch > self.tip.state.epoch
+        if is_behind and self._resync.continue_download() and self._assembler:
+            entry = self.archive.read_entry(self.tip.state.epoch + 1)
+            self._assembler.add_entry(entry)
+            self._await_block(entry.certificate, is_live=False)
+
+    def _handle_entries(self) -> None:
+        state = self.ledger.state
+        self._close_consensus()
+        if state.epoch > self.tip.state.epoch + 1:
+            self.context.transport.start_window()  # The download counts against the epochs that it covers.
+        if self.ledger.reported_epoch <= state.epoch <= self.tip.state.epoch + MAX_BASE_LAG_EPOCHS:
+            self._submitter.submit_registration(state)
+        self.apply_stored_entries()
+
+    def _is_base_current(self, base_epoch: int) -> bool:
+        is_near = self.ledger.certified_epoch <= base_epoch + MAX_BASE_LAG_EPOCHS
+        return is_near and self._consensus is not None and self._recency.is_base_current(base_epoch)
 
     def _enable_signing(self) -> None:
-        state = self.ledger.state
-        has_account = state.find_node_id(self.context.key.transport_key) is not None
-        self._try_write(lambda: self._votes.handle_caught_up(self._get_certified_epoch(), has_account))
+        epoch = self.ledger.certified_epoch
+        has_account = self.ledger.state.find_node_id(self.context.key.transport_key) is not None
+        is_after_start = self._recency.estimate_time(epoch) > self._start_time
+        self._try_write(lambda: self._votes.enable_signing(epoch, has_account, is_after_start))
 
     # Finalization
 
@@ -331,40 +313,32 @@ class NodeCore:
             self._consensus.close()
             self._consensus = None
 
-    def _apply_stored_entry(self) -> None:
-        is_behind = self.ledger.state.epoch > self.tip.state.epoch
-        if is_behind and self._resync.continue_download() and self._assembler and not self._is_finalizing:
-            entry = self.archive.read_entry(self.tip.state.epoch + 1)
-            self._assembler.add_entry(entry)
-            self._await_block(entry.certificate, None)
-
-    def _await_block(self, certificate: Certificate, arrival_time: float | None) -> None:
+    def _await_block(self, certificate: Certificate, is_live: bool) -> None:
         if self._assembler and not self._is_finalizing:
             self._is_finalizing = True
-            finalize = functools.partial(self._finalize_block, self._assembler, certificate, arrival_time)
+            finalize = functools.partial(self._finalize_block, self._assembler, certificate, is_live)
             self._assembler.fetch_certified_block(certificate, finalize)
 
     def _finalize_block(
-        self, assembler: BlockAssembler, certificate: Certificate, arrival_time: float | None, block: Block | None
+        self, assembler: BlockAssembler, certificate: Certificate, is_live: bool, block: Block | None
     ) -> None:
         if (assembled := assembler.assembled) is None:
             return
         entry = LedgerEntry(assembled.block, certificate, assembled.body, assembled.manifest)
         if self.ledger.state.epoch < entry.block.epoch and not self._try_write(lambda: self.ledger.append_entry(entry)):
-            retry = functools.partial(self._finalize_block, assembler, certificate, arrival_time, block)
+            retry = functools.partial(self._finalize_block, assembler, certificate, is_live, block)
             self._timers.schedule("storage", self.context.timing.latency_seconds / 2, retry)
             return
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
         session = self._sessions.get(state.epoch)
-        self._certificate_time = arrival_time if is_latest else None
-        if session and arrival_time is not None and is_latest and not state.incomplete_streak:
+        if session and is_live and is_latest and not state.incomplete_streak:
             self.context.timing.record_latency(self.context.clock.time() - session.start_time)
         tip = Tip(state, assembled.checkpoint)
         interval = self.context.config.snapshot_interval_epochs
         if state.epoch % interval == 0 and self.ledger.state.epoch - state.epoch < 2 * interval:
             self.environment.jobs.submit_job(JobQueue.SNAPSHOT, lambda: self._write_snapshot(tip), lambda _: None)
-        self._advance_tip(tip, certificate.topic.index)
+        self._advance_tip(tip, certificate.topic.index, is_live and is_latest)
 
     def _write_snapshot(self, tip: Tip) -> None:
         with contextlib.suppress(StorageError):  # A snapshot can be recomputed from the deltas.
@@ -372,30 +346,28 @@ class NodeCore:
 
     def _handle_snapshot(self, tip: Tip | None) -> None:
         if tip and tip.state.epoch > self.tip.state.epoch:
-            self._certificate_time = None
-            self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate.topic.index)
+            self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate.topic.index, is_live=False)
         else:
-            self._apply_stored_entry()
+            self.apply_stored_entries()
 
-    def _advance_tip(self, tip: Tip, view: int) -> None:
+    def _advance_tip(self, tip: Tip, view: int, is_live: bool) -> None:
         context, transport, epoch = self.context, self.context.transport, tip.state.epoch
         self.tip = tip
         context.set_state(tip.state)
         context.storage_error = None
-        self._finalization_time = context.clock.time()
         context.record_event(
             "finalized",
             epoch=epoch,
             hash=tip.state.block_hash.hex(),
             view=view,
-            is_live=self._certificate_time is not None,
+            is_live=is_live,
             sent_bytes=transport.sent_bytes,
             received_bytes=transport.received_bytes,
             payload_bytes=self._distributor.payload_bytes,
         )
         transport.start_window()
         self._server.start_window()
-        self._timers.cancel("behind")
+        self._poller.handle_finalization()
         self._close_consensus()
         for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - 1]:
             self._sessions.pop(old_epoch).close()
@@ -422,7 +394,7 @@ class NodeCore:
         self._assembler = BlockAssembler(context, self.environment, self.tip, session, self._fetcher)
         if not is_latest:
             self._early_messages.clear()
-            self._apply_stored_entry()
+            self.apply_stored_entries()
             return
         if session:
             session.exchange.start_deadlines()
@@ -441,9 +413,11 @@ class NodeCore:
         if self._consensus and session and session.early_proposal:
             self._consensus.handle_proposal(session.early_proposal, is_forwarded=True)
         early_messages, self._early_messages = self._early_messages, {}
+        self._is_replaying_messages = True
         for sender, messages in early_messages.items():
             for message in messages:
                 self._route_message(sender, message)
+        self._is_replaying_messages = False
         self.handle_delta_progress(self.tip.state.epoch + 1)
 
     def _list_pending_operations(self) -> Body:
@@ -465,20 +439,11 @@ class NodeCore:
             self._pool.clear()
 
     def _submit_operations(self) -> None:
-        context, state = self.context, self.tip.state
-        previous = self._sessions.get(state.epoch - 1)
-        self._equivocations = {node: item for node, item in self._equivocations.items() if node not in state.banned}
-        operations: list[Operation] = [
-            *build_registration(context, self.settings),
-            *self._auditor.handle_finalization(previous.list_training_attestations() if previous else []),
-            *self._equivocations.values(),
-        ]
-        for session in filter(None, (previous, self._sessions.get(state.epoch))):
+        previous, latest = (self._sessions.get(self.tip.state.epoch - age) for age in (1, 0))
+        operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
+        for session in filter(None, (previous, latest)):
             operations += session.list_operations()
-        for operation in select_submissions(context, operations, self._list_pending_operations()):
-            context.send_message([state.next_leader], Submission(operation))
-            if state.next_leader == context.node_id:
-                self._pool.add_operation(context.key.transport_key, operation)
+        self._submitter.submit_operations(operations, self._list_pending_operations())
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         self._reporter.record_task(epoch)

@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Callable
 
 from loom_mesh.chain.checkpoints import Tip
-from loom_mesh.chain.planner import BYTES_PER_PARAMETER
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.node.environment import Environment, JobQueue
@@ -26,11 +25,13 @@ class Resync:
         archive: Archive,
         ledger: Ledger,
         fetcher: BlobFetcher,
+        checkpoint_bytes: int,
         on_snapshot: Callable[[Tip | None], None],
     ) -> None:
         """`on_snapshot` receives the downloaded snapshot, or None if the node must use deltas after all."""
         self._context, self._environment, self._archive = context, environment, archive
         self._ledger, self._fetcher, self._on_snapshot = ledger, fetcher, on_snapshot
+        self._checkpoint_bytes = checkpoint_bytes
         self._slices = SliceDownload(archive, fetcher, self._handle_progress)
         self._snapshot: SnapshotDownload | None = None
         self._is_loading_snapshot = self._has_snapshot_failed = False
@@ -39,7 +40,7 @@ class Resync:
 
     def continue_download(self) -> bool:
         """Request more of what the ledger is ahead by. Return whether deltas should be applied meanwhile."""
-        plan, interval = self._context.plan, self._context.config.snapshot_interval_epochs
+        interval = self._context.config.snapshot_interval_epochs
         tip_epoch, latest_epoch = self._context.state.epoch, self._ledger.state.epoch
         fetch_count = min(MAX_PARALLEL_FETCHES, 1 + len(self._ledger.state.registry) // 2)
         if self._is_loading_snapshot:
@@ -48,12 +49,10 @@ class Resync:
             self._end_snapshot(None)  # Its holders have deleted it: this mesh cannot serve one in time.
             return False
         if self._snapshot is None:
-            if not self._ledger.is_caught_up and latest_epoch - tip_epoch > 2:
-                return False  # The length of the gap decides, and it is not known yet.
-            snapshot_epoch = latest_epoch - latest_epoch % interval
-            delta_bytes = (snapshot_epoch - tip_epoch) * plan.group_count * plan.delta_slice_bytes
-            model_bytes = BYTES_PER_PARAMETER * self._context.rules.genesis.config.model.parameter_count
-            if delta_bytes <= model_bytes or self._has_snapshot_failed:
+            snapshot_epoch = self._select_snapshot(latest_epoch)
+            if snapshot_epoch != self._select_snapshot(max(latest_epoch, self._ledger.reported_epoch)):
+                return False  # Entries that are still to come change the choice.
+            if snapshot_epoch is None:
                 self._slices.next_epoch = max(self._slices.next_epoch, tip_epoch + 2)
                 self._slices.request_slices(latest_epoch, fetch_count)
                 return True
@@ -73,6 +72,13 @@ class Resync:
         if self._backfill.next_epoch > epoch:
             self._backfill.next_epoch = 1
         self._backfill.request_slices(min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS - 1), 1)
+
+    def _select_snapshot(self, latest_epoch: int) -> int | None:
+        """Return the epoch of the last snapshot up to `latest_epoch`, if it is smaller than the deltas it replaces."""
+        context = self._context
+        epoch = latest_epoch - latest_epoch % context.config.snapshot_interval_epochs
+        delta_bytes = (epoch - context.state.epoch) * context.plan.group_count * context.plan.delta_slice_bytes
+        return epoch if delta_bytes > self._checkpoint_bytes and not self._has_snapshot_failed else None
 
     def _handle_progress(self) -> None:
         if self._ledger.state.epoch > self._context.state.epoch:

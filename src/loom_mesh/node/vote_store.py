@@ -3,7 +3,7 @@
 Such a node may already have voted in the epoch in progress, so it signs nothing until that epoch is finalized.
 """
 
-from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.hotstuff import VoteLog
@@ -19,6 +19,7 @@ class VoteStore:
         self._archive, self._transport_key = archive, transport_key
         self._log = archive.read_value(LOG_KEY, VoteLog)
         self._first_signable_epoch: int | None = None  # None until the node has caught up.
+        self._confirmed_epoch: int | None = None  # The first epoch that peers confirmed.
 
     def get_log(self, epoch: int) -> VoteLog:
         if self._log and self._log.epoch == epoch - 1 and self._log.has_proposed_successor:
@@ -35,20 +36,26 @@ class VoteStore:
 
     def inspect_entry(self, parent: ChainState, entry: LedgerEntry) -> None:
         """Discard the log if `entry` holds a vote of this node that the log lacks."""
-        node_id = parent.find_node_id(self._transport_key)
-        if self._log and self._log.epoch < entry.block.epoch and node_id in parent.registry:
-            signers = decode_mask(entry.certificate.aggregate.signers)
-            if signers >> parent.registry.index(node_id) & 1:
-                self._first_signable_epoch = None
-                self._archive.write_values({LOG_KEY: None})
-                self._log = None
+        if not self._log or self._log.epoch >= entry.block.epoch:
+            return
+        if has_member(entry.certificate.aggregate.signers, parent.registry, parent.find_node_id(self._transport_key)):
+            self._first_signable_epoch = self._confirmed_epoch = None
+            self._archive.write_values({LOG_KEY: None})
+            self._log = None
 
-    def handle_caught_up(self, mesh_epoch: int, has_account: bool) -> None:
-        """`mesh_epoch` is the latest finalized epoch that peers have just reported."""
+    def has_log(self) -> bool:
+        return self._log is not None
+
+    def enable_signing(self, mesh_epoch: int, has_account: bool, is_after_start: bool) -> None:
+        """Peers have confirmed `mesh_epoch`. `is_after_start`: it was finalized after this process had started."""
         if self._first_signable_epoch is not None:
             return
-        if self._log is None:
-            # An empty disk in epoch 1 cannot be told from a first start.
-            may_have_voted = has_account and mesh_epoch > 0
-            self.write_log(VoteLog(mesh_epoch + 1 + may_have_voted))
+        if self._confirmed_epoch is None:
+            self._confirmed_epoch = mesh_epoch
+        if self._log is None and not (has_account and mesh_epoch):
+            self.write_log(VoteLog(mesh_epoch + 1))  # An empty disk in epoch 1 cannot be told from a first start.
+        elif self._log is None and is_after_start and mesh_epoch > self._confirmed_epoch:
+            self.write_log(
+                VoteLog(mesh_epoch + 1, proposed_view=0)
+            )  # A first proposal can precede its parent's commit.
         self._first_signable_epoch = self._log.epoch if self._log else None

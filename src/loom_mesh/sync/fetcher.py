@@ -1,6 +1,7 @@
-"""Downloads blobs by digest from many peers into the store. A wrong or missing reply costs one more request."""
+"""Downloads ledger entries and blobs from many peers. A wrong or missing reply costs one more request."""
 
 import functools
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -8,56 +9,109 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import BlobReply, BlobRequest
+from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest
 from loom_mesh.storage.interface import StorageError, Store
 
 REPLY_HEADER_BYTES = 48
-MAX_TIMEOUT_EXTENSIONS = 4
+CHECK_INTERVAL = 0.2  # Share of the epoch latency without progress after which another peer is asked.
+MAX_TIMEOUT_EXTENSIONS = 12
+MAX_BACKOFF_HOPS = 16
+CANDIDATE_COUNT = 8
+FAILED_PEER_COUNT = 32
 
 
 @dataclass
 class _Fetch:
     size: int
-    callbacks: list[Callable[[bytes], None]]
+    accept: Callable[[bytes], bool]
     peer: Peer | None = None
     failure_count: int = 0
 
 
-class BlobFetcher:
-    def __init__(self, context: NodeContext, store: Store, select_peer: Callable[[], Peer | None]) -> None:
-        self._context, self._store, self._select_peer = context, store, select_peer
+class Fetcher:
+    """Repeats each request with other peers until a reply is accepted."""
+
+    def __init__(self, context: NodeContext, select_peers: Callable[[int], list[Peer]]) -> None:
+        self._context, self._select_peers = context, select_peers
         self._timers = Timers(context.clock)
-        self._fetches: dict[bytes, _Fetch] = {}
+        self._fetches: dict[BlobKey, _Fetch] = {}
+        self._failed_peers: deque[Peer] = deque(maxlen=FAILED_PEER_COUNT)
+
+    def start_fetch(self, key: BlobKey, size: int, accept: Callable[[bytes], bool]) -> None:
+        """`accept` returns whether a reply is valid. It must end the fetch with `cancel_fetch` if so."""
+        if key not in self._fetches:
+            self._fetches[key] = _Fetch(size, accept)
+            self._send_request(key)
+
+    def cancel_fetch(self, key: BlobKey) -> None:
+        self._timers.cancel(key)
+        if (fetch := self._fetches.pop(key, None)) and fetch.peer:
+            self._context.send_to_peer(fetch.peer, BlobRequest(key, is_cancelled=True))
+
+    def handle_reply(self, peer: Peer, reply: BlobReply) -> None:
+        fetch = self._fetches.get(reply.key)
+        if not (fetch and fetch.peer and fetch.peer.transport_key == peer.transport_key):
+            return
+        source, fetch.peer = fetch.peer, None
+        self._timers.cancel(reply.key)
+        if reply.blob is None or not fetch.accept(reply.blob):
+            self._failed_peers.append(source)
+            delay = min(MAX_BACKOFF_HOPS, fetch.failure_count) * self._context.timing.hop_seconds
+            fetch.failure_count += 1
+            self._timers.schedule(reply.key, delay, functools.partial(self._send_request, reply.key))
+
+    def _send_request(self, key: BlobKey) -> None:
+        fetch = self._fetches[key]
+        avoided_peers = [*self._failed_peers, *(other.peer for other in self._fetches.values())]
+        fetch.peer = min(self._select_peers(CANDIDATE_COUNT), key=avoided_peers.count, default=None)
+        if fetch.peer:
+            self._context.transport.expect_bytes(fetch.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
+            self._context.send_to_peer(fetch.peer, BlobRequest(key))
+        self._await_reply(key, None, MAX_TIMEOUT_EXTENSIONS)
+
+    def _await_reply(self, key: BlobKey, previous_progress: int | None, extension_count: int) -> None:
+        peer = self._fetches[key].peer
+        progress = self._context.transport.get_inbound_progress(peer.transport_key) if peer else 0
+        if progress == previous_progress or extension_count == 0:
+            if peer:
+                self._failed_peers.append(peer)
+                self._context.send_to_peer(peer, BlobRequest(key, is_cancelled=True))
+            self._send_request(key)
+        else:
+            check = functools.partial(self._await_reply, key, progress, extension_count - 1)
+            self._timers.schedule(key, CHECK_INTERVAL * self._context.timing.latency_seconds, check)
+
+
+class BlobFetcher:
+    """Downloads blobs by digest into the store."""
+
+    def __init__(self, context: NodeContext, store: Store, fetcher: Fetcher) -> None:
+        self._context, self._store, self._fetcher = context, store, fetcher
+        self._timers = Timers(context.clock)
+        self._callbacks: dict[bytes, dict[Callable[[bytes], None], None]] = {}
 
     def fetch_blob(self, digest: bytes, size: int, on_stored: Callable[[bytes], None]) -> None:
         """Call `on_stored(digest)` once the blob, of at most `size` bytes, has been downloaded and synced."""
-        if digest not in self._fetches:
-            self._fetches[digest] = _Fetch(size, [on_stored])
-            self._send_request(digest)
-        elif on_stored not in self._fetches[digest].callbacks:
-            self._fetches[digest].callbacks.append(on_stored)
+        if digest not in self._callbacks:
+            self._fetcher.start_fetch(digest, size, functools.partial(self._accept_blob, digest))
+        self._callbacks.setdefault(digest, {})[on_stored] = None
 
     def cancel_fetches(self, on_stored: Callable[[bytes], None]) -> None:
-        for digest, fetch in list(self._fetches.items()):
-            fetch.callbacks = [callback for callback in fetch.callbacks if callback != on_stored]
-            if not fetch.callbacks:
-                del self._fetches[digest]
+        for digest, callbacks in list(self._callbacks.items()):
+            callbacks.pop(on_stored, None)
+            if not callbacks:
+                del self._callbacks[digest]
+                self._fetcher.cancel_fetch(digest)
                 self._timers.cancel(digest)
 
-    def handle_reply(self, peer: Peer, reply: BlobReply) -> None:
-        digest = reply.digest
-        if (fetch := self._fetches.get(digest)) is None:
-            return
-        if reply.blob is not None and hash_bytes(reply.blob) == digest:
-            self._store_blob(digest, reply.blob)
-        elif fetch.peer and fetch.peer.transport_key == peer.transport_key:
-            fetch.peer, fetch.failure_count = None, min(16, fetch.failure_count + 1)
-            self._timers.cancel(digest)
-            delay = 1.5 * (fetch.failure_count - 1) * self._context.timing.hop_seconds
-            self._timers.schedule(digest, delay, functools.partial(self._send_request, digest))
+    def _accept_blob(self, digest: bytes, blob: bytes) -> bool:
+        if hash_bytes(blob) != digest:
+            return False
+        self._fetcher.cancel_fetch(digest)
+        self._store_blob(digest, blob)
+        return True
 
     def _store_blob(self, digest: bytes, blob: bytes) -> None:
-        self._timers.cancel(digest)
         try:
             self._store.write_batch({}, [blob])
         except StorageError as error:
@@ -65,24 +119,5 @@ class BlobFetcher:
             retry = functools.partial(self._store_blob, digest, blob)
             self._timers.schedule(digest, self._context.timing.latency_seconds / 2, retry)
             return
-        for callback in self._fetches.pop(digest).callbacks:
+        for callback in self._callbacks.pop(digest):
             callback(digest)
-
-    def _send_request(self, digest: bytes) -> None:
-        fetch = self._fetches[digest]
-        fetch.peer = self._select_peer()
-        if fetch.peer:
-            self._context.transport.expect_bytes(fetch.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
-            self._context.send_to_peer(fetch.peer, BlobRequest(digest))
-        self._await_reply(digest, None, MAX_TIMEOUT_EXTENSIONS)
-
-    def _await_reply(self, digest: bytes, previous_progress: int | None, extension_count: int) -> None:
-        peer = self._fetches[digest].peer
-        progress = self._context.transport.get_inbound_progress(peer.transport_key) if peer else 0
-        if progress == previous_progress or extension_count == 0:
-            if peer:
-                self._context.send_to_peer(peer, BlobRequest(digest, is_cancelled=True))
-            self._send_request(digest)
-        else:
-            check = functools.partial(self._await_reply, digest, progress, extension_count - 1)
-            self._timers.schedule(digest, self._context.timing.latency_seconds / 5, check)

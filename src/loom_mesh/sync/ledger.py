@@ -1,23 +1,28 @@
-"""Keeps the stored ledger up with the mesh's by polling, and decides when the node has caught up.
+"""The stored chain of verified entries, and the download of those that peers claim to have.
 
 Entries are verified and stored ahead of their slices, because the chain state does not depend on the weights.
 """
 
+import contextlib
+import functools
 from collections.abc import Callable, Sequence
+
+import msgspec
 
 from loom_mesh.chain.genesis import Ticket
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Poll, PollReply
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
 
-CONFIRMATION_COUNT = 3
+MAX_PARALLEL_ENTRY_COUNT = 8
+ENTRY_HEADER_BYTES = 500
+SLICE_ENTRY_BYTES = 150
 
 
 class UntrustedChainError(ValueError):
@@ -32,38 +37,28 @@ class Ledger:
         ticket: Ticket | None,
         bootstrap_peers: Sequence[Peer],
         inspect_entry: Callable[[ChainState, LedgerEntry], None],
+        on_download: Callable[[], None],
     ) -> None:
         """`inspect_entry` sees each verified entry, with its parent state, before it is stored."""
-        self._context, self._archive, self._ticket, self._inspect_entry = context, archive, ticket, inspect_entry
+        self._context, self._archive, self._ticket = context, archive, ticket
+        self._inspect_entry, self._on_download = inspect_entry, on_download
         self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
+        self._downloads: dict[int, LedgerEntry | None] = {}  # By epoch. They can only be verified in order.
+        self._highest_claim = 0
+        self.fetcher = Fetcher(context, self.select_peers)
         self.state = context.state
-        self.reported_epoch = 0  # The latest finalized epoch according to peers. It is not verified.
-        self._confirmations: dict[bytes, None] = {}
-        self._polled_keys: dict[bytes, None] = {}
-        self.request_confirmations()
-        try:
+        with contextlib.suppress(ChainError):  # The entries from a corrupt one on are fetched again.
             while self.state.epoch < archive.read_latest_epoch():
                 self.state = context.rules.apply_entry(self.state, archive.read_entry(self.state.epoch + 1))
-        except ChainError:
-            pass  # The entries from the corrupt one on are fetched again.
-
-    def request_confirmations(self) -> None:
-        """Forget the evidence that this ledger is current."""
-        self._nonce = self._context.random.randrange(2**16)
-        self._confirmations.clear()
+        self.certified_epoch = self.state.epoch  # The latest epoch whose commit certificate this node has verified.
+        self.reported_epoch = 0  # The latest finalized epoch according to most peers. It is not verified.
         self.is_caught_up = False
 
-    def select_peer(self) -> Peer | None:
-        return self._peers.select_peer(self.state, self.is_caught_up)
+    def select_peers(self, count: int) -> list[Peer]:
+        return self._peers.select_peers(self.state, self.is_caught_up, count)
 
-    def send_poll(self, peer: Peer | None, view: int = 0, has_proposal: bool = False, lock_view: int = -1) -> None:
-        context = self._context
-        if peer:
-            self._polled_keys = dict.fromkeys([*self._polled_keys, peer.transport_key][-64:])
-            context.transport.expect_bytes(peer.transport_key, 2 * context.plan.chunk_bytes + context.plan.body_bytes)
-            poll = Poll(self._nonce, self.state.epoch, view, has_proposal, lock_view)
-            context.send_to_peer(peer, poll)
-        self._count_confirmations()
+    def has_trusted_epoch(self) -> bool:
+        return self._ticket is None or self.state.epoch >= self._ticket.trusted_epoch
 
     def append_entry(self, entry: LedgerEntry) -> None:
         """Store the verified successor of the latest entry. Raises StorageError."""
@@ -76,41 +71,49 @@ class Ledger:
         self._inspect_entry(self.state, entry)
         state = self._context.rules.apply_entry(self.state, entry)
         self._archive.append_entry(entry, state)
-        self.state = state
+        self.state, self.certified_epoch = state, max(epoch, self.certified_epoch)
 
-    def handle_reply(self, peer: Peer, reply: PollReply, certified_epoch: int) -> bool:
-        """Return whether the ledger grew. A peer that is one epoch ahead sends its certificate before the reply."""
-        previous_epoch = self.state.epoch
+    def record_claims(self, peer: Peer, median_epoch: int, highest_epoch: int) -> None:
+        """`peer` has answered a poll. The epochs are those of the latest few answers."""
+        self._peers.record_response(peer)
+        self.reported_epoch, self._highest_claim = median_epoch, highest_epoch
+        self._append_downloads()
+
+    def _accept_entry(self, epoch: int, data: bytes) -> bool:
         try:
-            for entry in reply.entries:
-                if entry.block.epoch > self.state.epoch:
-                    self._context.rules.verify_entry(self.state, entry)
-                    self.append_entry(entry)
-        except ChainError:
-            pass
-        except StorageError as error:
-            self._context.report_storage_error(error)
-        if self.state.epoch > previous_epoch:
-            self._peers.record_response(peer)
-            self.reported_epoch = reply.latest_epoch
-            self.request_confirmations()
-        elif (
-            reply.nonce == self._nonce
-            and peer.transport_key in self._polled_keys
-            and self.state.find_node_id(peer.transport_key) in self.state.registry
-        ):
-            if reply.latest_epoch > certified_epoch + 1 and self._confirmations:
-                # Each claim of a longer chain cancels one confirmation, so that the majority's answer prevails.
-                self._confirmations.popitem()
-            elif self.state.epoch - 1 <= reply.latest_epoch <= certified_epoch:
-                self._confirmations[peer.transport_key] = None
-                self.reported_epoch = certified_epoch
-                self._count_confirmations()
-        return self.state.epoch > previous_epoch
+            self._downloads[epoch] = msgspec.msgpack.decode(data, type=LedgerEntry)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return False
+        self.fetcher.cancel_fetch(epoch)
+        self._append_downloads()
+        return True
 
-    def _count_confirmations(self) -> None:
-        state = self.state
-        peer_count = len(set(state.assignments[-1].relays) - {self._context.node_id})
-        needed = min(CONFIRMATION_COUNT, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
-        if len(self._confirmations) >= needed and not (self._ticket and state.epoch + 1 < self._ticket.trusted_epoch):
-            self.is_caught_up = True
+    def _append_downloads(self) -> None:
+        previous_epoch = self.state.epoch
+        while entry := self._downloads.get(epoch := self.state.epoch + 1):
+            try:
+                self._context.rules.verify_entry(self.state, entry)
+                self.append_entry(entry)
+            except ChainError:
+                del self._downloads[epoch]
+            except StorageError as error:
+                self._context.report_storage_error(error)
+                break
+        self._request_entries()
+        if self.state.epoch > previous_epoch:
+            self.is_caught_up &= self.state.epoch <= self._context.state.epoch + 2
+            self._on_download()
+
+    def _request_entries(self) -> None:
+        plan, first_epoch = self._context.plan, self.state.epoch + 1
+        # One peer's claim is worth one request at a time. The block assembler fetches an epoch that is certified.
+        claimed_epoch = max(self.reported_epoch, min(self._highest_claim, self.certified_epoch + 1))
+        last_epoch = claimed_epoch if claimed_epoch > self.certified_epoch else 0
+        epochs = range(first_epoch, last_epoch + 1)[:MAX_PARALLEL_ENTRY_COUNT]
+        for epoch in [epoch for epoch in self._downloads if not first_epoch <= epoch <= self._highest_claim]:
+            del self._downloads[epoch]
+            self.fetcher.cancel_fetch(epoch)
+        size = ENTRY_HEADER_BYTES + plan.node_count // 8 + SLICE_ENTRY_BYTES * plan.group_count + plan.body_bytes
+        for epoch in epochs:
+            if self._downloads.setdefault(epoch) is None:
+                self.fetcher.start_fetch(epoch, size, functools.partial(self._accept_entry, epoch))

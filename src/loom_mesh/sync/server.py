@@ -1,18 +1,20 @@
 """Serves ledger entries and blobs to nodes that are behind, within a share of the traffic cap."""
 
+import contextlib
+import math
 from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
 
-from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobReply, BlobRequest, Message, Poll, PollReply
+from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest, Message, Poll, PollReply
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.recency import Recency
 
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
 DATA_SHARE = 0.06
@@ -22,8 +24,8 @@ SHORT_REPLY_SHARE_PER_PEER = 0.01
 
 
 class SyncServer:
-    def __init__(self, context: NodeContext, archive: Archive) -> None:
-        self._context, self._archive = context, archive
+    def __init__(self, context: NodeContext, archive: Archive, recency: Recency) -> None:
+        self._context, self._archive, self._recency = context, archive, recency
         self.start_window()
 
     def start_window(self, is_paused: bool = False) -> None:
@@ -34,42 +36,40 @@ class SyncServer:
         self._window_end = context.clock.time() + context.plan.nominal_epoch_seconds
 
     def answer_poll(self, peer: Peer, poll: Poll, latest_epoch: int, consensus_messages: Sequence[Message]) -> None:
-        """Send the entries before `latest_epoch`; of that epoch only the certificate, as proof that it is recent."""
+        """A voter that is one epoch behind gets the commit certificate first; it usually holds the block's data."""
         if not self._can_reply(peer):
             return
-        messages = list(consensus_messages)
-        entries: list[LedgerEntry] = []
-        size = 0
-        try:
-            if poll.latest_epoch + 1 == latest_epoch:
-                messages.append(self._archive.read_entry(latest_epoch).certificate)
-            for epoch in range(poll.latest_epoch + 1, latest_epoch):
-                entry = self._archive.read_entry(epoch)
-                new_size = size + len(msgspec.msgpack.encode(entry))
-                if (entries and new_size > self._context.plan.chunk_bytes) or not self._can_serve(new_size):
-                    break
-                entries.append(entry)
-                size = new_size
-        except ChainError:
-            pass
-        for message in messages:
+        for message in consensus_messages if poll.is_voter else ():
             self._send_reply(peer, message, 0)
-        self._send_reply(peer, PollReply(poll.nonce, latest_epoch, tuple(entries)), size)
+        if poll.is_voter and poll.latest_epoch + 1 == latest_epoch:
+            with contextlib.suppress(ChainError):
+                self._send_reply(peer, self._archive.read_entry(latest_epoch).certificate, 0)
+        age = 1000 * max(0.0, self._context.clock.time() - self._recency.estimate_time(latest_epoch))
+        self._send_reply(peer, PollReply(poll.nonce, latest_epoch, math.ceil(age) if age < 2**30 else None), 0)
 
     def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
+        key = request.key
         if request.is_cancelled:
-            self._context.transport.cancel_messages((peer.transport_key, request.digest))
+            self._context.transport.cancel_messages((peer.transport_key, key))
         elif self._can_reply(peer):
-            blob = self._archive.store.read_blob(request.digest) if self._can_serve(0) else None
+            blob = self._read_blob(key) if self._can_serve(0) else None
             blob = blob if blob and self._can_serve(len(blob)) else None
-            self._send_reply(peer, BlobReply(request.digest, blob), len(blob or b""))
+            self._send_reply(peer, BlobReply(key, blob), len(blob or b""))
+
+    def _read_blob(self, key: BlobKey) -> bytes | None:
+        if isinstance(key, bytes):
+            return self._archive.store.read_blob(key)
+        try:
+            return msgspec.msgpack.encode(self._archive.read_entry(key))
+        except ChainError:
+            return None
 
     def _send_reply(self, peer: Peer, message: Message, data_bytes: int) -> None:
         self._free_data_bytes -= data_bytes
         if not data_bytes:
             size = compute_wire_bytes(len(msgspec.msgpack.encode(message)), self._context.plan.datagram_bytes)
             self._short_reply_bytes[peer.transport_key] += size
-        tag = (peer.transport_key, message.digest) if isinstance(message, BlobReply) else None
+        tag = (peer.transport_key, message.key) if isinstance(message, BlobReply) else None
         self._context.send_to_peer(peer, message, Priority.BULK if data_bytes else Priority.CONTROL, tag)
 
     def _can_reply(self, peer: Peer) -> bool:

@@ -35,7 +35,7 @@ class MisreportEpoch(Behavior):
         if not isinstance(message, Poll):
             return True
         epoch = message.latest_epoch + self.context.random.choice((0, 1, 10**6))
-        self.context.send_to_peer(peer, PollReply(message.nonce, epoch, ()))
+        self.context.send_to_peer(peer, PollReply(message.nonce, epoch, 0))
         return False
 
 
@@ -79,7 +79,13 @@ class Flood(Behavior):
                 return
             stage = len(context.plan.fan_ins)
             item = ItemId(state.epoch + 1, stage, context.random.randrange(context.plan.group_count))
-            messages: list[Message] = [Poll(0, 0), BlobRequest(state.block_hash), Request(item), Offer(item)]
+            messages: list[Message] = [
+                Poll(0, state.epoch, is_voter=True),
+                BlobRequest(state.epoch),
+                BlobRequest(state.block_hash),
+                Request(item),
+                Offer(item),
+            ]
             victim = context.random.choice(state.assignments[0].relays[:FLOOD_VICTIM_COUNT])
             context.send_message([victim], context.random.choice(messages), Priority.BULK)
 

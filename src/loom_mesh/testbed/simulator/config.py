@@ -36,7 +36,7 @@ class SimulationConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # simulator's time; turn them on to check the models. See journal/simulator-design.md.
     real_signatures: bool = False
     real_learner: bool = False
-    checkpoint_bytes: Annotated[int, Meta(ge=32)] = 8192  # Serialized size of the modelled learner's checkpoint.
+    checkpoint_bytes: Annotated[int, Meta(ge=32)] = 100_000  # Of the modelled learner, which hashes it in each epoch.
 
     training_seconds: NonNegative = 2.0
     merge_seconds: NonNegative = 0.005

@@ -1,0 +1,136 @@
+"""Asks peers for their latest epoch. The replies tell the ledger what to fetch, and decide when the node is caught up.
+
+A registered node polls only while it is behind, while finalization is overdue, or when it lacks a recent observation.
+"""
+
+import functools
+import math
+import statistics
+from collections import deque
+from typing import Protocol
+
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.timing import Timers
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Poll, PollReply
+from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.recency import Observation, Recency
+
+CONFIRMATION_COUNT = 3
+CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
+MAX_OPEN_POLLS = 32
+# Shares of the epoch latency.
+TICK_INTERVAL = 0.125
+OVERDUE_POLL_INTERVAL = 0.25
+OVERDUE_EPOCH_COUNT = 1.5
+BEHIND_POLL_HOPS = 8
+
+
+class PollerHost(Protocol):
+    def create_poll(self, nonce: int) -> Poll: ...
+
+    def handle_confirmation(self) -> None:
+        """Enough peers have just confirmed the ledger."""
+
+    def apply_stored_entries(self) -> None: ...
+
+
+class Poller:
+    def __init__(self, context: NodeContext, ledger: Ledger, recency: Recency, host: PollerHost) -> None:
+        self._context, self._ledger, self._recency, self._host = context, ledger, recency, host
+        self._timers = Timers(context.clock)
+        self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
+        self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
+        self._confirmations: dict[bytes, Observation] = {}
+        self.finalization_time = self._poll_time = context.clock.time()
+
+    def start(self) -> None:
+        self.finalization_time = self._context.clock.time()
+        self._handle_tick()
+
+    def handle_finalization(self) -> None:
+        context = self._context
+        self.finalization_time = context.clock.time()
+        self._timers.cancel("behind")
+        if self._needs_observation():
+            self._poll_peers(CONFIRMATION_COUNT + 1)
+
+    def schedule_poll(self, peer: Peer) -> None:
+        """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
+        delay = BEHIND_POLL_HOPS * self._context.timing.hop_seconds
+        self._timers.schedule("behind", delay, functools.partial(self._send_poll, peer))
+
+    def handle_reply(self, peer: Peer, reply: PollReply) -> None:
+        ledger, send_time = self._ledger, self._send_times.pop((peer.transport_key, reply.nonce), None)
+        if send_time is None:
+            return
+        self._claims.append(reply.latest_epoch)
+        ledger.record_claims(peer, statistics.median_low(self._claims), max(self._claims))
+        self._confirmations.pop(peer.transport_key, None)
+        if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations:
+            # Each claim of a longer chain cancels one confirmation, so that the majority's answer prevails.
+            self._confirmations.popitem()
+        elif (
+            reply.latest_epoch <= ledger.certified_epoch
+            and ledger.state.find_node_id(peer.transport_key) in ledger.state.registry
+        ):
+            age_seconds = math.inf if reply.age_milliseconds is None else reply.age_milliseconds / 1000
+            self._confirmations[peer.transport_key] = Observation(reply.latest_epoch, send_time - age_seconds)
+            self._count_confirmations()
+
+    def _count_confirmations(self) -> None:
+        context, ledger, state = self._context, self._ledger, self._ledger.state
+        peer_count = len(set(state.assignments[-1].relays[: 2 * CONFIRMATION_COUNT]) - {context.node_id})
+        needed = min(CONFIRMATION_COUNT, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
+        recent = [item for item in self._confirmations.items() if item[1].epoch >= state.epoch - 1]
+        recent.sort(key=lambda item: self._recency.estimate_time(state.epoch, item[1]), reverse=True)
+        self._confirmations = dict(recent[:needed])
+        if len(recent) < needed or not ledger.has_trusted_epoch():
+            return
+        # The least recent observation counts, so one honest peer among them suffices.
+        self._recency.add_observation(
+            recent[needed - 1][1] if needed else Observation(state.epoch, context.clock.time())
+        )
+        if not ledger.is_caught_up:
+            ledger.is_caught_up = True
+            context.record_event("caught_up", epoch=state.epoch)
+        self._host.handle_confirmation()
+
+    def _needs_observation(self) -> bool:
+        context, state = self._context, self._context.state
+        return (
+            not self._recency.is_base_current(state.epoch)
+            and self._ledger.state.epoch == state.epoch != context.config.final_epoch
+            and state.assignments[-1].era.find_group(context.node_id) is not None
+        )
+
+    def _handle_tick(self) -> None:
+        context, ledger, now = self._context, self._ledger, self._context.clock.time()
+        latency, state = context.timing.latency_seconds, context.state
+        self._timers.schedule("tick", TICK_INTERVAL * latency, self._handle_tick)
+        epoch_seconds = latency / (context.config.pipeline_depth if state.epoch else 1)
+        is_overdue = now - self.finalization_time > OVERDUE_EPOCH_COUNT * epoch_seconds
+        if not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
+            self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else CONFIRMATION_COUNT + 1)
+        elif state.epoch != context.config.final_epoch and (
+            (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
+            or max(self._claims, default=0) > ledger.certified_epoch
+            or ledger.state.epoch > state.epoch
+            or context.node_id not in state.registry  # Nothing is flooded to it.
+        ):
+            self._poll_peers(1)
+        self._host.apply_stored_entries()
+
+    def _poll_peers(self, count: int) -> None:
+        for peer in self._ledger.select_peers(count):
+            self._send_poll(peer)
+        if not self._ledger.is_caught_up:
+            self._count_confirmations()
+
+    def _send_poll(self, peer: Peer) -> None:
+        context, nonce = self._context, self._context.random.randrange(2**16)
+        self._poll_time = self._send_times[peer.transport_key, nonce] = context.clock.time()
+        if len(self._send_times) > MAX_OPEN_POLLS:
+            del self._send_times[next(iter(self._send_times))]
+        context.send_to_peer(peer, self._host.create_poll(nonce))

@@ -1,0 +1,53 @@
+"""Bounds how far the mesh can have advanced, from the local clock alone.
+
+The arrival of a certificate proves nothing about its age. Two things do: a certificate that holds this node's own vote
+was formed after that vote, and a poll was answered after it was sent. From such an observation of one epoch, later
+epochs are assumed to take at least `MIN_EPOCH_SHARE` of their usual time.
+"""
+
+import math
+from typing import NamedTuple
+
+from loom_mesh.chain.bitmaps import has_member
+from loom_mesh.chain.records import Certificate, Topic
+from loom_mesh.gossip.context import NodeContext
+
+MAX_BASE_LAG_EPOCHS = 2
+MIN_EPOCH_SHARE = 0.5
+
+
+class Observation(NamedTuple):
+    """`epoch` was not finalized before the local time `time`."""
+
+    epoch: int
+    time: float
+
+
+class Recency:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._observation = Observation(0, -math.inf)
+        self._last_vote: tuple[Topic, float] | None = None
+
+    def estimate_time(self, epoch: int, observation: Observation | None = None) -> float:
+        """Return the earliest local time at which the mesh can have finalized `epoch`."""
+        known_epoch, time = observation or self._observation
+        epoch_seconds = self._context.timing.latency_seconds / self._context.config.pipeline_depth
+        return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * epoch_seconds
+
+    def is_base_current(self, base_epoch: int) -> bool:
+        return self._context.clock.time() < self.estimate_time(base_epoch + MAX_BASE_LAG_EPOCHS + 1)
+
+    def add_observation(self, observation: Observation) -> None:
+        if observation.time > self.estimate_time(observation.epoch):
+            self._observation = observation
+
+    def record_commit_vote(self, topic: Topic) -> None:
+        self._last_vote = topic, self._context.clock.time()
+
+    def record_commit_certificate(self, certificate: Certificate) -> None:
+        """`certificate` finalizes the successor of the tip."""
+        context = self._context
+        is_signer = has_member(certificate.aggregate.signers, context.state.registry, context.node_id)
+        if is_signer and self._last_vote and self._last_vote[0] == certificate.topic:
+            self._observation = Observation(certificate.topic.epoch, self._last_vote[1])
