@@ -30,7 +30,7 @@ class NodeContext:
     ) -> None:
         self.rules, self.key, self.clock, self.transport = rules, key, clock, transport
         self.plan, self.config, self.run_id = rules.genesis.plan, rules.genesis.config.mesh, rules.genesis.run_id
-        self.timing = LatencyEstimator(self.plan.roofline_epoch_seconds, self.plan.node_count)
+        self.timing = LatencyEstimator(self.plan)
         self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
         self._record_event = record_event
         self.storage_error: str | None = None  # The latest failed write since the last finalization.

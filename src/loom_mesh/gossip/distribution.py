@@ -6,6 +6,7 @@ silent ones without any timeout. A transfer that stalls moves to another source.
 """
 
 import functools
+from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -21,6 +22,8 @@ FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.5  # An offer leaves this long before the uplink runs idle.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
 MAX_UNSOLICITED_REQUESTS = 2  # Per item.
+MAX_OFFERS_PER_SOURCE = 3  # Per item.
+MAX_REFUSALS_PER_PEER = 4  # Per epoch. Further unsolicited requests that cannot be served get no answer.
 MIN_SOURCE_SPEED = 0.4  # Share of the typical uplink below which a source is replaced, and a node makes no offers.
 DISTRUST_EPOCHS = 32
 
@@ -38,6 +41,7 @@ class _Download:
     size: int
     accept: Callable[[Part | SignedBody], bool]  # Verifies and consumes the item.
     offers: list[int] = field(default_factory=list)
+    offer_counts: Counter[int] = field(default_factory=Counter)
     holders: Sequence[int] = ()  # Nodes to ask at random once offers are overdue.
     request_count: int = 0
     source: int | None = None
@@ -60,6 +64,7 @@ class Distributor:
         self._open_offer: tuple[ItemId, int] | None = None
         self._next_offer_time = 0.0
         self._distrusted: dict[int, int] = {}  # Sources that failed to deliver, with the epoch.
+        self._refusal_counts: Counter[int] = Counter()
         self.payload_bytes = 0
 
     def hold_item(self, message: Part | SignedBody, size: int) -> None:
@@ -109,6 +114,7 @@ class Distributor:
         A third of the nodes may still lack the delta and body of `epoch`, so those stay on offer for one more epoch.
         """
         last_stage = len(self._context.plan.fan_ins)
+        self._refusal_counts.clear()
         for item in [item for item in self._uploads if (item.epoch, item.stage) < (epoch, last_stage)]:
             for receiver in self._uploads.pop(item).served:
                 self._context.transport.cancel_messages((item, receiver))
@@ -126,6 +132,9 @@ class Distributor:
         download = self._downloads.get(item)
         match message:
             case Offer() if download and sender not in download.offers and sender != download.source:
+                download.offer_counts[sender] += 1
+                if download.offer_counts[sender] > MAX_OFFERS_PER_SOURCE:
+                    return
                 download.offers.append(sender)
                 if sender not in self._distrusted:
                     self._request_item(item)
@@ -198,13 +207,15 @@ class Distributor:
             or receiver in upload.served
             or (receiver not in upload.offered and len(upload.served - set(upload.offered)) >= MAX_UNSOLICITED_REQUESTS)
         ):
-            self._context.send_message([receiver], Cancellation(item))
+            self._refuse_request(receiver, item)
             return
         priority = upload.offered.get(receiver, Priority.BULK)
         is_busy = priority == Priority.BULK and self._count_backlog_hops() > MAX_BACKLOG_HOPS
         if is_busy or not self._fits_budget(item, upload.size):
-            self._context.send_message([receiver], Cancellation(item))
-            if upload.offered.pop(receiver, None) is not None:
+            if upload.offered.pop(receiver, None) is None:
+                self._refuse_request(receiver, item)
+            else:
+                self._context.send_message([receiver], Cancellation(item))
                 self.queue_offers(item, [[receiver]])
             return
         upload.served.add(receiver)
@@ -213,6 +224,11 @@ class Distributor:
         if self._open_offer == (item, receiver):
             self._next_offer_time = 0
             self._send_offers()
+
+    def _refuse_request(self, receiver: int, item: ItemId) -> None:
+        self._refusal_counts[receiver] += 1
+        if self._refusal_counts[receiver] <= MAX_REFUSALS_PER_PEER:
+            self._context.send_message([receiver], Cancellation(item))
 
     def _schedule_request(self, item: ItemId, hop_count: float) -> None:
         delay = hop_count * self._context.timing.hop_seconds

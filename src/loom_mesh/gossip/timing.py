@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Callable, Hashable
 
+from loom_mesh.chain.planner import Plan
 from loom_mesh.network.interface import Clock, Timer
 
 SAMPLE_COUNT = 7
@@ -17,11 +18,13 @@ HOPS_PER_DOUBLING = 6
 class LatencyEstimator:
     """Estimates the time from the start of an epoch's task to its finalization."""
 
-    def __init__(self, roofline_epoch_seconds: float, node_count: int) -> None:
-        self._hop_count = HOPS_PER_LATENCY + HOPS_PER_DOUBLING * max(0, math.log2(node_count / 64))
+    def __init__(self, plan: Plan) -> None:
+        self._hop_count = HOPS_PER_LATENCY + HOPS_PER_DOUBLING * max(0, math.log2(plan.node_count / 64))
+        # With one group no slice travels in a healthy epoch, but timeouts must still allow for one.
+        self._min_seconds = max(MIN_LATENCY_SECONDS, 2 * plan.delta_slice_bytes / plan.uplink_bytes_per_second)
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.latency_seconds = max(
-            MIN_LATENCY_SECONDS, 2.4 * roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
+            self._min_seconds, 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
         )
 
     @property
@@ -36,7 +39,7 @@ class LatencyEstimator:
     def record_latency(self, seconds: float) -> None:
         # The epochs in flight during a pause measure the pause, so one sample can at most triple the estimate.
         self._samples.append(min(seconds, 3 * self.latency_seconds))
-        floor = self.latency_seconds if len(self._samples) < MIN_SAMPLE_COUNT else MIN_LATENCY_SECONDS
+        floor = self.latency_seconds if len(self._samples) < MIN_SAMPLE_COUNT else self._min_seconds
         self.latency_seconds = max(floor, statistics.median_low(self._samples))
 
 
