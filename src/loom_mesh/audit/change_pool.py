@@ -7,7 +7,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
 from multiprocessing.synchronize import Event
 from typing import Any, Protocol, TypeAlias
 
@@ -16,8 +16,7 @@ import threadpoolctl
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
 
 Change: TypeAlias = Any
-# Starts a task, and returns a function that waits for its change.
-SubmitTask: TypeAlias = Callable[[Checkpoint, Task], Callable[[], Change]]
+SubmitTask: TypeAlias = Callable[[Checkpoint, Task], Future[Change]]
 
 
 class StagedLearner(Learner, Protocol):
@@ -38,14 +37,14 @@ _worker_cancellation: Event
 def open_change_pool(learner: StagedLearner, create_learner: LearnerFactory, worker_count: int) -> Iterator[SubmitTask]:
     """With one worker, `learner` trains in this process. Otherwise `create_learner` must be picklable."""
     if worker_count == 1:
-        yield lambda base, task: functools.partial(learner.compute_change, base, task)
+        yield functools.partial(_compute_change_now, learner)
         return
     context = multiprocessing.get_context("spawn")
     cancellation = context.Event()
     executor = ProcessPoolExecutor(worker_count, context, _initialize_worker, (create_learner, cancellation))
 
-    def submit_task(base: Checkpoint, task: Task) -> Callable[[], Change]:
-        return executor.submit(_compute_change, base, task.epoch, task.batch_seed, task.merged_slices).result
+    def submit_task(base: Checkpoint, task: Task) -> Future[Change]:
+        return executor.submit(_compute_change, base, task.epoch, task.batch_seed, task.merged_slices)
 
     try:
         yield submit_task
@@ -54,6 +53,12 @@ def open_change_pool(learner: StagedLearner, create_learner: LearnerFactory, wor
     finally:
         cancellation.set()
         executor.shutdown(cancel_futures=True)
+
+
+def _compute_change_now(learner: StagedLearner, base: Checkpoint, task: Task) -> Future[Change]:
+    future: Future[Change] = Future()
+    future.set_result(learner.compute_change(base, task))
+    return future
 
 
 def _initialize_worker(create_learner: LearnerFactory, cancellation: Event) -> None:

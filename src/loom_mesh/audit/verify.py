@@ -6,6 +6,7 @@ and the sketches follow in epoch order.
 
 import collections
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -47,7 +48,7 @@ class _PendingEpoch(NamedTuple):
     entry: LedgerEntry
     base: Checkpoint
     starts_era: bool
-    tasks: dict[int, tuple[Task, Callable[[], Change]]]  # By group, with the function that waits for the change.
+    tasks: dict[int, tuple[Task, Future[Change]]]  # By group.
 
 
 def verify_chain(
@@ -142,11 +143,14 @@ def _submit_epochs(
 
 
 def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> Iterator[_PendingEpoch]:
-    """Keep about two tasks submitted for each worker."""
+    """Submit up to two tasks per worker before waiting for the oldest epoch."""
     queue: collections.deque[_PendingEpoch] = collections.deque()
     for pending in pending_epochs:
         queue.append(pending)
-        if (len(queue) - 1) * len(pending.tasks) >= 2 * (worker_count - 1):
+        while queue and (
+            (len(queue) - 1) * len(pending.tasks) >= 2 * (worker_count - 1)
+            or all(change.done() for _, change in queue[0].tasks.values())
+        ):
             yield queue.popleft()
     yield from queue
 
@@ -156,9 +160,9 @@ def _sketch_epochs(
 ) -> Iterator[tuple[LedgerEntry, Mapping[int, Update]]]:
     updates: dict[int, Update] = {}
     for pending in pending_epochs:
-        for group, (task, wait_for_change) in pending.tasks.items():
+        for group, (task, change) in pending.tasks.items():
             residual = updates[group].residual if group in updates and not pending.starts_era else None
-            updates[group] = learner.sketch_change(pending.base, task, wait_for_change(), residual)
+            updates[group] = learner.sketch_change(pending.base, task, change.result(), residual)
         yield pending.entry, updates
 
 

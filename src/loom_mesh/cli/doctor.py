@@ -127,14 +127,16 @@ class Doctor:
         return Finding("warn" if can_start else "FAIL", f"{text}; free some space or select another --data-directory")
 
     def _check_memory(self, genesis: Genesis) -> Finding:
-        host_bytes = resources.estimate_host_memory_bytes(genesis.config)
-        training_bytes = resources.estimate_training_memory_bytes(genesis.config)
-        available_bytes = psutil.virtual_memory().available
-        pools = [("host", available_bytes, host_bytes + training_bytes)]
+        needs = resources.estimate_memory_needs(genesis.config, genesis.plan)
+        host_bytes = psutil.virtual_memory().available
+        pools = [("host", host_bytes, needs.cpu_node_bytes)]
         if self._device == "cuda":
             import torch
 
-            pools = [("host", available_bytes, host_bytes), ("GPU", torch.cuda.mem_get_info()[0], training_bytes)]
+            pools = [
+                ("host", host_bytes, needs.gpu_node_host_bytes),
+                ("GPU", torch.cuda.mem_get_info()[0], needs.gpu_bytes),
+            ]
         text = "; ".join(
             f"{format_bytes(available)} available on the {name}, about {format_bytes(required)} needed"
             for name, available, required in pools

@@ -1,11 +1,15 @@
 """Text for the terminal."""
 
+import re
 import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from tqdm import tqdm
+
+# C0 and C1 codes, line separators, and overrides of the text direction.
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 
 
 def format_bytes(byte_count: float) -> str:
@@ -29,7 +33,7 @@ def describe_error(error: Exception) -> str:
 
 def escape_text(text: str) -> str:
     """Escape control characters, so that text from a peer cannot control the terminal."""
-    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+    return _CONTROL_CHARACTER.sub(lambda match: ascii(match[0])[1:-1], text)
 
 
 def print_fields(fields: Iterable[tuple[str, object]]) -> None:

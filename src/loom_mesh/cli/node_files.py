@@ -43,7 +43,7 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
     run_options.add_argument("--ticket", type=parse_path, metavar="FILE", help="first start of an admitted volunteer")
     run_options.add_argument("--genesis", type=parse_path, metavar="FILE", help="first start of a genesis member")
     add_data_directory_option(parser)
-    parser.add_argument("--threads", type=parse_count, metavar="N", help="CPU threads for training")
+    parser.add_argument("--threads", type=parse_count, metavar="N", help="most threads that numerical libraries use")
     parser.add_argument(
         "--listen",
         type=parse_socket_address,

@@ -7,7 +7,7 @@ import msgspec
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import Plan, create_plan
+from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_plan
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.files import convert_document, read_json, read_toml
@@ -27,7 +27,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
-    genesis = read_json(path, Genesis) if path.suffix == ".json" else None
+    genesis = read_json(path, Genesis) if path.suffix.lower() == ".json" else None
     if genesis and node_count is None:
         return genesis.config, genesis.plan
     config = genesis.config if genesis else read_toml(path, RunConfig)
@@ -53,7 +53,8 @@ def compute_run_forgery_bound(
 
 
 def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
-    mesh, group_count, model_bytes = config.mesh, plan.group_count, resources.get_model_bytes(config)
+    mesh, group_count, model_bytes = config.mesh, plan.group_count, BYTES_PER_PARAMETER * config.model.parameter_count
+    cpu_memory, host_memory, gpu_memory = map(format_bytes, resources.estimate_memory_needs(config, plan))
     epoch_count = resources.get_epoch_count(config)
     planned_bound, general_bound = (
         compute_run_forgery_bound(probability, group_count, epoch_count, mesh.max_hostile_fraction)
@@ -77,7 +78,7 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
         ("Uplink", format_rate(plan.uplink_bytes_per_second)),
         ("Roofline epoch time", format_duration(plan.roofline_epoch_seconds)),
         ("Training speed for the roofline", f"{task_token_count / plan.roofline_epoch_seconds:,.0f} tokens/s per node"),
-        ("Memory", resources.describe_memory(config)),
+        ("Memory", f"about {cpu_memory}, or {host_memory} and a GPU with {gpu_memory}"),
         (
             "Disk",
             f"{format_bytes(resources.estimate_disk_bytes(config, plan, epoch_count))} for {epoch_count:,} epochs",

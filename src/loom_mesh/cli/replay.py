@@ -34,7 +34,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             epoch,
             group,
             include_sketch=arguments.sketch,
-            worker_count=arguments.workers or select_worker_count(genesis.config, epoch),
+            worker_count=arguments.workers or select_worker_count(genesis, arguments.device, epoch),
             track_progress=create_progress_bar,
         )
     names = ["update_key", "sketch_hash"] if arguments.sketch else ["update_key"]

@@ -22,7 +22,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         genesis, last_epoch = source.rules.genesis, select_epoch(source, arguments.last_epoch)
         if last_epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to verify")
-        worker_count = arguments.workers or select_worker_count(genesis.config, last_epoch * genesis.plan.group_count)
+        worker_count = arguments.workers or select_worker_count(
+            genesis, arguments.device, last_epoch * genesis.plan.group_count
+        )
         with create_progress_bar("Replaying", range(last_epoch)) as progress_bar:
             result = verify_chain(
                 source,
