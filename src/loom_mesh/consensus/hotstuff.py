@@ -58,6 +58,11 @@ class VoteLog(Record, frozen=True):
 
 
 class BlockSource(Protocol):
+    def add_block(self, block: Block) -> None: ...
+
+    def apply_held_delta(self, on_applied: Callable[[], None]) -> None:
+        """Compute the checkpoint that an honest leader is about to propose."""
+
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None: ...
 
     def check_proposed_block(self, block: Block, on_checked: Callable[[Block | None], None]) -> None:
@@ -109,7 +114,7 @@ class Consensus:
         """The delta is complete or overdue: the leader proposes, and the others start their view timers."""
         if not self._is_ready:
             self._is_ready = True
-            self._restart_view_timer()
+            self._blocks.apply_held_delta(self._restart_view_timer)
             self._propose_block()
 
     def resume_voting(self) -> None:
@@ -176,6 +181,7 @@ class Consensus:
         lock = self.log.lock if self.log.lock and self.log.lock.digest == digest else None
         if (lock or block.view == view) and context.rules.is_valid_header(self._parent, block):
             self._proposals[view] = replace(proposal, lock=lock if block.view < view else None)
+            self._blocks.add_block(block)
             if not is_forwarded:
                 context.send_message(self._flood_targets, self._proposals[view])
             if view == self.log.view:

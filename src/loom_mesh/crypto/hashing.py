@@ -13,4 +13,4 @@ def hash_bytes(data: bytes | memoryview) -> bytes:
 
 def hash_values(domain: str, *values: object) -> bytes:
     """Hash the canonical MessagePack encoding of `values`. `domain` separates the uses of one value."""
-    return hash_bytes(msgspec.msgpack.encode((domain, *values)))
+    return hash_bytes(msgspec.msgpack.encode((domain, *values), order="deterministic"))

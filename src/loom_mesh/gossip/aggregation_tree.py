@@ -40,7 +40,13 @@ class AggregationTree:
         else:
             first, stride = sum(upper_counts[: level - 2]) + index, sum(upper_counts)
         positions = (first + (SET_SIZE * self._role_index + rank) * stride for rank in ranks)
-        return [self._candidates[position % len(self._candidates)] for position in positions if self._candidates]
+        count = len(self._candidates)
+        # The second term moves on by one whenever the stride would revisit a candidate.
+        return [
+            self._candidates[(position + position // math.lcm(stride, count)) % count]
+            for position in positions
+            if count
+        ]
 
     def list_aggregators(self, level: int, index: int, attempt: int) -> list[int]:
         """Retries alternate between the first set and a cycle of others, so that unsynchronized senders meet."""

@@ -16,6 +16,7 @@ from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
 
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
+DOWNLOAD_CAP_SHARE = 0.88
 BULK_CAP_SHARE = 0.82
 PREFETCH_CAP_SHARE = 0.76  # For an epoch whose predecessor is not final yet.
 FRAMING = 1.07
@@ -65,6 +66,7 @@ class Distributor:
         self._next_offer_time = 0.0
         self._distrusted: dict[int, int] = {}  # Sources that failed to deliver, with the epoch.
         self._refusal_counts: Counter[int] = Counter()
+        self._epoch_start_bytes = 0
         self.payload_bytes = 0
 
     def hold_item(self, message: Part | SignedBody, size: int) -> None:
@@ -115,6 +117,7 @@ class Distributor:
         """
         last_stage = len(self._context.plan.fan_ins)
         self._refusal_counts.clear()
+        self._epoch_start_bytes = self._context.transport.sent_bytes + self._context.transport.received_bytes
         for item in [item for item in self._uploads if (item.epoch, item.stage) < (epoch, last_stage)]:
             for receiver in self._uploads.pop(item).served:
                 self._context.transport.cancel_messages((item, receiver))
@@ -169,10 +172,16 @@ class Distributor:
                 reserved += 2 * download.size  # This node will also send about as much.
             elif download.source is not None:
                 reserved += max(0, download.size - self._get_progress(download))
-            elif other.epoch <= next_epoch:
+            elif other.epoch <= next_epoch and item not in self._downloads:
                 reserved += download.size
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK)
-        share = PREFETCH_CAP_SHARE if item.epoch > next_epoch else BULK_CAP_SHARE
+        share = DOWNLOAD_CAP_SHARE if item in self._downloads else BULK_CAP_SHARE
+        if item.epoch > next_epoch:
+            # The window renews during a long epoch, but only what that epoch needs may use the new allowance.
+            used += (
+                transport.sent_bytes + transport.received_bytes - self._epoch_start_bytes - transport.get_window_bytes()
+            )
+            share = PREFETCH_CAP_SHARE
         return used + FRAMING * (size + reserved) <= share * context.plan.traffic_cap_bytes
 
     def _count_backlog_hops(self) -> float:
@@ -239,7 +248,7 @@ class Distributor:
         if download.source is not None or not (download.offers or download.holders):
             return
         self._timers.cancel(item)
-        if item.epoch > context.state.epoch + 1 and not self._fits_budget(item, download.size):
+        if not self._fits_budget(item, download.size):
             self._schedule_request(item, 4)
             return
         if download.offers:

@@ -67,6 +67,7 @@ class BlockAssembler:
         self._entries: list[SliceEntry | None] = [None] * context.plan.group_count
         self._target: _Target | None = None
         self._successor: BlockAssembler | None = None
+        self._checkpoints: dict[Manifest, tuple[Checkpoint, bytes]] = {}  # The latest one; only jobs use it.
         self.assembled: AssembledBlock | None = None
 
     def close(self) -> None:
@@ -75,10 +76,26 @@ class BlockAssembler:
             self._successor.close()
         self._fetcher.cancel_fetches(self._handle_blob)
         self._target = self.assembled = None
+        self._environment.jobs.submit_job(JobQueue.MERGING, self._checkpoints.clear, lambda _: None)
 
     def add_entry(self, entry: LedgerEntry) -> None:
         for value in (entry.block, entry.body, entry.manifest):
             self._add_value(value)
+
+    def add_block(self, block: Block) -> None:
+        self._add_value(block)
+        self.continue_assembly()
+
+    def apply_held_delta(self, on_applied: Callable[[], None]) -> None:
+        self._collect_session_data()
+        job = functools.partial(self._compute_checkpoint, tuple(self._entries))
+        start_time = self._context.clock.time()
+
+        def handle_result(_: object) -> None:
+            self._context.record_event("applied", epoch=self._epoch, seconds=self._context.clock.time() - start_time)
+            on_applied()
+
+        self._environment.jobs.submit_job(JobQueue.MERGING, job, handle_result)
 
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         self._collect_session_data()
@@ -110,7 +127,6 @@ class BlockAssembler:
             self._successor.build_block(0, False, on_built)
 
     def check_proposed_block(self, block: Block, on_checked: BlockCallback) -> None:
-        self._add_value(block)
         self._set_target(hash_block(block)).callbacks.append(on_checked)
         self.continue_assembly()
 
@@ -209,20 +225,27 @@ class BlockAssembler:
             self._target.may_fetch = True
             self.continue_assembly()
 
+    def _compute_checkpoint(self, manifest: Manifest) -> tuple[Checkpoint, bytes]:
+        if manifest not in self._checkpoints:
+            self._checkpoints.clear()
+            learner, chunk_bytes = self._environment.learner, self._context.plan.chunk_bytes
+            checkpoint = apply_manifest(learner, self._parent.checkpoint, self._epoch, manifest, self._blobs)
+            self._checkpoints[manifest] = checkpoint, compute_weights_root(learner, checkpoint, chunk_bytes)
+        return self._checkpoints[manifest]
+
     def _apply_block(
         self, block: Block, body: Body, manifest: Manifest, on_done: Callable[[AssembledBlock | None], None]
     ) -> None:
         """Compute the checkpoint and `weights_root` of `block`, and sync its data. Gives None if the write fails."""
-        context, learner, parent = self._context, self._environment.learner, self._parent.checkpoint
-        payloads = {entry.digest: self._blobs[entry.digest] for entry in manifest if entry}
-        start_time = context.clock.time()
+        context = self._context
+        payloads = [self._blobs[entry.digest] for entry in manifest if entry]
 
         def run_job() -> AssembledBlock | StorageError:
-            checkpoint = apply_manifest(learner, parent, block.epoch, manifest, payloads)
-            computed = replace(block, weights_root=compute_weights_root(learner, checkpoint, context.plan.chunk_bytes))
+            checkpoint, weights_root = self._compute_checkpoint(manifest)
+            computed = replace(block, weights_root=weights_root)
             try:
                 records = map(msgspec.msgpack.encode, (computed, body, manifest))
-                self._environment.store.write_batch({}, [*payloads.values(), *records])
+                self._environment.store.write_batch({}, [*payloads, *records])
             except StorageError as error:
                 return error
             return AssembledBlock(computed, body, manifest, checkpoint)
@@ -234,7 +257,6 @@ class BlockAssembler:
                 context.report_storage_error(result)
                 on_done(None)
             else:
-                context.record_event("applied", epoch=block.epoch, seconds=context.clock.time() - start_time)
                 on_done(result)
 
         self._environment.jobs.submit_job(JobQueue.MERGING, run_job, handle_result)
