@@ -54,7 +54,7 @@ class Submitter:
         for operation in new_operations:
             if isinstance(operation, Receipt):
                 self._receipts[operation.epoch] = operation
-            else:
+            elif not (isinstance(operation, FalseResult) and operation.node_id == context.node_id):
                 operations.append(operation)
         self._receipts = {key: item for key, item in self._receipts.items() if state.epoch - key < RECENT_EPOCH_COUNT}
         self._equivocations = {node: item for node, item in self._equivocations.items() if node not in state.banned}

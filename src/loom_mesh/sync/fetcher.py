@@ -13,11 +13,15 @@ from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest
 from loom_mesh.storage.interface import StorageError, Store
 
 REPLY_HEADER_BYTES = 48
-CHECK_INTERVAL = 0.2  # Share of the epoch latency without progress after which another peer is asked.
-MAX_TIMEOUT_EXTENSIONS = 12
+MAX_TIMEOUT_EXTENSIONS = 8
 MAX_BACKOFF_HOPS = 16
 CANDIDATE_COUNT = 8
 FAILED_PEER_COUNT = 32
+
+
+def get_reply_timeout(context: NodeContext) -> float:
+    """Return the seconds without progress after which another peer is asked."""
+    return max(context.timing.latency_seconds / 6, context.plan.nominal_epoch_seconds / 10)
 
 
 @dataclass
@@ -79,7 +83,7 @@ class Fetcher:
             self._send_request(key)
         else:
             check = functools.partial(self._await_reply, key, progress, extension_count - 1)
-            self._timers.schedule(key, CHECK_INTERVAL * self._context.timing.latency_seconds, check)
+            self._timers.schedule(key, get_reply_timeout(self._context), check)
 
 
 class BlobFetcher:

@@ -26,7 +26,7 @@ class Observation(NamedTuple):
 class Recency:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._observation = Observation(0, -math.inf)
+        self._observation = self._own_observation = Observation(0, -math.inf)
         self._last_vote: tuple[Topic, float] | None = None
 
     def estimate_time(self, epoch: int, observation: Observation | None = None) -> float:
@@ -50,4 +50,12 @@ class Recency:
         context = self._context
         is_signer = has_member(certificate.aggregate.signers, context.state.registry, context.node_id)
         if is_signer and self._last_vote and self._last_vote[0] == certificate.topic:
-            self._observation = Observation(certificate.topic.epoch, self._last_vote[1])
+            self._own_observation = Observation(certificate.topic.epoch, self._last_vote[1])
+            # After a pause, a late vote can complete a second certificate of an old epoch; peers must confirm it.
+            if self._own_observation.time < self.estimate_time(certificate.topic.epoch + MAX_BASE_LAG_EPOCHS + 1):
+                self._observation = self._own_observation
+
+    def estimate_age(self, epoch: int) -> float:
+        """Return the seconds since `epoch` was finalized, as this node reports them to peers."""
+        time = max(self.estimate_time(epoch), self.estimate_time(epoch, self._own_observation))
+        return max(0.0, self._context.clock.time() - time)

@@ -14,6 +14,7 @@ from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest, Message, Poll, PollReply
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.fetcher import get_reply_timeout
 from loom_mesh.sync.recency import Recency
 
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
@@ -31,7 +32,9 @@ class SyncServer:
     def start_window(self, is_paused: bool = False) -> None:
         context = self._context
         is_idle = is_paused or context.state.epoch == context.config.final_epoch
-        self._free_data_bytes = (IDLE_DATA_SHARE if is_idle else DATA_SHARE) * context.plan.traffic_cap_bytes
+        cap_bytes = context.plan.traffic_cap_bytes
+        unplanned_bytes = cap_bytes - sum(context.plan.budget_bytes.values())
+        self._free_data_bytes = IDLE_DATA_SHARE * cap_bytes if is_idle else DATA_SHARE * cap_bytes + unplanned_bytes / 2
         self._short_reply_bytes: Counter[bytes] = Counter()
         self._window_end = context.clock.time() + context.plan.nominal_epoch_seconds
 
@@ -44,7 +47,7 @@ class SyncServer:
         if poll.is_voter and poll.latest_epoch + 1 == latest_epoch:
             with contextlib.suppress(ChainError):
                 self._send_reply(peer, self._archive.read_entry(latest_epoch).certificate, 0)
-        age = 1000 * max(0.0, self._context.clock.time() - self._recency.estimate_time(latest_epoch))
+        age = 1000 * self._recency.estimate_age(latest_epoch)
         self._send_reply(peer, PollReply(poll.nonce, latest_epoch, math.ceil(age) if age < 2**30 else None), 0)
 
     def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
@@ -83,6 +86,9 @@ class SyncServer:
 
     def _can_serve(self, size: int) -> bool:
         transport, plan = self._context.transport, self._context.plan
-        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK)
+        queued_bytes = transport.get_queued_bytes(Priority.BACKGROUND)
+        if queued_bytes / transport.uplink_bytes_per_second > get_reply_timeout(self._context) / 2:
+            return False
+        used = transport.get_window_bytes() + queued_bytes
         fits = used + compute_wire_bytes(size, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes
         return self._free_data_bytes > 0 and fits

@@ -2,7 +2,6 @@
 
 import dataclasses
 import hashlib
-import random
 from collections.abc import Sequence
 from typing import TypeAlias
 
@@ -42,16 +41,20 @@ class SketchForgery(Behavior):
             samples = np.stack([decode_slice(payload, self._slice_length).dequantize() for payload in payloads])
         except MalformedSliceError:  # The slices of the simulator's modelled learner hold no coefficients.
             return hashlib.shake_128(payloads[0]).digest(len(payloads[0]))
-        return encode_slice(self.forge_coefficients(samples, slice_index), len(payloads[0]))
+        forged, byte_limit = self.forge_coefficients(samples, slice_index), len(payloads[0])
+        quantized = decode_slice(encode_slice(forged, byte_limit), self._slice_length).dequantize()
+        norm_correction = np.linalg.norm(forged) / (np.linalg.norm(quantized) or 1)
+        return encode_slice(forged * np.float32(norm_correction), byte_limit)
 
 
 class ForgeSameDirection(SketchForgery):
     """Sends a sketch of the honest norm in one direction that all colluders share."""
 
     def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
-        noise = random.Random(f"{self.config.seed} {slice_index}").randbytes(samples.shape[1])
-        magnitude = np.sqrt(np.mean(np.square(samples[0])))
-        return np.asarray(np.copysign(magnitude, np.frombuffer(noise, np.int8)))
+        generator = np.random.default_rng(self.draw_shared_integer(2**64, slice_index))
+        # Sparse, so that quantization at less than one bit per coefficient keeps its norm.
+        direction = generator.choice(np.array([-1, 0, 1], np.float32), samples.shape[1], p=[0.04, 0.92, 0.04])
+        return np.asarray(direction * np.sqrt(np.square(samples[0]).sum() / max(1, np.count_nonzero(direction))))
 
 
 class ForgeAlie(SketchForgery):
