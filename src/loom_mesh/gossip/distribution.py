@@ -101,8 +101,12 @@ class Distributor:
             download.holders = [node for node in holders if context.is_reachable(node) and node != context.node_id]
             self._request_item(item)
 
-    def is_receiving(self, item: ItemId) -> bool:
-        return item in self._downloads and self._get_progress(self._downloads[item]) > 0
+    def can_replace_downloads(self, items: Sequence[ItemId]) -> bool:
+        """Return whether none of `items` is under way, and the traffic window has room for the missing ones."""
+        downloads = [self._downloads[item] for item in items if item in self._downloads]
+        used = self._context.transport.get_window_bytes() + FRAMING * sum(download.size for download in downloads)
+        has_room = not downloads or used <= BULK_CAP_SHARE * self._context.plan.traffic_cap_bytes
+        return has_room and not any(map(self._get_progress, downloads))
 
     def cancel_download(self, item: ItemId) -> None:
         download = self._downloads.pop(item, None)

@@ -88,8 +88,8 @@ class Exchange:
         self._timers.schedule("delta", delay, functools.partial(self._pursue_items, items))
 
     def abandon_delta(self) -> bool:
-        """Stop downloading the delta, unless a slice is under way. Return whether it has stopped."""
-        if any(map(self._distributor.is_receiving, self._inputs[-1])):
+        """Stop downloading the delta, so that it can be fetched by digest. Return False if it is too early."""
+        if not self._distributor.can_replace_downloads(self._inputs[-1]):
             return False
         self._close_stages(self._last_stage + 1)
         return True
