@@ -18,7 +18,7 @@ UPLINK_BYTES_PER_SECOND = 15_400 / 8
 PACKET_OVERHEAD = 1500 / 1472  # IPv4 and UDP headers on full packets.
 # One training step of the default model on one core; measure_step_time.py prints both values.
 SECONDS_PER_STEP = 0.003
-SECONDS_PER_SEQUENCE = 0.005
+SECONDS_PER_SEQUENCE = 0.003
 HIVEMIND_TRAFFIC_PATH = Path(__file__).parent / "results" / "hivemind_traffic.csv"
 
 
