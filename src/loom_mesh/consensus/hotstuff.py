@@ -30,8 +30,8 @@ from loom_mesh.network.messages import Contribution, Poll, Proposal
 
 VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 # Timeouts of view 0, as shares of the epoch latency.
-PROPOSAL_TIMEOUT = 0.2
-COMMIT_TIMEOUT = 0.5
+PROPOSAL_TIMEOUT = 0.15
+COMMIT_TIMEOUT = 0.35
 TIMEOUT_GROWTH = 1.3
 MAX_TIMEOUT_EXPONENT = 16
 FIRST_EMPTY_VIEW = 4  # From this view on, new blocks have no slices, so that unavailable data cannot block an epoch.
