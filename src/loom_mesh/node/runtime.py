@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import os
 import signal
@@ -9,7 +10,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 from loom_mesh.api.history import ValidatingLearner
 from loom_mesh.api.server import serve_api
@@ -109,6 +110,7 @@ class _NodeProcess:
             learner = components.learner or create_learner(
                 rules.genesis, options.data_location, options.device, options.thread_count
             )
+            gc.freeze()  # Later collections skip the modules, the genesis and the learner.
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
             self._endpoint = Endpoint(
                 loop,
@@ -163,8 +165,14 @@ class _NodeProcess:
         if self._store.is_corrupt:
             message = f"the store in {self._store.directory} is corrupt; restart the node to replace it"
             self._stop_with_failure(OSError(message))
-        epoch = fields.get("epoch")
-        if name == "finalized" and isinstance(epoch, int) and epoch % _STATISTICS_INTERVAL_EPOCHS == 0:
+        if name == "finalized":
+            self._handle_finalization(cast(int, fields["epoch"]))
+
+    def _handle_finalization(self, epoch: int) -> None:
+        # A finished epoch's state machines form reference cycles that hold its checkpoint. The collector's thresholds
+        # count objects, not bytes, so by itself it would keep several checkpoints alive.
+        asyncio.get_running_loop().call_soon(gc.collect)
+        if epoch % _STATISTICS_INTERVAL_EPOCHS == 0:
             self._record_event("transport", {"epoch": epoch, **self._endpoint.get_statistics()})
 
     def _handle_exception(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
