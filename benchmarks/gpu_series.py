@@ -1,7 +1,7 @@
 """One run of the model-size series: the product's learner or dense DiLoCo on source code as bytes, with no network.
 
-Both methods get the same model, backend, peer count, epoch count and tokens per epoch. Prints one JSON line per
-evaluation. DiLoCo (arXiv:2311.08105) keeps its AdamW state across epochs and averages float32 weight changes at once.
+Both methods get the same initial weights, backend, peer count, epoch count and tokens per epoch. DiLoCo keeps its
+AdamW state across epochs and averages float32 weight changes without delay. Prints one JSON line per evaluation.
 """
 
 import argparse
@@ -17,9 +17,10 @@ from loom_mesh.chain.planner import create_plan
 from loom_mesh.exact.backends import DEVICES, select_backend
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.initialization import create_initial_weights
 from loom_mesh.learning.interface import SketchLayout
 from loom_mesh.learning.learner import SketchLearner
-from loom_mesh.learning.model import Decoder, initialize_weights
+from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.optimizer import AdamW
 from loom_mesh.learning.training_config import TrainingConfig
@@ -44,7 +45,7 @@ def train_loom(arguments, decoder, dataset, training):
 
 def train_diloco(arguments, decoder, dataset, training):
     model, step_count = decoder.config, training.local_step_count
-    initial_weights = initialize_weights(model, 0)
+    initial_weights = create_initial_weights(model, 0)
     shared, *peers = (decoder.upload_weights(initial_weights) for _ in range(arguments.group_count + 1))
     optimizers, momentum = [AdamW(decoder.backend, weights) for weights in peers], dict.fromkeys(shared, 0.0)
     peak_rate = training.learning_rate_scale * 0.002 * math.sqrt(128 / model.width)
@@ -77,8 +78,8 @@ def main():
     parser.add_argument("--local-step-count", type=int, default=32)
     parser.add_argument("--learning-rate-scale", type=float, default=1.0)
     parser.add_argument("--pipeline-depth", type=int, default=2, help="of loom")
-    parser.add_argument("--outer-learning-rate", type=float, default=0.7, help="of diloco")
-    parser.add_argument("--outer-momentum", type=float, default=0.9, help="of diloco")
+    parser.add_argument("--outer-learning-rate", type=float, default=1.0, help="of diloco")
+    parser.add_argument("--outer-momentum", type=float, default=0.5, help="of diloco")
     arguments = parser.parse_args()
     decoder, start = Decoder(MODELS[arguments.model], select_backend(arguments.device)), time.perf_counter()
     dataset = open_dataset(DataConfig("directory", arguments.source_directory), decoder.config.vocabulary_size)
