@@ -1,5 +1,6 @@
 """The operations that an upcoming leader has been sent, and their selection into a block body."""
 
+import itertools
 from collections.abc import Iterable
 
 import msgspec
@@ -51,14 +52,16 @@ class OperationPool:
             if len(operations) < MAX_OPERATIONS_PER_SENDER:
                 operations.append(operation)
 
-    def clear(self) -> None:
+    def remove_operations(self) -> list[Operation]:
+        operations = list(dict.fromkeys(itertools.chain(*self._operations.values())))
         self._operations.clear()
+        return operations
 
     def select_body(self, state: ChainState, pending: Body) -> Body:
         """Return the operations that still apply after `pending`, the bodies that are published but not final."""
         editor = self._rules.create_editor(state, pending)
         free_bytes = self._rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
-        candidates = dict.fromkeys(operation for operations in self._operations.values() for operation in operations)
+        candidates = dict.fromkeys(itertools.chain(*self._operations.values()))
         body = []
         for operation in _sort_by_urgency(state, candidates):
             size = len(msgspec.msgpack.encode(operation))

@@ -102,6 +102,7 @@ class PollReply(Record, frozen=True, tag=10):
 
 class BlobRequest(Record, frozen=True, tag=11):
     key: BlobKey
+    is_urgent: bool = False  # If so, the receiver replies soon or declines. If not, it uses idle time of its uplink.
     is_cancelled: bool = False
 
 

@@ -58,6 +58,7 @@ from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
 from loom_mesh.sync.server import SyncServer
 
 MAX_EARLY_MESSAGES_PER_PEER = 16
+RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late credit claims are still collected.
 SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
 
 EpochMessage = Certificate | Contribution | Proposal | Offer
@@ -369,7 +370,7 @@ class NodeCore:
         self._server.start_window()
         self._poller.handle_finalization()
         self._close_consensus()
-        for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - 1]:
+        for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - RETAINED_SESSION_COUNT]:
             self._sessions.pop(old_epoch).close()
         if epoch in self._sessions:
             self._sessions[epoch].end_exchange()
@@ -436,13 +437,13 @@ class NodeCore:
             ):
                 session.publish_body(body)
         if state.next_leader != node_id:
-            self._pool.clear()
+            self._submitter.empty_pool()
 
     def _submit_operations(self) -> None:
-        previous, latest = (self._sessions.get(self.tip.state.epoch - age) for age in (1, 0))
+        previous = self._sessions.get(self.tip.state.epoch - 1)
         operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
-        for session in filter(None, (previous, latest)):
-            operations += session.list_operations()
+        for epoch, session in self._sessions.items():
+            operations += session.list_operations() if epoch <= self.tip.state.epoch else []
         self._submitter.submit_operations(operations, self._list_pending_operations())
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:

@@ -42,7 +42,7 @@ class Resync:
         """Request more of what the ledger is ahead by. Return whether deltas should be applied meanwhile."""
         interval = self._context.config.snapshot_interval_epochs
         tip_epoch, latest_epoch = self._context.state.epoch, self._ledger.state.epoch
-        fetch_count = min(MAX_PARALLEL_FETCHES, 1 + len(self._ledger.state.registry) // 2)
+        fetch_count = min(MAX_PARALLEL_FETCHES, len(self._ledger.state.registry))
         if self._is_loading_snapshot:
             return False
         if self._snapshot and latest_epoch >= self._snapshot.epoch + RETAINED_SNAPSHOT_COUNT * interval:
@@ -69,7 +69,7 @@ class Resync:
     def backfill_history(self) -> None:
         """Scan the history in a cycle for a slice that is corrupt or that a snapshot skipped, and fetch it."""
         epoch = self._context.state.epoch
-        if self._backfill.next_epoch > epoch:
+        if self._backfill.next_epoch >= epoch:
             self._backfill.next_epoch = 1
         self._backfill.request_slices(min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS - 1), 1)
 

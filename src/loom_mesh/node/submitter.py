@@ -23,6 +23,7 @@ from loom_mesh.node.environment import NodeSettings
 
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
+MAX_FORWARDED_COUNT = 8
 
 
 class Submitter:
@@ -31,11 +32,18 @@ class Submitter:
         # These are repeated with each leader until the chain holds them, because a leader may omit them.
         self._equivocations: dict[int, Equivocation] = {}
         self._receipts: dict[int, Receipt] = {}
+        self._forwarded: list[Operation] = []
         self._registration_epoch = -1
         self._has_left = False
 
     def add_equivocation(self, evidence: Equivocation) -> None:
         self._equivocations[evidence.node_id] = evidence
+
+    def empty_pool(self) -> None:
+        """Registrations that came too late for this node's body are passed on, since their authors may lag."""
+        operations = self._pool.remove_operations()
+        self._forwarded = [item for item in operations if isinstance(item, Join | Presence)]
+        del self._forwarded[:-MAX_FORWARDED_COUNT]
 
     def submit_departure(self) -> None:
         context, state, self._has_left = self._context, self._context.state, True
@@ -50,7 +58,7 @@ class Submitter:
     def submit_operations(self, new_operations: Iterable[Operation], pending: Body) -> None:
         """Send what neither the chain nor `pending`, the bodies that are published but not final, makes redundant."""
         context, state = self._context, self._context.state
-        operations = self._build_registration(state)
+        operations, self._forwarded = self._build_registration(state) + self._forwarded, []
         for operation in new_operations:
             if isinstance(operation, Receipt):
                 self._receipts[operation.epoch] = operation

@@ -13,14 +13,14 @@ from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest
 from loom_mesh.storage.interface import StorageError, Store
 
 REPLY_HEADER_BYTES = 48
-MAX_TIMEOUT_EXTENSIONS = 8
+MAX_CHECK_COUNT = 5
 MAX_BACKOFF_HOPS = 16
 CANDIDATE_COUNT = 8
 FAILED_PEER_COUNT = 32
 
 
-def get_reply_timeout(context: NodeContext) -> float:
-    """Return the seconds without progress after which another peer is asked."""
+def get_urgent_timeout(context: NodeContext) -> float:
+    """Return the seconds after which an urgent request without any reply goes to another peer."""
     return max(context.timing.latency_seconds / 6, context.plan.nominal_epoch_seconds / 10)
 
 
@@ -29,14 +29,17 @@ class _Fetch:
     size: int
     accept: Callable[[bytes], bool]
     peer: Peer | None = None
+    start_progress: int = 0
     failure_count: int = 0
 
 
 class Fetcher:
     """Repeats each request with other peers until a reply is accepted."""
 
-    def __init__(self, context: NodeContext, select_peers: Callable[[int], list[Peer]]) -> None:
-        self._context, self._select_peers = context, select_peers
+    def __init__(
+        self, context: NodeContext, select_peers: Callable[[int], list[Peer]], is_urgent: Callable[[], bool]
+    ) -> None:
+        self._context, self._select_peers, self._is_urgent = context, select_peers, is_urgent
         self._timers = Timers(context.clock)
         self._fetches: dict[BlobKey, _Fetch] = {}
         self._failed_peers: deque[Peer] = deque(maxlen=FAILED_PEER_COUNT)
@@ -65,25 +68,33 @@ class Fetcher:
             self._timers.schedule(reply.key, delay, functools.partial(self._send_request, reply.key))
 
     def _send_request(self, key: BlobKey) -> None:
-        fetch = self._fetches[key]
+        context, fetch, is_urgent = self._context, self._fetches[key], self._is_urgent()
         avoided_peers = [*self._failed_peers, *(other.peer for other in self._fetches.values())]
         fetch.peer = min(self._select_peers(CANDIDATE_COUNT), key=avoided_peers.count, default=None)
         if fetch.peer:
             self._context.transport.expect_bytes(fetch.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
-            self._context.send_to_peer(fetch.peer, BlobRequest(key))
-        self._await_reply(key, None, MAX_TIMEOUT_EXTENSIONS)
+            self._context.send_to_peer(fetch.peer, BlobRequest(key, is_urgent))
+        fetch.start_progress = self._get_progress(fetch)
+        self._schedule_check(key, 0, get_urgent_timeout(context) if is_urgent else context.timing.latency_seconds, 1)
 
-    def _await_reply(self, key: BlobKey, previous_progress: int | None, extension_count: int) -> None:
-        peer = self._fetches[key].peer
-        progress = self._context.transport.get_inbound_progress(peer.transport_key) if peer else 0
-        if progress == previous_progress or extension_count == 0:
-            if peer:
-                self._failed_peers.append(peer)
-                self._context.send_to_peer(peer, BlobRequest(key, is_cancelled=True))
-            self._send_request(key)
-        else:
-            check = functools.partial(self._await_reply, key, progress, extension_count - 1)
-            self._timers.schedule(key, get_reply_timeout(self._context), check)
+    def _get_progress(self, fetch: _Fetch) -> int:
+        return self._context.transport.get_inbound_progress(fetch.peer.transport_key) if fetch.peer else 0
+
+    def _schedule_check(self, key: BlobKey, received_bytes: int, delay: float, check_count: int) -> None:
+        self._timers.schedule(key, delay, functools.partial(self._check_transfer, key, received_bytes, check_count))
+
+    def _check_transfer(self, key: BlobKey, previous_bytes: int, check_count: int) -> None:
+        """Switching peers discards the bytes received, so a transfer that has started gets more time."""
+        fetch = self._fetches[key]
+        received_bytes = self._get_progress(fetch) - fetch.start_progress
+        if received_bytes > previous_bytes and check_count < MAX_CHECK_COUNT:
+            delay = max(get_urgent_timeout(self._context), self._context.timing.latency_seconds / 2)
+            self._schedule_check(key, received_bytes, delay, check_count + 1)
+            return
+        if fetch.peer:
+            self._failed_peers.append(fetch.peer)
+            self._context.send_to_peer(fetch.peer, BlobRequest(key, is_cancelled=True))
+        self._send_request(key)
 
 
 class BlobFetcher:

@@ -21,6 +21,7 @@ from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
 
 MAX_PARALLEL_ENTRY_COUNT = 8
+MAX_URGENT_LAG_EPOCHS = 4
 ENTRY_HEADER_BYTES = 500
 SLICE_ENTRY_BYTES = 150
 
@@ -45,7 +46,7 @@ class Ledger:
         self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
         self._downloads: dict[int, LedgerEntry | None] = {}  # By epoch. They can only be verified in order.
         self._highest_claim = 0
-        self.fetcher = Fetcher(context, self.select_peers)
+        self.fetcher = Fetcher(context, self.select_peers, self._is_participating)
         self.state = context.state
         with contextlib.suppress(ChainError):  # The entries from a corrupt one on are fetched again.
             while self.state.epoch < archive.read_latest_epoch():
@@ -78,6 +79,10 @@ class Ledger:
         self._peers.record_response(peer)
         self.reported_epoch, self._highest_claim = median_epoch, highest_epoch
         self._append_downloads()
+
+    def _is_participating(self) -> bool:
+        is_near = max(self.state.epoch, self.reported_epoch) <= self._context.state.epoch + MAX_URGENT_LAG_EPOCHS
+        return is_near and self._context.node_id is not None
 
     def _accept_entry(self, epoch: int, data: bytes) -> bool:
         try:

@@ -14,7 +14,7 @@ from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest, Message, Poll, PollReply
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.fetcher import get_reply_timeout
+from loom_mesh.sync.fetcher import get_urgent_timeout
 from loom_mesh.sync.recency import Recency
 
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
@@ -55,9 +55,12 @@ class SyncServer:
         if request.is_cancelled:
             self._context.transport.cancel_messages((peer.transport_key, key))
         elif self._can_reply(peer):
-            blob = self._read_blob(key) if self._can_serve(0) else None
+            transport = self._context.transport
+            backlog_seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
+            is_busy = request.is_urgent and backlog_seconds > get_urgent_timeout(self._context) / 2
+            blob = self._read_blob(key) if self._can_serve(0) and not is_busy else None
             blob = blob if blob and self._can_serve(len(blob)) else None
-            self._send_reply(peer, BlobReply(key, blob), len(blob or b""))
+            self._send_reply(peer, BlobReply(key, blob), len(blob or b""), request.is_urgent)
 
     def _read_blob(self, key: BlobKey) -> bytes | None:
         if isinstance(key, bytes):
@@ -67,13 +70,14 @@ class SyncServer:
         except ChainError:
             return None
 
-    def _send_reply(self, peer: Peer, message: Message, data_bytes: int) -> None:
+    def _send_reply(self, peer: Peer, message: Message, data_bytes: int, is_urgent: bool = True) -> None:
         self._free_data_bytes -= data_bytes
         if not data_bytes:
             size = compute_wire_bytes(len(msgspec.msgpack.encode(message)), self._context.plan.datagram_bytes)
             self._short_reply_bytes[peer.transport_key] += size
         tag = (peer.transport_key, message.key) if isinstance(message, BlobReply) else None
-        self._context.send_to_peer(peer, message, Priority.BULK if data_bytes else Priority.CONTROL, tag)
+        data_priority = Priority.BULK if is_urgent else Priority.PREFETCH
+        self._context.send_to_peer(peer, message, data_priority if data_bytes else Priority.CONTROL, tag)
 
     def _can_reply(self, peer: Peer) -> bool:
         if self._context.clock.time() >= self._window_end:
@@ -86,9 +90,6 @@ class SyncServer:
 
     def _can_serve(self, size: int) -> bool:
         transport, plan = self._context.transport, self._context.plan
-        queued_bytes = transport.get_queued_bytes(Priority.BACKGROUND)
-        if queued_bytes / transport.uplink_bytes_per_second > get_reply_timeout(self._context) / 2:
-            return False
-        used = transport.get_window_bytes() + queued_bytes
+        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND)
         fits = used + compute_wire_bytes(size, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes
         return self._free_data_bytes > 0 and fits
