@@ -25,6 +25,7 @@ SKETCH_SHARE = 0.42
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.0
 MIN_SLICE_BYTES = 256
+MAX_SLICE_CAP_SHARE = 0.08  # Leaves room to transfer a slice again.
 
 
 class PlanError(ValueError):
@@ -50,6 +51,11 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     exchanged_payload_bytes: int  # Slice bytes that a node receives in one epoch, and sends on average.
     roofline_epoch_seconds: float  # Time that a typical uplink needs for an average node's bytes.
     nominal_epoch_seconds: float  # While finalization pauses, the traffic allowance renews after this time.
+
+    @property
+    def min_epoch_seconds(self) -> float:
+        """With one group no slice travels. Epochs are then paced, so that a node that is behind can catch up."""
+        return self.delta_slice_bytes / self.uplink_bytes_per_second if self.group_count == 1 else 0
 
     @property
     def group_count(self) -> int:
@@ -129,7 +135,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     # A node that did not train also fetches its own group's slices.
     cost_per_byte = framing * max(PAYLOAD_HEADROOM * exchanged_share, 2 * exchanged_share + 1 / group_count)
     affordable_bytes = int((cap_bytes - sum(budget.values())) / cost_per_byte)
-    payload_bytes = max(mesh.payload_bytes or affordable_bytes, int(MIN_SLICE_BYTES * group_count / SKETCH_SHARE))
+    default_bytes = min(affordable_bytes, int(group_count * MAX_SLICE_CAP_SHARE * cap_bytes / (1 - SKETCH_SHARE)))
+    payload_bytes = max(mesh.payload_bytes or default_bytes, int(MIN_SLICE_BYTES * group_count / SKETCH_SHARE))
     budget["sketches and deltas"] = int(payload_bytes * cost_per_byte)
     if payload_bytes > affordable_bytes:
         largest = max(budget, key=budget.__getitem__)
@@ -156,6 +163,6 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         budget_bytes=budget,
         uplink_bytes_per_second=uplink,
         exchanged_payload_bytes=exchanged_bytes,
-        roofline_epoch_seconds=(framing * exchanged_bytes + sum(typical.values()) / 2) / uplink,
+        roofline_epoch_seconds=max(framing * exchanged_bytes + sum(typical.values()) / 2, delta_slice_bytes) / uplink,
         nominal_epoch_seconds=cap_bytes / uplink,
     )

@@ -30,7 +30,7 @@ from loom_mesh.network.messages import Contribution, Poll, Proposal
 
 VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 # Timeouts of view 0, as shares of the epoch latency.
-PROPOSAL_TIMEOUT = 0.15
+PROPOSAL_TIMEOUT = 0.18
 COMMIT_TIMEOUT = 0.35
 TIMEOUT_GROWTH = 1.3
 MAX_TIMEOUT_EXPONENT = 16

@@ -284,9 +284,10 @@ class Distributor:
         progress, elapsed = self._get_progress(download), context.clock.time() - download.start_time
         is_stalled, download.last_progress = progress == download.last_progress, progress
         expected = MIN_SOURCE_SPEED * context.plan.uplink_bytes_per_second * (elapsed - 4 * context.timing.hop_seconds)
-        is_overdue = elapsed > context.timing.latency_seconds / 4
         # Switching discards the bytes received so far.
-        if (is_stalled or progress < expected) and (is_overdue or (download.offers and 2 * progress < download.size)):
+        is_cheap = 2 * progress < download.size
+        is_overdue = elapsed > context.timing.latency_seconds * (0.25 if is_cheap else 0.5)
+        if (is_stalled or progress < expected) and (is_overdue or (download.offers and is_cheap)):
             context.send_message([download.source], Cancellation(item))
             self._distrusted[download.source] = item.epoch
             download.source = None

@@ -48,6 +48,7 @@ class Exchange:
         self._context, self._assignment, self._distributor, self._host = context, assignment, distributor, host
         self._epoch, self._last_stage = assignment.epoch, len(context.plan.fan_ins)
         self._timers = Timers(context.clock)
+        self._earliest_end_time = context.clock.time() + context.config.pipeline_depth * context.plan.min_epoch_seconds
         self.matching = Matching(assignment)
         self.group = assignment.era.find_group(context.node_id)
         self.members = () if self.group is None else assignment.era.groups[self.group]
@@ -236,7 +237,8 @@ class Exchange:
             missing = [group for group in missing if any(mask >> group & 1 for mask in masks)]
         proceed = self._end_wait if stage == self._last_stage else functools.partial(self._merge_outputs, stage)
         if not missing:
-            self._timers.schedule(("deadline", stage), 0, proceed)
+            delay = max(0.0, self._earliest_end_time - self._context.clock.time())
+            self._timers.schedule(("deadline", stage), delay if stage == self._last_stage else 0, proceed)
         elif self._epoch == self._context.state.epoch + 1:
             pursue = functools.partial(self._pursue_items, self._inputs[stage])
             self._timers.schedule(("pursuit", stage), pursuit_delay * self._context.timing.latency_seconds, pursue)

@@ -337,7 +337,7 @@ class NodeCore:
             self.context.timing.record_latency(self.context.clock.time() - session.start_time)
         tip = Tip(state, assembled.checkpoint)
         interval = self.context.config.snapshot_interval_epochs
-        if state.epoch % interval == 0 and self.ledger.state.epoch - state.epoch < 2 * interval:
+        if self.archive.is_snapshot_due(state) and self.ledger.state.epoch - state.epoch < 2 * interval:
             self.environment.jobs.submit_job(JobQueue.SNAPSHOT, lambda: self._write_snapshot(tip), lambda _: None)
         self._advance_tip(tip, certificate.topic.index, is_live and is_latest)
 

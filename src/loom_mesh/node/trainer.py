@@ -60,7 +60,7 @@ class Trainer:
             return
         base_epoch = max(0, step.epoch - context.config.pipeline_depth)
         is_replay = step.epoch <= context.state.epoch
-        if not is_replay and not self._is_base_current(base_epoch):
+        if not self._is_base_current(context.state.epoch if is_replay else base_epoch):
             return
         if step.era_start_epoch != self._finished.era_start_epoch:
             self._finished, self._residual = _Step(step.era_start_epoch, step.epoch - 1, step.group), None
@@ -116,7 +116,9 @@ class Trainer:
             end_epoch = era.start_epoch + config.era_epochs if is_last_era else last_era.start_epoch
             backlog_seconds = (assignment.epoch - epoch) * self._task_seconds
             remaining_count = max(0, end_epoch - config.pipeline_depth - assignment.epoch)
-            if epoch == assignment.epoch or backlog_seconds < remaining_count * spare_seconds:
+            # After an incomplete block the era may be about to end, which resets the residual anyway.
+            is_worthwhile = backlog_seconds < remaining_count * spare_seconds and not context.state.incomplete_streak
+            if epoch == assignment.epoch or is_worthwhile:
                 return _Step(era.start_epoch, epoch, group)
         return None
 

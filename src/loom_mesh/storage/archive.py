@@ -15,7 +15,10 @@ from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chu
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.interface import Store
 
-RETAINED_SNAPSHOT_COUNT = 2
+RETAINED_SNAPSHOT_COUNT = 2  # Of those at the run's snapshot interval, which peers may fetch.
+# Snapshots of small models are cheap, so more of them are written to shorten a restart.
+MAX_SMALL_PARAMETER_COUNT = 50_000_000
+SMALL_SNAPSHOT_INTERVAL_EPOCHS = 4
 
 Value = TypeVar("Value")
 
@@ -104,11 +107,22 @@ class Archive:
                 yield tip
             tip = self.advance_tip(learner, tip)
 
+    def is_snapshot_due(self, state: ChainState) -> bool:
+        is_small = self.rules.genesis.config.model.parameter_count <= MAX_SMALL_PARAMETER_COUNT
+        is_useful = state.epoch % SMALL_SNAPSHOT_INTERVAL_EPOCHS == 0 or state.epoch == self._get_era_base_epoch(state)
+        return state.epoch % self._interval == 0 or (is_small and is_useful)
+
+    def _get_era_base_epoch(self, state: ChainState) -> int:
+        """Return the epoch from which a residual of the latest era is recomputed."""
+        return state.assignments[-1].era.start_epoch - self.rules.genesis.config.mesh.pipeline_depth
+
     def write_snapshot(self, learner: Learner, tip: Tip) -> None:
         """Store a snapshot and delete old ones. Every older epoch remains computable from the deltas."""
         chunk_bytes = self.rules.genesis.plan.chunk_bytes
         chunks = map(bytes, split_chunks(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes))
         index_blobs = build_index_blobs(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes)
         self.store.write_snapshot(tip.state.epoch, itertools.chain(chunks, index_blobs))
-        for epoch in self.store.list_snapshots()[:-RETAINED_SNAPSHOT_COUNT]:
+        stored = self.store.list_snapshots()
+        served = [epoch for epoch in stored if epoch % self._interval == 0][-RETAINED_SNAPSHOT_COUNT:]
+        for epoch in set(stored) - {*served, stored[-1], self._get_era_base_epoch(tip.state)}:
             self.store.delete_snapshot(epoch)
