@@ -15,6 +15,8 @@ from loom_mesh.learning.data.dataset import load_tokenizer_definition
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.model_config import ModelConfig
 
+WEIGHTS_FILE_NAME = "model.safetensors"
+
 # A fused weight is split evenly along its first axis into the modules listed for it.
 _LLAMA_MODULE_NAMES = {
     "embedding": ["model.embed_tokens"],
@@ -57,9 +59,14 @@ def export_model(
         for file_name, content in json_files.items():
             (staging_directory / file_name).write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8")
         try:
-            safetensors.numpy.save_file(tensors, staging_directory / "model.safetensors", metadata={"format": "pt"})
+            safetensors.numpy.save_file(tensors, staging_directory / WEIGHTS_FILE_NAME, metadata={"format": "pt"})
         except safetensors.SafetensorError as error:
-            raise OSError(f"cannot write {output_directory / 'model.safetensors'}: {error}") from error
+            raise OSError(f"cannot write {output_directory / WEIGHTS_FILE_NAME}: {error}") from error
+
+
+def list_llama_names(weight_name: str) -> list[str]:
+    layer, _, role = weight_name.rpartition(".")
+    return [module_name.format(layer=layer) + ".weight" for module_name in _LLAMA_MODULE_NAMES[role]]
 
 
 def _convert_weights(weights: Mapping[str, FloatArray], model: ModelConfig) -> dict[str, FloatArray]:
@@ -67,10 +74,9 @@ def _convert_weights(weights: Mapping[str, FloatArray], model: ModelConfig) -> d
     for name, expected_shape in model.weight_shapes.items():
         if (shape := np.shape(weights.get(name, ()))) != expected_shape:
             raise ValueError(f"cannot export weight {name!r} with {shape=}; expected {expected_shape}")
-        layer, _, role = name.rpartition(".")
-        module_names = _LLAMA_MODULE_NAMES[role]
-        for module_name, part in zip(module_names, np.split(weights[name], len(module_names)), strict=True):
-            tensors[module_name.format(layer=layer) + ".weight"] = np.ascontiguousarray(part)
+        part_names = list_llama_names(name)
+        for part_name, part in zip(part_names, np.split(weights[name], len(part_names)), strict=True):
+            tensors[part_name] = np.ascontiguousarray(part)
     return tensors
 
 

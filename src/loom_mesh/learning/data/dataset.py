@@ -22,7 +22,7 @@ def open_dataset(config: DataConfig, vocabulary_size: int, location_override: st
     """Open the data at `location_override` or `config.location`, and check it against `config.content_hash`."""
     if config.source == "synthetic":
         return SyntheticDataset(config.seed, vocabulary_size)
-    location = _resolve_location(config, location_override)
+    location = resolve_location(config, location_override)
     if config.source == "directory":
         _check_vocabulary_size(location, BYTE_VOCABULARY_SIZE, vocabulary_size)
         return (_open_pinned_directory if config.content_hash else _open_directory)(config, location)
@@ -36,7 +36,7 @@ def pin_data_config(config: DataConfig, show_progress: bool = False) -> DataConf
     """Verify all of the data, and return `config` with its `content_hash` and an absolute `location`."""
     if config.source == "synthetic":
         return config
-    location = _resolve_location(config, None)
+    location = resolve_location(config, None)
     if config.source == "directory":
         content_hash = _open_directory(config, location).content_hash
     else:
@@ -52,12 +52,12 @@ def load_tokenizer_definition(
     """Return the run's tokenizer. Only prepared data is read for it, and only its manifest and tokenizer files."""
     if config.source != "shards":
         return create_byte_tokenizer_definition(vocabulary_size)
-    store = open_file_store(_resolve_location(config, location_override))
+    store = open_file_store(resolve_location(config, location_override))
     manifest, _ = read_manifest(store, config)
     return read_tokenizer_definition(store, manifest)
 
 
-def _resolve_location(config: DataConfig, location_override: str | Path | None) -> str:
+def resolve_location(config: DataConfig, location_override: str | Path | None) -> str:
     location = str(location_override or config.location)
     if not is_url(location):
         return str(Path(location).expanduser().resolve())
