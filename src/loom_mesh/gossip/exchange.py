@@ -29,6 +29,7 @@ LATE_PURSUIT_DELAY = 0.1  # ...or, if that was earlier, this long after the prev
 # From the start of those requests:
 INPUT_DEADLINE = 0.5
 DELTA_DEADLINE = 0.75
+LEADER_SOURCE_COUNT = 5
 
 
 class ExchangeHost(Protocol):
@@ -200,11 +201,11 @@ class Exchange:
             targets = [list_partners(plan.fan_ins, item.stage + 1, item.group)[item.part_index]]
         else:
             targets = self._rotate_indices(plan.group_count, item.stage)
+            # The leader gets the delta first, so that its proposal travels while the others still receive.
+            if node_id in self.group_relays[:LEADER_SOURCE_COUNT]:
+                self._distributor.offer_urgently(item, [leader])
         for target in targets:
             receivers = self.matching.list_receivers(node_id, item.group, target, item.stage == self._last_stage)
-            # The leader gets the delta first, so that its proposal travels while the others still receive.
-            if item.stage == self._last_stage and any(leader in ranked for ranked in receivers):
-                self._distributor.offer_urgently(item, [leader])
             self._distributor.queue_offers(item, receivers)
 
     def _accept_part(self, part: Part | SignedBody) -> bool:
