@@ -7,6 +7,7 @@ from loom_mesh.chain.planner import create_sketch_layout
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.learning.self_test import run_self_test
 
 
@@ -20,4 +21,9 @@ def create_learner(
     if thread_count is not None:
         threadpool_limits(thread_count)
     run_self_test(backend)
-    return SketchLearner(config.model, config.training, create_sketch_layout(config, genesis.plan), dataset, backend)
+    layout, recompute = create_sketch_layout(config, genesis.plan), False
+    if backend.name == "cuda":
+        from loom_mesh.exact.cuda.backend import measure_free_bytes
+
+        recompute = estimate_memory(config.model, config.training, layout).needs_recomputation(measure_free_bytes())
+    return SketchLearner(config.model, config.training, layout, dataset, backend, recompute_activations=recompute)

@@ -21,6 +21,7 @@ from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Priority
 from loom_mesh.network.udp import UdpSocket, format_address
 from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
+from loom_mesh.node.clock import SuspendAwareClock
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
@@ -125,7 +126,8 @@ class _NodeProcess:
             cleanup.callback(self._endpoint.close)
             jobs = ThreadJobRunner(loop, options.cpu_share)
             cleanup.callback(jobs.close, _JOB_EXIT_TIMEOUT_SECONDS)
-            environment = Environment(rules, learner, self._store, loop, self._endpoint, jobs, self._record_event)
+            clock = SuspendAwareClock(loop)
+            environment = Environment(rules, learner, self._store, clock, self._endpoint, jobs, self._record_event)
             self._core = components.create_core(settings, environment)
             runner.run(self._serve_peers(settings, learner, udp_socket))
         if self._failure is not None:
