@@ -1,0 +1,54 @@
+import pytest
+
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.testbed.simulator.campaign import run_seed
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+@pytest.mark.parametrize("node_count", [4, 10, 30])
+def test_finalization_pauses_below_a_quorum_and_resumes_with_exactly_one(node_count):
+    simulation = Simulation(create_small_config(node_count=node_count))
+    simulation.run_to_epoch(2)
+    stopped_hosts = simulation.hosts[compute_quorum(node_count) - 1 :]
+    for host in stopped_hosts:
+        simulation.stop_process(host)
+    simulation.advance_time(100)
+    assert simulation.monitor.latest_state.epoch == 2
+    simulation.start_process(stopped_hosts[0])
+    simulation.run_to_epoch(4)
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize(
+    ("action", "node_count"), [("crash", 10), ("pause", 10), ("full_disk", 10), ("partition", 5), ("drop_outbound", 5)]
+)
+def test_outage_without_a_quorum_costs_only_time(action, node_count):
+    fault = Fault(20, action, tuple(range(node_count)), duration_seconds=60)
+    simulation = Simulation(create_small_config(node_count=10, faults=(fault,)))
+    simulation.advance_time(22)
+    epoch = simulation.monitor.latest_state.epoch
+    simulation.advance_time(57)
+    assert simulation.monitor.latest_state.epoch == epoch > 0
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch + 3))
+    assert simulation.monitor.records.violations == []
+
+
+def test_crashed_leader_is_replaced():
+    simulation = Simulation(create_small_config(node_count=10))
+    simulation.run_to_epoch(2)
+    assignment = simulation.monitor.latest_state.assignments[-1]
+    simulation.stop_process(simulation.hosts[assignment.leader])
+    assert simulation.run_to_epoch(assignment.epoch)
+    assert simulation.monitor.chain[assignment.epoch].entry.block.view > 0
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 3])
+def test_smallest_meshes_finalize(node_count):
+    assert Simulation(create_small_config(node_count=node_count)).run_to_epoch(3)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_faults_with_f_hostile_nodes(seed):
+    assert run_seed("consensus", seed).violations == []

@@ -1,0 +1,187 @@
+"""One real node against a script that holds all other keys."""
+
+import itertools
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.bitmaps import build_mask, encode_mask
+from loom_mesh.chain.checkpoints import apply_manifest, compute_weights_root
+from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, Topic, hash_block
+from loom_mesh.chain.signing import build_vote_message
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.chain.transition import hash_manifest
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import BlobReply, BlobRequest, Contribution, Poll, PollReply, Proposal
+from loom_mesh.testbed.simulator.mesh import Mesh
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+
+NODE_COUNT = 7
+QUORUM = compute_quorum(NODE_COUNT)
+
+
+class ScriptedMesh(Mesh):
+    def __init__(self):
+        super().__init__(create_small_config(node_count=NODE_COUNT), shard_index=0)
+        self.assignment = self.rules.create_initial_state().assignments[0]
+        leaders = set(map(self.assignment.get_leader, range(4)))
+        self.host = next(host for host in self.hosts if host.index not in leaders)
+        self.peers = [host for host in self.hosts if host is not self.host]
+        self.votes, self.encoded_blocks = set(), {}
+        self._senders = itertools.cycle(self.peers)
+        self.restart_node()
+
+    def restart_node(self):
+        self.stop_process(self.host)
+        self.start_process(self.host)
+        self.host.process.endpoint.on_datagram_sent = self._handle_sent_message
+        # The scripted blocks have no slices, which a node accepts only after it has waited for the delta itself.
+        self.monitor.records.events.clear()
+        while all(event.name != "delta_ready" for event in self.monitor.records.events):
+            assert self.scheduler.now < 1000
+            self.scheduler.advance_time(0.1)
+
+    def _handle_sent_message(self, message_type, message, byte_count):
+        if isinstance(message, Poll):
+            self._schedule_reply(PollReply(message.nonce, message.latest_epoch, 0))
+        elif isinstance(message, BlobRequest):
+            self._schedule_reply(BlobReply(message.key, self.encoded_blocks.get(message.key)))
+        elif isinstance(message, Contribution):
+            self.votes.add((message.topic, message.digest))
+
+    def _schedule_reply(self, reply):
+        self.host.process.clock.call_later(0, lambda: [self._deliver_from(peer, reply) for peer in self.peers])
+
+    def _deliver_from(self, sender, message):
+        peer = Peer(sender.settings.key.transport_key, sender.link.address)
+        self.host.process.core.handle_message(peer, msgspec.msgpack.encode(message))
+
+    def deliver_messages(self, *messages):
+        for message in messages:
+            self._deliver_from(next(self._senders), message)
+            self.scheduler.advance_time(1.5)
+
+    def has_voted(self, kind, view, block):
+        return (Topic(kind, 1, view), hash_block(block) if block else b"") in self.votes
+
+    def get_finalized_hash(self):
+        return self.host.process.core.tip.state.block_hash
+
+    def create_block(self, view):
+        plan, run_id = self.genesis.plan, self.genesis.run_id
+        manifest = (None,) * plan.group_count
+        checkpoint = apply_manifest(self.learner, self.learner.create_initial_checkpoint(), 1, manifest, {})
+        beacon = self.hosts[self.assignment.get_leader(view)].settings.key.sign_message(build_beacon_message(run_id, 1))
+        weights_root = compute_weights_root(self.learner, checkpoint, plan.chunk_bytes)
+        return Block(1, view, run_id, beacon, b"", b"", hash_manifest(manifest), weights_root)
+
+    def _sign_vote(self, host, topic, digest):
+        return host.settings.key.sign_message(build_vote_message(self.genesis.run_id, topic, digest))
+
+    def create_proposal(self, view, block, lock=None):
+        leader = self.hosts[self.assignment.get_leader(view)]
+        self.encoded_blocks[hash_block(block)] = msgspec.msgpack.encode(block)
+        return Proposal(view, block, self._sign_vote(leader, Topic(Kind.PROPOSE, 1, view), hash_block(block)), lock)
+
+    def create_certificate(self, kind, view, block=None, signer_count=QUORUM):
+        topic, digest, signers = Topic(kind, 1, view), hash_block(block) if block else b"", self.peers[:signer_count]
+        signature = self.rules.scheme.combine_signatures([self._sign_vote(host, topic, digest) for host in signers])
+        return Certificate(topic, digest, Aggregate(encode_mask(build_mask(host.index for host in signers)), signature))
+
+
+@pytest.fixture
+def mesh():
+    return ScriptedMesh()
+
+
+@pytest.fixture(params=[False, True], ids=["running", "restarted"])
+def interrupt_node(request, mesh):
+    return mesh.restart_node if request.param else lambda: None
+
+
+def test_each_phase_needs_a_full_quorum(mesh):
+    block = mesh.create_block(0)
+    mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.PREPARE, 0, block, QUORUM - 1))
+    assert mesh.has_voted(Kind.PREPARE, 0, block) and not mesh.has_voted(Kind.COMMIT, 0, block)
+    mesh.deliver_messages(mesh.create_certificate(Kind.PREPARE, 0, block))
+    mesh.deliver_messages(mesh.create_certificate(Kind.COMMIT, 0, block, QUORUM - 1))
+    assert mesh.has_voted(Kind.COMMIT, 0, block) and mesh.get_finalized_hash() == mesh.genesis.run_id
+    mesh.deliver_messages(mesh.create_certificate(Kind.COMMIT, 0, block))
+    mesh.restart_node()
+    assert mesh.get_finalized_hash() == hash_block(block)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"weights_root": bytes(32)},
+        {"parent_hash": bytes(32)},
+        {"beacon_signature": bytes(48)},
+        {"manifest_digest": bytes(32)},
+        {"body_digest": bytes(32)},
+        {"slices": b"\1"},
+        {"slices": b"\0"},
+        {"slices": b"\x80"},
+    ],
+    ids=lambda changes: next(iter(changes)),
+)
+def test_invalid_or_unavailable_block_gets_no_vote(mesh, changes):
+    block = replace(mesh.create_block(0), **changes)
+    mesh.deliver_messages(mesh.create_proposal(0, block))
+    assert not mesh.has_voted(Kind.PREPARE, 0, block)
+
+
+def test_leader_cannot_use_the_beacon_value_of_another_view(mesh):
+    mesh.deliver_messages(mesh.create_proposal(0, mesh.create_block(1)))
+    assert not mesh.has_voted(Kind.PREPARE, 0, mesh.create_block(1))
+
+
+def test_proposal_of_the_next_view_waits_for_the_timeout_certificate(mesh):
+    block = mesh.create_block(1)
+    mesh.deliver_messages(mesh.create_proposal(1, block))
+    assert not mesh.has_voted(Kind.PREPARE, 1, block)
+    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 0))
+    assert mesh.has_voted(Kind.PREPARE, 1, block)
+
+
+def test_node_casts_one_prepare_vote_per_view(mesh, interrupt_node):
+    old, new = mesh.create_block(0), mesh.create_block(1)
+    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 0), mesh.create_proposal(1, new))
+    interrupt_node()
+    mesh.deliver_messages(mesh.create_proposal(1, old, mesh.create_certificate(Kind.PREPARE, 0, old)))
+    assert mesh.has_voted(Kind.PREPARE, 1, new) and not mesh.has_voted(Kind.PREPARE, 1, old)
+
+
+def test_lock_yields_only_to_a_higher_lock(mesh, interrupt_node):
+    locked, other = mesh.create_block(0), mesh.create_block(1)
+    mesh.deliver_messages(mesh.create_proposal(0, locked), mesh.create_certificate(Kind.PREPARE, 0, locked))
+    interrupt_node()
+    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 0), mesh.create_proposal(1, other))
+    assert not mesh.has_voted(Kind.PREPARE, 1, other)
+    higher_lock = mesh.create_certificate(Kind.PREPARE, 1, other)
+    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 1), mesh.create_proposal(2, other, higher_lock))
+    assert mesh.has_voted(Kind.PREPARE, 2, other) and not mesh.has_voted(Kind.COMMIT, 1, other)
+
+
+def test_commit_certificate_of_an_earlier_view_finalizes(mesh):
+    block = mesh.create_block(0)
+    mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.TIMEOUT, 0))
+    mesh.deliver_messages(mesh.create_proposal(1, mesh.create_block(1)), mesh.create_certificate(Kind.COMMIT, 0, block))
+    assert mesh.get_finalized_hash() == hash_block(block)
+
+
+def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):
+    block = mesh.create_block(0)
+    mesh.host.disk.is_full = True
+    mesh.deliver_messages(mesh.create_proposal(0, block))
+    assert not mesh.has_voted(Kind.PREPARE, 0, block)
+    mesh.host.disk.is_full = False
+    mesh.scheduler.advance_time(30)
+    assert mesh.has_voted(Kind.PREPARE, 0, block)
+
+
+def test_missing_proposal_causes_a_timeout_vote(mesh):
+    mesh.scheduler.advance_time(60)
+    assert mesh.has_voted(Kind.TIMEOUT, 0, None)

@@ -1,0 +1,75 @@
+import itertools
+
+import pytest
+
+from loom_mesh.chain.state import Assignment, Era
+from loom_mesh.gossip.aggregation_tree import AggregationTree
+from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.matching import Matching
+
+
+def find_reached_nodes(targets, origin, silent_node=None):
+    reached, frontier = {origin}, {origin}
+    while frontier:
+        frontier = {target for node in frontier - {silent_node} for target in targets[node]} - reached
+        reached |= frontier
+    return reached
+
+
+@pytest.mark.parametrize("leaf_count", [0, 5])
+def test_flood_reaches_every_member_although_any_one_relay_is_silent(leaf_count):
+    for relay_count in range(2, 34):
+        members, relays = range(relay_count + leaf_count), range(relay_count)
+        targets = [list_neighbors(members, relays, node)[0] for node in members]
+        for origin, silent_node in itertools.permutations(relays, 2):
+            assert find_reached_nodes(targets, origin, silent_node) == set(members), (relay_count, origin, silent_node)
+
+
+@pytest.mark.parametrize("relay_count", [1, 2, 7])
+def test_leaf_knows_the_relays_that_send_to_it(relay_count):
+    members, relays = range(12), range(relay_count)
+    for leaf in members[relay_count:]:
+        senders = {relay for relay in relays if leaf in list_neighbors(members, relays, relay)[0]}
+        assert set(list_neighbors(members, relays, leaf)[1]) == senders
+
+
+@pytest.mark.parametrize("committee_size", [1, 24, 25, 128, 129, 1025, 10_000])
+def test_child_ranges_partition_their_parent(committee_size):
+    tree = AggregationTree(committee_size, range(committee_size), 0)
+    assert tree.get_range(tree.root_level, 0) == range(committee_size)
+    for level in range(tree.root_level):
+        members = [[] for _ in range(tree.count_ranges(level + 1))]
+        for index in range(tree.count_ranges(level)):
+            members[tree.get_parent_index(level, index)] += tree.get_range(level, index)
+        assert members == [list(tree.get_range(level + 1, index)) for index in range(len(members))]
+
+
+@pytest.mark.parametrize("committee_size", [4, 64, 4000])
+def test_every_addressed_aggregator_accepts_its_role(committee_size):
+    tree = AggregationTree(committee_size, range(committee_size), 1)
+    for level, attempt in itertools.product(range(1, tree.root_level + 1), range(20)):
+        aggregators = tree.list_aggregators(level, 0, attempt)
+        assert aggregators and all(tree.is_aggregator(node, level, 0) for node in aggregators)
+
+
+def test_a_range_has_two_distinct_aggregators_and_more_on_retries():
+    for committee_size, candidate_count in itertools.product([20, 32, 64, 200], range(8, 65)):
+        tree = AggregationTree(committee_size, range(candidate_count), 1)
+        for level in range(1, tree.root_level + 1):
+            attempts = [set(tree.list_aggregators(level, 0, attempt)) for attempt in range(20)]
+            assert len(attempts[0]) >= 2 and len(set.union(*attempts)) >= 8, (committee_size, candidate_count)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_node_has_one_primary_source_in_each_other_group(seed):
+    groups, registry = ((0, 1, 2, 3, 4), (5, 6, 7, 8, 9, 10), (11, 12, 13, 14, 15)), tuple(range(20))
+    matching = Matching(Assignment(1, 0, b"", bytes([seed]), Era(1, groups, 3), registry, registry, 0))
+    for group, members in enumerate(groups):
+        pairs = [
+            (source, receiver)
+            for source, target in itertools.product(members, range(len(groups)))
+            for receiver in matching.list_receivers(source, group, target, True)[0]
+        ]
+        assert sorted(receiver for _, receiver in pairs) == sorted(set(registry) - set(members))
+        era = Era(1, groups, 3)
+        assert all(source in matching.list_sources(receiver, era.find_group(receiver)) for source, receiver in pairs)

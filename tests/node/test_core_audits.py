@@ -1,0 +1,51 @@
+from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
+from loom_mesh.node.environment import JobQueue
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
+
+
+def test_audit_of_a_captured_group_raises_an_alarm_and_bans_its_signers():
+    simulation = Simulation(create_small_config({"audit_fraction": 0.5, "era_epochs": 1000}))
+    members = simulation.monitor.latest_state.assignments[0].era.groups[0]
+    for node_id in members:
+        # They are also the whole jury of the other group, so their verdicts would ban honest nodes.
+        simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("forge", "stall_audits")))
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.audits.alarms)
+    alarm = simulation.monitor.latest_state.audits.alarms[0]
+    assert alarm.members == members
+    assert simulation.run_until(
+        lambda: len(simulation.monitor.latest_state.banned) >= simulation.genesis.plan.threshold
+    )
+    honest_core = next(host.process.core for host in simulation.hosts if not host.adversary)
+    assert simulation.run_until(lambda: alarm.epoch in honest_core.get_status().audit_alarm_epochs)
+    assert {violation.invariant for violation in simulation.monitor.records.violations} == {"invalid_merge"}
+
+
+def test_false_accusation_reaches_a_jury_that_dismisses_it():
+    adversary = AdversaryConfig(("accuse_falsely",))
+    simulation = Simulation(create_small_config({"audit_fraction": 0.5}, hostile_fraction=0.15, adversary=adversary))
+
+    def list_jury_cases():
+        return {(case.epoch, case.group) for case in simulation.monitor.latest_state.audits.pending if case.is_jury}
+
+    assert simulation.run_until(list_jury_cases)
+    accused_cases = list_jury_cases()
+    assert simulation.run_until(lambda: accused_cases.isdisjoint(list_jury_cases()))
+    audits = simulation.monitor.latest_state.audits
+    assert (audits.alarms, audits.dropped_count, simulation.monitor.records.violations) == ((), 0, [])
+
+
+def test_stalled_audits_neither_block_finalization_nor_accumulate():
+    config = create_small_config({"audit_fraction": 1.0}, node_count=6, epoch_count=45, stall_audits=True)
+    simulation = run_simulation(config)
+    assert simulation.monitor.records.violations == []
+    assert len(simulation.monitor.latest_state.audits.pending) == MAX_PENDING_CASES
+    assert max(host.process.jobs.count_jobs(JobQueue.AUDIT) for host in simulation.hosts) == 1
+
+
+def test_copier_earns_nothing():
+    adversary = AdversaryConfig(("copy_update",))
+    simulation = run_simulation(create_small_config(hostile_fraction=0.15, adversary=adversary))
+    assert simulation.monitor.latest_state.banned == ()
+    assert all(bool(simulation.get_credit(host)) == (host.adversary is None) for host in simulation.hosts)

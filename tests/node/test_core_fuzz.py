@@ -1,0 +1,83 @@
+"""No bytes from a peer may raise an exception or grow a node's memory without bound."""
+
+import gc
+import random
+import types
+
+import pytest
+
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import decode_message
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.adversaries.mutation import mutate_message
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+@pytest.mark.parametrize(
+    "payload",
+    [
+        b"",
+        b"\x90",
+        b"\x91\x63",
+        b"\x91" * 100_000,
+        b"\x92\x08" * 50_000,
+        b"\xdd\xff\xff\xff\xff",
+        b"\x94\x0a\0\0\xdd\x7f\xff\xff\xff",
+    ],
+    ids=["empty", "no tag", "unknown tag", "nested arrays", "nested messages", "long message", "long entry list"],
+)
+def test_decoder_rejects_degenerate_payloads(payload):
+    assert decode_message(payload) is None
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_handlers_survive_mutations_of_all_traffic(seed):
+    generator, fuzzed_types = random.Random(seed), set()
+    config = create_small_config(
+        {"audit_fraction": 1.0},
+        seed=seed,
+        hostile_fraction=0.1,
+        adversary=AdversaryConfig(("forge", "equivocate", "accuse_falsely"), start_epoch=3),
+        faults=(Fault(15, "join"),),
+    )
+    simulation = Simulation(config)
+    hostile = next(host for host in simulation.hosts if host.adversary)
+    senders = [Peer(hostile.settings.key.transport_key, hostile.link.address), Peer(bytes(range(32)), None)]
+
+    def deliver_mutations(message):
+        fuzzed_types.add(type(message).__name__)
+        for _ in range(4):
+            core = generator.choice(simulation.hosts).process.core
+            core.handle_message(senders[generator.random() < 0.1], mutate_message(message, generator))
+
+    def schedule_mutations(message_type, message, byte_count):
+        if message:
+            hostile.process.clock.call_later(generator.choice((0, 0, 5)), lambda: deliver_mutations(message))
+
+    for host in generator.sample(simulation.hosts, 8):
+        host.process.endpoint.on_datagram_sent = schedule_mutations
+    assert simulation.run_to_epoch(8)
+    assert {"Certificate", "Contribution", "Proposal", "Part", "Submission", "PollReply"} <= fuzzed_types
+    assert simulation.monitor.records.violations == []
+
+
+def count_reachable_objects(root, boundary):
+    seen, stack = set(map(id, boundary)), [root]
+    while stack:
+        item = stack.pop()
+        if id(item) not in seen and not isinstance(item, type | types.ModuleType):
+            seen.add(id(item))
+            stack += (item.__closure__ or ()) if isinstance(item, types.FunctionType) else gc.get_referents(item)
+    return len(seen)
+
+
+def test_memory_of_the_core_levels_off():
+    simulation = Simulation(create_small_config({"audit_fraction": 0.2}, node_count=5, loss_fraction=0.02))
+    core, object_counts = simulation.hosts[0].process.core, []
+    for epoch in range(24, 121, 8):
+        assert simulation.run_to_epoch(epoch)
+        boundary = [*vars(core.environment).values(), simulation.rules.scheme]
+        object_counts.append(count_reachable_objects(core, boundary))
+    assert min(object_counts[-4:]) < 1.1 * max(object_counts[:4])

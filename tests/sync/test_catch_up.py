@@ -1,0 +1,123 @@
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.sync.ledger import UntrustedChainError
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.campaign import run_seed
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import SMALL_MESH, create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+# Its checkpoint is as large as the deltas of about 10 epochs.
+SMALL_MODEL = ModelConfig(vocabulary_size=64, width=16, hidden_width=32, layer_count=1, head_count=2)
+
+
+def wait_for_credit(simulation, host):
+    initial_credit = simulation.get_credit(host)
+    return simulation.run_until(lambda: simulation.get_credit(host) > initial_credit + 4)
+
+
+def has_all_slices(simulation, host, last_epoch):
+    manifests = (simulation.monitor.chain[epoch].entry.manifest for epoch in range(1, last_epoch + 1))
+    return all(item.digest in host.disk.blobs for manifest in manifests for item in manifest if item)
+
+
+@pytest.mark.parametrize(
+    ("action", "disk"),
+    [
+        ("crash", "intact"),
+        ("crash", "old"),
+        ("crash", "empty"),
+        ("leave", "intact"),
+        ("pause", "intact"),
+        ("partition", "intact"),
+        ("full_disk", "intact"),
+    ],
+)
+def test_node_that_was_away_catches_up_and_earns_credit(action, disk):
+    simulation = Simulation(create_small_config(node_count=8, faults=(Fault(20, action, (0,), 100, disk),)))
+    simulation.advance_time(121)
+    assert wait_for_credit(simulation, simulation.hosts[0])
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize("lost_key", ["vote_log", "latest_epoch", "entry/2", "entry/4", "entry/6", "state/4", None])
+def test_node_recovers_from_a_corrupt_record_or_corrupt_slices(lost_key):
+    simulation = Simulation(create_small_config(node_count=6))
+    host = simulation.hosts[0]
+    simulation.run_until(lambda: host.process.core.tip.state.epoch == 7)
+    simulation.stop_process(host)
+    if lost_key:
+        del host.disk.records[lost_key]
+    else:
+        host.disk.blobs.clear()
+    simulation.monitor.record_disk_loss(host)
+    simulation.start_process(host)
+    assert wait_for_credit(simulation, host)
+    assert simulation.run_until(lambda: has_all_slices(simulation, host, 7))
+    assert simulation.monitor.records.violations == []
+
+
+def test_history_outlives_all_genesis_nodes():
+    simulation = Simulation(create_small_config(node_count=5))
+    simulation.run_to_epoch(3)
+    for original in simulation.hosts[:5]:
+        joiner = simulation.admit_host()
+        assert simulation.run_until(lambda: not simulation.list_lagging_hosts(3))
+        simulation.stop_process(original)
+        assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 5)
+    assert has_all_slices(simulation, joiner, 3)
+    assert simulation.monitor.records.violations == []
+
+
+def test_joiner_refuses_a_chain_that_contradicts_its_ticket():
+    simulation = Simulation(create_small_config(node_count=5))
+    simulation.run_to_epoch(3)
+    joiner = simulation.admit_host()
+    simulation.stop_process(joiner)
+    ticket = replace(joiner.settings.ticket, trusted_hash=bytes(32))
+    joiner.settings = dataclasses.replace(joiner.settings, ticket=ticket)
+    simulation.start_process(joiner)
+    with pytest.raises(UntrustedChainError, match="epoch 3"):
+        simulation.advance_time(200)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_joiner_resyncs_from_a_snapshot_despite_corrupt_chunks_and_backfills_history(is_interrupted):
+    mesh = replace(SMALL_MESH, snapshot_interval_epochs=16, traffic_fraction=4.5, uplink_bits_per_second=15_400)
+    config = create_small_config(
+        node_count=8,
+        run=RunConfig(model=SMALL_MODEL, mesh=mesh),
+        checkpoint_bytes=4 * SMALL_MODEL.parameter_count,
+        hostile_fraction=0.25,
+        adversary=AdversaryConfig(("corrupt_data",)),
+    )
+    simulation = Simulation(config)
+    simulation.run_to_epoch(18)
+    joiner = simulation.admit_host()
+    if is_interrupted:
+        assert simulation.run_until(lambda: len(joiner.disk.blobs) >= 2)
+        simulation.stop_process(joiner)
+        simulation.start_process(joiner)
+    assert simulation.run_until(lambda: joiner.process.core.tip.state.epoch > 0)
+    assert joiner.process.core.tip.state.epoch >= 16 and not has_all_slices(simulation, joiner, 16)
+    assert wait_for_credit(simulation, joiner)
+    assert simulation.run_until(lambda: has_all_slices(simulation, joiner, 16))
+    assert simulation.monitor.records.violations == []
+
+
+def test_finished_run_stays_fetchable():
+    simulation = Simulation(create_small_config({"final_epoch": 5}, node_count=5))
+    simulation.advance_time(200)
+    joiner = simulation.admit_host()
+    assert simulation.run_until(lambda: joiner.process.core.get_status().phase == "finished")
+    assert simulation.monitor.latest_state.epoch == 5 and has_all_slices(simulation, joiner, 5)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_faults_with_lost_disks(seed):
+    assert run_seed("recovery", seed).violations == []

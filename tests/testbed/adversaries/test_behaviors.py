@@ -1,0 +1,81 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.checkpoints import create_task
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import create_sketch_layout
+from loom_mesh.learning.core_layout import CoreLayout
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.learning.slice_codec import decode_slice
+from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import SMALL_MESH, create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def run_attack(adversary):
+    """Return the violations and the messages of the hostile nodes, which include a leader and an aggregator."""
+    mesh_settings = {"audit_fraction": 1.0, "group_count": 2, "max_hostile_fraction": 0.18}
+    simulation, messages = Simulation(create_small_config(mesh_settings, faults=(Fault(10, "join"),))), []
+    assignment = simulation.monitor.latest_state.assignments[-1]
+    for host in (simulation.hosts[node_id] for node_id in (assignment.leader, *assignment.relays[:2])):
+        simulation.replace_adversary(host, adversary)
+        host.process.endpoint.on_datagram_sent = lambda message_type, message, byte_count: messages.append(message)
+    simulation.run_to_epoch(7)
+    return simulation.monitor.records.violations, messages
+
+
+@pytest.fixture(scope="module")
+def honest_messages():
+    return run_attack(AdversaryConfig(()))[1]
+
+
+@pytest.mark.parametrize("name", BEHAVIOR_NAMES)
+def test_behavior_changes_messages_but_breaks_no_invariant(name, honest_messages):
+    violations, messages = run_attack(AdversaryConfig((name,)))
+    assert violations == []
+    assert messages != honest_messages
+
+
+@pytest.mark.parametrize("settings", [{"start_epoch": 20}, {"active_fraction": 0.0}])
+def test_inactive_adversary_is_honest(settings, honest_messages):
+    assert run_attack(AdversaryConfig(BEHAVIOR_NAMES, **settings)) == ([], honest_messages)
+
+
+def test_unknown_behavior_is_refused():
+    with pytest.raises(ValueError, match=r"\['forgery'\].*withhold"):
+        run_attack(AdversaryConfig(("forgery",)))
+
+
+def test_banned_forgers_are_replaced():
+    simulation = Simulation(create_small_config(node_count=10, hostile_fraction=0.1, replenish_hostile=True))
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.banned) == 2)
+    assert simulation.monitor.records.violations == []
+
+
+def test_forged_sketches_keep_the_norm_and_colluders_agree():
+    run = RunConfig(
+        model=MODEL_PRESETS["tiny"],
+        training=TrainingConfig(local_step_count=2, sequences_per_step=2),
+        mesh=replace(SMALL_MESH, traffic_fraction=0.5),
+    )
+    simulation = Simulation(create_small_config(node_count=6, run=run, real_learner=True))
+    slice_length = CoreLayout(run.model, create_sketch_layout(run, simulation.genesis.plan)).slice_length
+
+    def compute_sketch(host, *behaviors):
+        simulation.replace_adversary(host, AdversaryConfig(behaviors))
+        core = host.process.core
+        update = core.environment.learner.compute_update(core.tip.checkpoint, create_task(core.tip.state, 1, 0), None)
+        return decode_slice(update.slices[0], slice_length).dequantize()
+
+    first, second = simulation.hosts[:2]
+    honest, forged = compute_sketch(first), compute_sketch(first, "forge")
+    assert np.array_equal(forged, compute_sketch(second, "forge"))
+    assert forged @ forged == pytest.approx(honest @ honest, rel=0.3)
+    assert abs(forged @ honest) < 0.2 * (honest @ honest)
+    assert compute_sketch(first, "inner_product") @ honest == pytest.approx(-(honest @ honest), rel=0.2)
+    assert compute_sketch(first, "alie").mean() < honest.mean()
+    assert compute_sketch(first, "extreme_values").max() > 100 * honest.max()

@@ -1,0 +1,69 @@
+"""Each invariant is reported when a node is deliberately broken."""
+
+import pytest
+
+from loom_mesh.chain import transition
+from loom_mesh.chain.records import Aggregate, Kind, Topic
+from loom_mesh.consensus import hotstuff
+from loom_mesh.network.messages import Contribution
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
+
+
+def list_invariants(simulation):
+    return {violation.invariant for violation in simulation.monitor.records.violations}
+
+
+@pytest.fixture
+def simulation():
+    simulation = run_simulation(create_small_config(node_count=4, epoch_count=4))
+    assert not list_invariants(simulation)
+    return simulation
+
+
+def test_quorum_of_one_half_forks(monkeypatch):
+    for module in (transition, hotstuff):
+        monkeypatch.setattr(module, "compute_quorum", lambda node_count: node_count // 2)
+    simulation = Simulation(create_small_config(node_count=4, faults=(Fault(5, "partition", (0, 1)),)))
+    assert simulation.run_until(lambda: "fork" in list_invariants(simulation))
+
+
+@pytest.mark.parametrize(("second_view", "expected"), [(0, {"double_vote", "fork"}), (1, {"fork"})])
+def test_conflicting_commit_votes_are_reported_without_a_certificate(simulation, second_view, expected):
+    for view, digest in [(0, b"first"), (second_view, b"second")]:
+        for host in simulation.hosts[:3]:
+            vote = Contribution(Topic(Kind.COMMIT, 5, view), digest, 0, host.index, Aggregate(b"\1", bytes(48)))
+            simulation.monitor.record_datagram(host, "vote", vote, 0)
+    assert list_invariants(simulation) == expected
+
+
+def test_hostile_majority_merges_forgeries_and_bans_honest_nodes():
+    simulation = Simulation(create_small_config(node_count=6, hostile_fraction=0.8))
+    assert simulation.run_until(lambda: {"invalid_merge", "honest_ban"} <= list_invariants(simulation))
+
+
+def test_unannounced_loss_of_records_is_a_rollback(simulation):
+    host = simulation.hosts[0]
+    simulation.stop_process(host)
+    host.disk.records.clear()
+    simulation.start_process(host)
+    assert list_invariants(simulation) == {"rollback"}
+
+
+def test_finalizing_without_storing_slices_breaks_durability(simulation):
+    for host in simulation.hosts:
+        host.disk.write_batch = lambda records, blobs=(), disk=host.disk: disk.records.update(records)
+    assert simulation.run_until(lambda: "durability" in list_invariants(simulation))
+
+
+@pytest.mark.parametrize(("base_epoch", "expected"), [(2, set()), (1, {"stale_base"})])
+def test_base_may_lag_by_two_epochs(simulation, base_epoch, expected):
+    simulation.hosts[0].process.core.context.record_event("task_started", epoch=3, base_epoch=base_epoch)
+    assert list_invariants(simulation) == expected
+
+
+def test_traffic_above_the_cap_is_reported(simulation):
+    simulation.hosts[0].process.endpoint.sent_bytes += simulation.genesis.plan.traffic_cap_bytes
+    simulation.run_to_epoch(6)
+    assert list_invariants(simulation) == {"traffic"}
