@@ -131,11 +131,11 @@ class Doctor:
         host_bytes = psutil.virtual_memory().available
         pools = [("host", host_bytes, needs.cpu_node_bytes)]
         if self._device == "cuda":
-            import torch
+            from loom_mesh.exact.cuda.backend import measure_free_bytes
 
             pools = [
                 ("host", host_bytes, needs.gpu_node_host_bytes),
-                ("GPU", torch.cuda.mem_get_info()[0], needs.gpu_bytes),
+                ("GPU", measure_free_bytes(), needs.gpu_bytes),
             ]
         text = "; ".join(
             f"{format_bytes(available)} available on the {name}, about {format_bytes(required)} needed"

@@ -111,10 +111,12 @@ class ProgressLog:
         notices = [
             f"AUDIT ALARM: a merged update of epoch {epoch} failed replay" for epoch in status.audit_alarm_epochs
         ]
-        notices += [f"no credit for epoch {epoch}: {reason}" for epoch, reason in status.credit_refusals.items()]
         notices += [f"stalled: {status.stall_reason}"] if status.stall_reason else []
         lines: dict[object, str] = {(status.finalized_epoch, status.sync_target_epoch, phase): summary}
         lines.update((notice, notice) for notice in notices)
+        if phase == "active":  # A reason is logged once while it persists.
+            refusals = sorted(status.credit_refusals.items())
+            lines.update((reason, f"no credit for epoch {epoch}: {reason}") for epoch, reason in refusals)
         for line_key, line in lines.items():
             if line_key not in self._logged_keys:
                 logger.info("%s", line)

@@ -32,7 +32,8 @@ class MemoryNeeds(NamedTuple):
 def estimate_memory_needs(config: RunConfig, plan: Plan) -> MemoryNeeds:
     estimate = estimate_memory(config.model, config.training, create_sketch_layout(config, plan))
     host_bytes = _INTERPRETER_BYTES + _RESIDENT_CHECKPOINT_COUNT * estimate.checkpoint_bytes
-    return MemoryNeeds(host_bytes + estimate.task_bytes, host_bytes, estimate.recomputing_task_bytes)
+    # On the CPU, a node may derive the bases or run an audit while it trains.
+    return MemoryNeeds(host_bytes + 2 * estimate.task_bytes, host_bytes, estimate.recomputing_task_bytes)
 
 
 def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
