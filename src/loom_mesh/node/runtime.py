@@ -130,6 +130,7 @@ class _NodeProcess:
             environment = Environment(rules, learner, self._store, clock, self._endpoint, jobs, self._record_event)
             self._core = components.create_core(settings, environment)
             runner.run(self._serve_peers(settings, learner, udp_socket))
+            runner.close()  # This runs due callbacks once more, so it must precede the closing of what they use.
         if self._failure is not None:
             raise self._failure
 
