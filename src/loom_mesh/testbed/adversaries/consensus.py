@@ -22,19 +22,22 @@ class ProposeEmptyBlock(Behavior):
 
     _empty_block: Block | None = None
 
-    def is_target(self, peer: Peer) -> bool:
-        return True
+    def select_block(self, honest_block: Block) -> Block:
+        return self._build_empty_block(honest_block)
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        context = self.context
-        if (
-            not isinstance(message, Proposal)
-            or context.state.assignments[0].get_leader(message.view) != context.node_id
-        ):
+        context, state = self.context, self.context.state
+        if not isinstance(message, Proposal) or not 0 < message.block.epoch - state.epoch <= len(state.assignments):
             return [message]
-        if not self.is_target(peer):
+        if state.get_assignment(message.block.epoch).get_leader(message.view) != context.node_id:
             return [message]
-        block = replace(self._build_empty_block(message.block), view=message.view)
+        if message.block.epoch > state.epoch + 1:  # Another block needs the parent's weights.
+            context.clock.call_later(context.timing.hop_seconds, lambda: context.send_to_peer(peer, message))
+            return []
+        if (block := self.select_block(message.block)) == message.block:
+            return [message]
+        beacon_signature = context.key.sign_message(build_beacon_message(context.run_id, block.epoch))
+        block = replace(block, view=message.view, beacon_signature=beacon_signature)
         signature = context.sign_vote(Topic(Kind.PROPOSE, block.epoch, message.view), hash_block(block))
         return [replace(message, block=block, signature=signature, lock=None)]
 
@@ -45,7 +48,6 @@ class ProposeEmptyBlock(Behavior):
             checkpoint = apply_manifest(self.learner, self.core.tip.checkpoint, block.epoch, manifest, {})
             self._empty_block = replace(
                 block,
-                beacon_signature=self.context.key.sign_message(build_beacon_message(self.context.run_id, block.epoch)),
                 body_digest=b"",
                 slices=b"",
                 manifest_digest=hash_manifest(manifest),
@@ -59,9 +61,13 @@ class Equivocate(ProposeEmptyBlock):
 
     _sent_count = 0
 
-    def is_target(self, peer: Peer) -> bool:
+    def select_block(self, honest_block: Block) -> Block:
         self._sent_count += 1
-        return self._sent_count % 2 == 0
+        if self._sent_count % 2:
+            return honest_block
+        return (
+            replace(honest_block, body_digest=b"") if honest_block.body_digest else super().select_block(honest_block)
+        )
 
 
 class VoteForEveryBlock(Behavior):
