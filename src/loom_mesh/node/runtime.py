@@ -86,6 +86,7 @@ class _NodeProcess:
         self._store = store
         self._stop_requested = asyncio.Event()
         self._failure: BaseException | None = None
+        self._has_logged_storage_error = False  # Since the last finalization.
         self._event_log: EventLog
         self._endpoint: Endpoint
         self._core: NodeCore
@@ -163,7 +164,10 @@ class _NodeProcess:
 
     def _record_event(self, name: str, fields: dict[str, object]) -> None:
         self._event_log.record_event(name, fields)
-        logger.log(logging.WARNING if name == "storage_error" else logging.DEBUG, "%s %s", name, fields)
+        logger.debug("%s %s", name, fields)
+        if name == "storage_error" and not self._has_logged_storage_error:
+            self._has_logged_storage_error = True
+            logger.warning("%s; the node casts no vote until a retry succeeds", fields["reason"])
         self._components.on_event(name, fields)
         if self._store.is_corrupt:
             message = f"the store in {self._store.directory} is corrupt; restart the node to replace it"
@@ -172,6 +176,7 @@ class _NodeProcess:
             self._handle_finalization(cast(int, fields["epoch"]))
 
     def _handle_finalization(self, epoch: int) -> None:
+        self._has_logged_storage_error = False
         # A finished epoch's state machines form reference cycles that hold its checkpoint. The collector's thresholds
         # count objects, not bytes, so by itself it would keep several checkpoints alive.
         asyncio.get_running_loop().call_soon(gc.collect)

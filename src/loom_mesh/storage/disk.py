@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import logging
 import secrets
+import shutil
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping
 from hashlib import sha256
@@ -206,7 +207,10 @@ class DiskStore:
             yield
         except (OSError, sqlite3.Error) as error:
             self.is_corrupt |= _is_corruption(error)
-            raise StorageError(f"cannot {action} the store in {self.directory}: {error}") from error
+            message = f"cannot {action} the store in {self.directory}: {error}"
+            with contextlib.suppress(OSError):  # SQLite reports some writes to a full disk as a plain I/O error.
+                message += f" ({shutil.disk_usage(self.directory.parent).free >> 20} MiB free)"
+            raise StorageError(message) from error
 
     def _open_connections(self, read_only: bool) -> None:
         if not read_only:
