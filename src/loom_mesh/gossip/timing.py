@@ -32,8 +32,9 @@ class LatencyEstimator:
         """About the time that a short message needs to cross a busy link."""
         return self.latency_seconds / self._hop_count
 
-    def record_training(self, seconds: float) -> None:
-        if len(self._samples) < MIN_SAMPLE_COUNT:
+    def record_training(self, seconds: float, is_chain_incomplete: bool = False) -> None:
+        """Without recent samples, this node's own training time bounds the estimate from below."""
+        if len(self._samples) < MIN_SAMPLE_COUNT or is_chain_incomplete:
             self.latency_seconds = max(self.latency_seconds, 2.5 * seconds)
 
     def record_latency(self, seconds: float) -> None:

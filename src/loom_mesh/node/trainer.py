@@ -94,7 +94,7 @@ class Trainer:
 
     def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
         context, seconds = self._context, self._task_seconds
-        context.timing.record_training(seconds)
+        context.timing.record_training(seconds, context.state.incomplete_streak > 1)
         if is_replay:
             context.record_event("residual_replayed", epoch=step.epoch)
             return
