@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import msgspec
@@ -149,8 +150,12 @@ def test_data_directory_is_exclusive_and_signals_stop_a_node_cleanly(nodes):
 
     assert "in use by another node process" in read_start_error()
     for node, signal_number in zip(nodes, (signal.SIGTERM, signal.SIGINT), strict=False):
-        assert node.directory.read_runtime_info().pid == node.process.pid
-        assert node.stop_process(signal_number) == 0
+        api_address = node.directory.read_runtime_info().api_url.removeprefix("http://")
+        with closing(HTTPConnection(api_address)) as idle_client, closing(HTTPConnection(api_address)) as client:
+            idle_client.connect()
+            client.request("GET", "/v1/status")
+            assert client.getresponse().status == 200
+            assert node.stop_process(signal_number) == 0
         assert [event["error"] for event in node.read_events("stopped")] == [None]
         assert node.directory.read_runtime_info() is None
     genesis_path = nodes[0].directory.genesis_path
