@@ -15,7 +15,7 @@ from loom_mesh.learning.slice_codec import QuantizedSlice
 
 _NORM_RADIUS_FACTOR = 1.5
 _DEVIATION_RADIUS_FACTOR = 1.25
-_CENTERED_ITERATION_COUNT = 2
+_CENTERED_ITERATION_COUNT = 4
 _UNITS_PER_RMS = 4096  # Fixed-point resolution at the norm radius; int32 then suffices for 2**34 coefficients.
 
 
@@ -55,7 +55,8 @@ def compute_robust_average(slices: Sequence[QuantizedSlice], weights: Sequence[i
     for vector, share in zip(vectors, shares, strict=True):
         center += _scale_to_integers(vector, share)
 
-    for _ in range(_CENTERED_ITERATION_COUNT):
+    # An input with most of the weight would set the radius and pull the estimate to itself.
+    for _ in range(_CENTERED_ITERATION_COUNT if max(shares) < 0.5 else 0):
         distances = [_compute_norm(vector - center) for vector in vectors]
         radius = _DEVIATION_RADIUS_FACTOR * _compute_weighted_median(distances, weights)
         if max(distances) <= radius:

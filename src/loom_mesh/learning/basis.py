@@ -9,7 +9,7 @@ eigenvalues. Its columns are scaled by `C**-0.25` within that span. All nodes de
 import functools
 import math
 from collections.abc import Callable, Mapping
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,12 +18,20 @@ from loom_mesh.exact.formulas import OPERAND_BITS, ROUNDING_OFFSET, compute_step
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.learning.core_layout import CoreLayout
-from loom_mesh.learning.matrix_functions import PRECISE_BITS, compute_inverse_root, compute_norm, orthogonalize_matrix
+from loom_mesh.learning.matrix_functions import (
+    PRECISE_BITS,
+    compute_inverse_root,
+    compute_norms,
+    orthogonalize_matrices,
+)
 from loom_mesh.learning.model import Decoder
 
 DAMPING = 0.1  # Added to the eigenvalues of each covariance, whose mean is 1.
-
-Covariance: TypeAlias = Callable[[Tensor], Tensor]  # Multiplies a matrix by the covariance.
+# Weight of isotropic noise in the sampled directions. It starts at 0, because early progress is in dominant directions.
+EXPLORATION = 1.5
+EXPLORATION_WARMUP_EPOCHS = 12
+WHITEN = 0
+SPAN_COUNT = 4
 
 
 class Basis(NamedTuple):
@@ -33,7 +41,7 @@ class Basis(NamedTuple):
     step: float
 
     def upload_matrix(self, backend: Backend) -> Tensor:
-        matrix = backend.upload_array(self.levels.astype(np.float32))
+        matrix = backend.upload_array(cast(FloatArray, self.levels))
         matrix *= self.step
         return matrix
 
@@ -51,30 +59,51 @@ def _multiply_chain(backend: Backend, *factors: Tensor) -> Tensor:
     )
 
 
-def _estimate_covariance(backend: Backend, samples: Tensor) -> Covariance:
-    samples = samples * (math.sqrt(samples.shape[1]) / compute_norm(backend, samples))
-    return lambda matrix: _multiply_chain(backend, samples.T, samples, matrix) + matrix * DAMPING
+class _CovarianceRoot(NamedTuple):
+    """A linear map `S` with `row_count` rows, such that `S.T @ S` is a covariance with a mean eigenvalue of 1."""
+
+    row_count: int
+    multiply_matrix: Callable[[Tensor], Tensor]
+    multiply_transposed: Callable[[Tensor], Tensor]
 
 
-def _estimate_token_covariance(backend: Backend, tokens: IntegerArray, vocabulary_size: int) -> Covariance:
+def _create_sample_root(backend: Backend, samples: Tensor) -> _CovarianceRoot:
+    scale = math.sqrt(samples.shape[1]) / compute_norms(backend, samples).item()
+    return _CovarianceRoot(
+        len(samples),
+        lambda matrix: backend.multiply_matrices(samples, matrix) * scale,
+        lambda matrix: backend.multiply_matrices(samples.T, matrix) * scale,
+    )
+
+
+def _create_token_root(backend: Backend, tokens: IntegerArray, vocabulary_size: int) -> _CovarianceRoot:
     frequencies = np.bincount(tokens.ravel(), minlength=vocabulary_size) * (vocabulary_size / tokens.size)
-    diagonal = backend.upload_array((frequencies[:, None] + DAMPING).astype(np.float32))
-    return lambda matrix: matrix * diagonal
+    diagonal = backend.upload_array(np.sqrt(frequencies[:, None] + DAMPING).astype(np.float32))
+    return _CovarianceRoot(vocabulary_size, diagonal.__mul__, diagonal.__mul__)
 
 
 def _compute_basis(
-    backend: Backend, covariance: Covariance, noise: Tensor, previous: Basis | None
+    backend: Backend, root: _CovarianceRoot, directions: Tensor, previous: Basis | None
 ) -> tuple[Basis, FloatArray]:
-    span = orthogonalize_matrix(backend, covariance(noise), 7, 1, PRECISE_BITS)
-    weighted_span = covariance(span)
-    projected = _multiply_chain(backend, span.T, weighted_span)
-    inverse_root = compute_inverse_root(backend, projected, 4)
-    scaling = compute_inverse_root(backend, _multiply_chain(backend, projected, inverse_root), 2)
-    matrix = _multiply_chain(backend, span, scaling)
+    span = orthogonalize_matrices(backend, directions, SPAN_COUNT, 1, OPERAND_BITS)
+    mapped_span = root.multiply_matrix(span)
+
+    def project_covariance(matrix: Tensor, mapped_matrix: Tensor) -> Tensor:
+        product = backend.multiply_matrices(mapped_span.T, mapped_matrix)
+        return product + backend.multiply_matrices(span.T, matrix) * DAMPING
+
+    covariance = project_covariance(span, mapped_span)
+    inverse_root = compute_inverse_root(backend, covariance, 3)
+    if WHITEN:
+        scaling, inverse_root = inverse_root, np.eye(len(inverse_root), dtype=np.float32)
+    else:
+        scaling = compute_inverse_root(backend, _multiply_chain(backend, covariance, inverse_root), 2)
+    matrix = backend.multiply_matrices(span, scaling, OPERAND_BITS, PRECISE_BITS)
     step = float(compute_step(np.float32(float(abs(matrix).max())), OPERAND_BITS))
     levels = backend.download_array(matrix * (1 / step) + ROUNDING_OFFSET - ROUNDING_OFFSET).astype(np.int8, order="C")
     previous_matrix = matrix if previous is None else previous.upload_matrix(backend)
-    transfer = _multiply_chain(backend, inverse_root, scaling.T, weighted_span.T, previous_matrix)
+    cross_covariance = project_covariance(previous_matrix, root.multiply_matrix(previous_matrix))
+    transfer = _multiply_chain(backend, inverse_root, scaling.T, cross_covariance)
     return Basis(levels, step), backend.download_array(transfer)
 
 
@@ -83,44 +112,48 @@ def compute_subspace(
     layout: CoreLayout,
     weights: Mapping[str, FloatArray],
     tokens: IntegerArray,
-    seed: bytes,
+    seed: int,
+    epoch: int,
     previous_bases: Mapping[str, Basis],
 ) -> Subspace:
     backend, subspace = decoder.backend, Subspace({}, {})
+    exploration = EXPLORATION * min(1, (epoch + 1) / EXPLORATION_WARMUP_EPOCHS)
 
     @functools.cache
-    def get_noise(shape: tuple[int, int]) -> Tensor:
-        return backend.upload_array(generate_uniform(seed, str(shape), shape))
+    def get_noise(stream: str, *shape: int) -> Tensor:
+        return backend.upload_array(generate_uniform(seed, f"{stream}/{epoch}/{shape}", shape))
 
-    def add_basis(key: str, covariance: Covariance) -> None:
-        noise = get_noise(layout.basis_shapes[key])
+    def add_basis(key: str, root: _CovarianceRoot) -> None:
+        dimension, rank = layout.basis_shapes[key]
+        directions = root.multiply_transposed(get_noise("mixture", root.row_count, rank))
+        directions += get_noise("isotropic", dimension, rank) * exploration
         subspace.bases[key], subspace.transfers[key] = _compute_basis(
-            backend, covariance, noise, previous_bases.get(key)
+            backend, root, directions, previous_bases.get(key)
         )
 
     def observe_linear(name: str, inputs: Tensor, output_gradient: Tensor) -> None:
-        add_basis(layout.cores[name][0].input_basis, _estimate_covariance(backend, inputs))
+        add_basis(layout.cores[name][0].input_basis, _create_sample_root(backend, inputs))
         for core in layout.cores[name]:
-            add_basis(core.output_basis, _estimate_covariance(backend, output_gradient[:, core.rows]))
+            add_basis(core.output_basis, _create_sample_root(backend, output_gradient[:, core.rows]))
 
     def observe_gradient(name: str, gradient: Tensor) -> None:
         if name == "embedding":
             (core,) = layout.cores[name]
-            add_basis(core.input_basis, _estimate_covariance(backend, gradient))
-            add_basis(core.output_basis, _estimate_token_covariance(backend, tokens, len(gradient)))
+            add_basis(core.input_basis, _create_sample_root(backend, gradient))
+            add_basis(core.output_basis, _create_token_root(backend, tokens, len(gradient)))
 
     decoder.stream_gradients(decoder.upload_weights(weights), tokens, observe_gradient, observe_linear=observe_linear)
     return subspace
 
 
-def transfer_coefficients(backend: Backend, layout: CoreLayout, subspace: Subspace, vector: FloatArray) -> FloatArray:
-    """Return the coefficients in `subspace` that best approximate the previous epoch's coefficients `vector`."""
+def transfer_coefficients(
+    backend: Backend, layout: CoreLayout, transfers: Mapping[str, FloatArray], vector: FloatArray
+) -> FloatArray:
+    """Return the coefficients that best approximate the previous epoch's coefficients `vector`."""
     result = np.zeros_like(vector)
     for cores in layout.cores.values():
         for core in cores:
-            left, right = (
-                backend.upload_array(subspace.transfers[key]) for key in (core.output_basis, core.input_basis)
-            )
+            left, right = (backend.upload_array(transfers[key]) for key in (core.output_basis, core.input_basis))
             product = _multiply_chain(backend, left, backend.upload_array(core.select_coefficients(vector)), right.T)
             core.select_coefficients(result)[:] = backend.download_array(product)
     return result

@@ -6,7 +6,9 @@ follows each of them can express the same change.
 """
 
 import bisect
+import itertools
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,9 +19,10 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.slice_codec import BLOCK_SIZE, OVERHEAD_BYTES
 
 REFERENCE_WIDTH = 128  # The width at which the constants were tuned; see journal/learning-tuning.md.
-SKETCH_BITS_PER_COEFFICIENT = 1.6
-DELTA_BITS_PER_COEFFICIENT = 1.9
+SKETCH_BITS_PER_COEFFICIENT = 1.1
+DELTA_BITS_PER_COEFFICIENT = 1.1
 MIN_SLICE_BYTES = 16
+REFERENCE_DENSITY = 0.06
 
 
 class WeightRole(NamedTuple):
@@ -32,12 +35,12 @@ class WeightRole(NamedTuple):
 
 
 WEIGHT_ROLES = {
-    "embedding": WeightRole(1, 1.0, 1.1, 5.0, 1.0, 0),
-    "query_key_value": WeightRole(3, 1.0, 1.8, 1.0, 0.05, 1),
-    "attention_output": WeightRole(1, 1.0, 1.8, 1.0, 0.02, 1),
-    "gate_up": WeightRole(2, 1.0, 5.0, 1.0, 0.05, 1),
-    "down": WeightRole(1, 1.0, 0.6, 0.6, 0.02, 1),
-    "head": WeightRole(1, 1.0, 2.0, 1.0, 0.02, 2),
+    "embedding": WeightRole(1, 2.0, 1.0, 5.0, 1.0, 0),
+    "query_key_value": WeightRole(3, 1.7, 1.3, 0.6, 0.05, 1),
+    "attention_output": WeightRole(1, 1.8, 1.3, 0.5, 0.02, 1),
+    "gate_up": WeightRole(2, 0.8, 3.0, 1.0, 0.05, 1),
+    "down": WeightRole(1, 1.1, 0.45, 0.6, 0.02, 1),
+    "head": WeightRole(1, 5.0, 1.5, 0.5, 0.02, 2),
 }
 
 
@@ -65,17 +68,18 @@ def _allocate_cores(model: ModelConfig, density: float) -> tuple[dict[str, list[
     """Return the cores of each weight and their total size."""
     cores: dict[str, list[Core]] = {}
     offset = 0
-    for name, shape in model.weight_shapes.items():
-        if len(shape) == 1:
-            continue
+    shapes = {name: shape for name, shape in model.weight_shapes.items() if len(shape) == 2}
+    for name in sorted(shapes, key=lambda name: name.rpartition(".")[2]):  # Cores of one shape are adjacent.
         role = get_weight_role(model, name)
-        row_count, column_count = shape[0] // role.block_count, shape[1]
+        row_count, column_count = shapes[name][0] // role.block_count, shapes[name][1]
         size = density * role.density * row_count * column_count
         input_rank = max(1, min(column_count, round(max(math.sqrt(size / role.aspect_ratio), size / row_count))))
         output_rank = max(1, min(row_count, round(size / input_rank)))
+        # Larger cores take smaller steps, so that the norm of the weight change does not grow with the byte limits.
+        scale = role.scale * math.sqrt(REFERENCE_DENSITY / min(max(density, REFERENCE_DENSITY / 2), 1))
         for index in range(role.block_count):
             rows = slice(index * row_count, (index + 1) * row_count)
-            core = Core(rows, f"{name}/output{index}", f"{name}/input", (output_rank, input_rank), offset, role.scale)
+            core = Core(rows, f"{name}/output{index}", f"{name}/input", (output_rank, input_rank), offset, scale)
             cores.setdefault(name, []).append(core)
             offset += output_rank * input_rank
     return cores, offset
@@ -108,6 +112,12 @@ class CoreLayout:
             for core in self.cores.get(name, ()):
                 self.basis_shapes[core.input_basis] = (shape[1], core.shape[1])
                 self.basis_shapes[core.output_basis] = (core.rows.stop - core.rows.start, core.shape[0])
+
+    def select_stacks(self, vector: Tensor) -> Iterator[Tensor]:
+        """Yield views [core, output rank, input rank] that cover the coefficient vector, without its padding."""
+        for shape, group in itertools.groupby(itertools.chain(*self.cores.values()), lambda core: core.shape):
+            cores = list(group)
+            yield vector[cores[0].offset : cores[-1].offset + math.prod(shape)].reshape(-1, *shape)
 
     def split_vector(self, vector: FloatArray) -> list[FloatArray]:
         return list(np.ascontiguousarray(vector.reshape(-1, self.group_count).T))

@@ -1,9 +1,9 @@
 """Training in a shared subspace, sketching, merging and the outer step. See docs/learning.md."""
 
+import contextlib
 import hashlib
-import math
 import threading
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,19 +12,21 @@ from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray
 from loom_mesh.learning.averaging import compute_robust_average
 from loom_mesh.learning.basis import Basis, Subspace, compute_subspace, transfer_coefficients
 from loom_mesh.learning.checkpoint import CheckpointCodec, SketchCheckpoint
-from loom_mesh.learning.core_layout import CoreLayout, get_weight_role
+from loom_mesh.learning.core_layout import CoreLayout
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
+from loom_mesh.learning.initialization import create_initial_weights
 from loom_mesh.learning.interface import SketchLayout, Task, TaskCancelledError, Update, WeightedSlice
 from loom_mesh.learning.local_training import add_core, train_cores
 from loom_mesh.learning.matrix_functions import PRECISE_BITS
-from loom_mesh.learning.model import INITIAL_WEIGHT_BOUND, Decoder, initialize_weights
+from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.slice_codec import MalformedSliceError, QuantizedSlice, decode_slice, encode_slice
 from loom_mesh.learning.training_config import TrainingConfig
 
 CALIBRATION_TOKENS_PER_WIDTH = 8
 MAX_CALIBRATION_TOKEN_COUNT = 4096
-OVERLAP_CORRECTION = 0.4  # Share of the previous step that a delta trained without it is assumed to repeat.
+OVERLAP_CORRECTION = 0.3  # Share of the previous step that a delta trained without it is assumed to repeat.
+QUANTIZER_GAIN = 1.0
 MAX_COEFFICIENT = 16.0  # Far above honest values. It keeps the recursions of the residual and the overlap bounded.
 
 
@@ -41,7 +43,7 @@ class SketchResidual(NamedTuple):
     epoch: int
     error: FloatArray  # Assumes that all of `sketches` will be merged.
     sketches: dict[int, tuple[bytes, ...]]  # By epoch: those whose blocks the group has not seen.
-    subspace: Subspace | None  # That of `epoch`, if a sketch of the epoch before is among `sketches`.
+    transfers: Mapping[str, FloatArray]  # Those of `epoch` if `sketches` includes the epoch before it, else empty.
 
 
 def _hash_vector(vector: FloatArray) -> bytes:
@@ -58,17 +60,19 @@ class SketchLearner:
         backend: Backend,
         *,
         recompute_activations: bool = False,  # See `Decoder`.
+        load_initial_weights: Callable[[], dict[str, FloatArray]] | None = None,  # By default they are random.
     ) -> None:
         self.model, self.training, self.layout, self.dataset, self.backend = model, training, layout, dataset, backend
         self.core_layout = CoreLayout(model, layout)
         self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
         self._codec = CheckpointCodec(model, self.core_layout)
+        self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
         self._subspace_lock = threading.Lock()
+        # A device that needs recomputation has no memory for two copies of the model.
+        self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
 
     def create_initial_checkpoint(self) -> SketchCheckpoint:
-        weights = initialize_weights(self.model, self.training.seed)
-        for name in self.core_layout.cores:
-            weights[name] *= get_weight_role(self.model, name).initial_deviation * math.sqrt(3) / INITIAL_WEIGHT_BOUND
+        weights = self._load_initial_weights()
         bases = self._compute_subspace(weights, self.layout.pipeline_depth - 1, {}).bases
         return SketchCheckpoint(0, weights, bases, np.zeros(self.core_layout.vector_length, np.float32))
 
@@ -80,28 +84,29 @@ class SketchLearner:
         if task.epoch < 1 or base.epoch != max(0, task.epoch - self.layout.pipeline_depth):
             raise ValueError(f"{task.epoch=} does not train on {base.epoch=} at depth {self.layout.pipeline_depth}")
         bases, steps = self._get_bases(base, task.epoch), self._generate_steps(task)
-        coefficients = train_cores(self._decoder, self.core_layout, base.weights, bases, steps)
+        with self._memory_lock:
+            coefficients = train_cores(self._decoder, self.core_layout, base.weights, bases, steps)
         return Change(coefficients, _hash_vector(coefficients))
 
     def sketch_change(
         self, base: SketchCheckpoint, task: Task, change: Change, residual: SketchResidual | None
     ) -> Update:
         """Add the residual to `change` and encode the sum."""
-        total, sketches, subspace = change.coefficients, {}, None
+        total, sketches, transfers = change.coefficients, {}, {}
         if residual is not None and self.training.residual_decay:
             if residual.epoch != task.epoch - 1:
                 raise ValueError(f"{residual.epoch=} is not the epoch before {task.epoch=}")
             total = total + self._carry_residual(base, task, residual) * np.float32(self.training.residual_decay)
             sketches = {epoch: slices for epoch, slices in residual.sketches.items() if epoch > base.epoch}
-            subspace = self._get_next_subspace(base) if sketches else None
+            transfers = self._get_next_subspace(base).transfers if sketches else {}
         total = total.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
         byte_limit = self.layout.sketch_slice_bytes
         slices = tuple(encode_slice(values, byte_limit) for values in self.core_layout.split_vector(total))
         sketches[task.epoch] = slices
-        error = total - self._decode_vector(slices)
+        error = total * np.float32(QUANTIZER_GAIN) - self._decode_vector(slices)
         digests = [hashlib.sha256(payload).digest() for sketch in sketches.values() for payload in sketch]
         residual_hash = hashlib.sha256(b"".join([_hash_vector(error), *digests])).digest()
-        return Update(change.hash, slices, SketchResidual(task.epoch, error, sketches, subspace), residual_hash)
+        return Update(change.hash, slices, SketchResidual(task.epoch, error, sketches, transfers), residual_hash)
 
     def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
         inputs = [item for item in inputs if item.weight > 0]
@@ -120,7 +125,7 @@ class SketchLearner:
         # An average of fewer groups is noisier, so it takes a shorter step.
         shares = [min(max(item.weight, 0), group_count) / group_count if item else 0.0 for item in slices]
         delta = self._decode_vector([item.payload if item else b"" for item in slices]).reshape(-1, group_count)
-        rates = (np.sqrt(shares) * self.training.outer_learning_rate * delta.any(0)).astype(np.float32)
+        rates = (np.sqrt(shares) * self.training.get_outer_learning_rate(epoch) * delta.any(0)).astype(np.float32)
         step = ((delta - parent.overlap.reshape(delta.shape) * np.float32(OVERLAP_CORRECTION)) * rates).ravel()
         step = step.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
 
@@ -136,7 +141,7 @@ class SketchLearner:
 
         subspace, overlap = self._get_next_subspace(parent), parent.overlap
         if self.layout.pipeline_depth == 2:
-            overlap = transfer_coefficients(backend, self.core_layout, subspace, step) + np.float32(0)
+            overlap = transfer_coefficients(backend, self.core_layout, subspace.transfers, step) + np.float32(0)
         return SketchCheckpoint(epoch, weights, subspace.bases, overlap)
 
     def serialize_checkpoint(self, checkpoint: SketchCheckpoint) -> Iterator[bytes | memoryview]:
@@ -171,7 +176,10 @@ class SketchLearner:
         seed, length = b"calibration/%d/%d" % (self.training.seed, epoch), self.model.sequence_length
         token_count = min(CALIBRATION_TOKENS_PER_WIDTH * self.model.width, MAX_CALIBRATION_TOKEN_COUNT)
         tokens = self.dataset.sample_batch(seed, -(-token_count // length), length)
-        return compute_subspace(self._decoder, self.core_layout, weights, tokens, seed, previous_bases)
+        with self._memory_lock:
+            return compute_subspace(
+                self._decoder, self.core_layout, weights, tokens, self.training.seed, epoch, previous_bases
+            )
 
     def _get_next_subspace(self, checkpoint: SketchCheckpoint) -> Subspace:
         """Return the subspace of the tasks on `checkpoint`. A node that trains has it cached when the delta arrives."""
@@ -194,10 +202,10 @@ class SketchLearner:
         if base.epoch in residual.sketches and not all(task.merged_slices):
             outcomes = zip(residual.sketches[base.epoch], task.merged_slices, strict=True)
             lost = self._decode_vector([b"" if is_merged else payload for payload, is_merged in outcomes])
-            if residual.subspace is not None:
-                lost = transfer_coefficients(self.backend, self.core_layout, residual.subspace, lost)
+            if residual.transfers:
+                lost = transfer_coefficients(self.backend, self.core_layout, residual.transfers, lost)
             error = error + lost
-        return transfer_coefficients(self.backend, self.core_layout, self._get_next_subspace(base), error)
+        return transfer_coefficients(self.backend, self.core_layout, self._get_next_subspace(base).transfers, error)
 
     def _decode_slice(self, payload: bytes) -> QuantizedSlice:
         try:

@@ -7,10 +7,10 @@ from loom_mesh.exact.formulas import OPERAND_BITS
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.learning.basis import Basis
 from loom_mesh.learning.core_layout import Core, CoreLayout
-from loom_mesh.learning.matrix_functions import orthogonalize_matrix
+from loom_mesh.learning.matrix_functions import orthogonalize_matrices
 from loom_mesh.learning.model import Decoder
 
-MOMENTUM = 0.6
+MOMENTUM = 0.5
 NEWTON_SCHULZ_COUNT = 4
 
 
@@ -33,7 +33,7 @@ def train_cores(
     """Return the coefficient vector after `steps`, each a batch and the RMS of its change to the coefficients."""
     backend, weights = decoder.backend, decoder.upload_weights(base_weights)
     matrices = {key: basis.upload_matrix(backend) for key, basis in bases.items()}
-    coefficients, momentum = (backend.create_zeros((layout.vector_length,)) for _ in range(2))
+    coefficients, momentum, change = (backend.create_zeros((layout.vector_length,)) for _ in range(3))
 
     def accumulate_gradient(name: str, gradient: Tensor) -> None:
         if cores := layout.cores.get(name):
@@ -45,11 +45,11 @@ def train_cores(
     for tokens, learning_rate in steps:
         momentum *= MOMENTUM
         decoder.stream_gradients(weights, tokens, accumulate_gradient)
+        for source, target in zip(layout.select_stacks(momentum), layout.select_stacks(change), strict=True):
+            direction = orthogonalize_matrices(backend, source, NEWTON_SCHULZ_COUNT, 0, OPERAND_BITS)
+            target[:] = direction * (-learning_rate * math.sqrt(max(source.shape[1:])))
+        coefficients += change
         for name, cores in layout.cores.items():
             for core in cores:
-                core_momentum, total = core.select_coefficients(momentum), core.select_coefficients(coefficients)
-                change = orthogonalize_matrix(backend, core_momentum, NEWTON_SCHULZ_COUNT, 0, OPERAND_BITS)
-                change *= -learning_rate * math.sqrt(max(core.shape))
-                total += change
-                add_core(backend, weights[name], core, change, matrices, OPERAND_BITS)
+                add_core(backend, weights[name], core, core.select_coefficients(change), matrices, OPERAND_BITS)
     return backend.download_array(coefficients)

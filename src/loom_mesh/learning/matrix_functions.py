@@ -6,33 +6,36 @@ Muon optimizer) multiply small values by 3.4 and leave the others between 0.68 a
 
 import math
 
-from loom_mesh.exact.interface import Backend, Tensor
+import numpy as np
+
+from loom_mesh.exact.interface import Backend, FloatArray, Tensor
 from loom_mesh.exact.reductions import sum_axis
 
 PRECISE_BITS = 15
-_ROOT_BITS = 20  # Products are exact up to a rank of 2**15.
+_ROOT_BITS = 15  # Products are exact up to a rank of 2**15.
 _GROWTH = (3.4445, -4.775, 2.0315)
 _FINAL = (1.875, -1.25, 0.375)
-_RIDGE = 1e-4  # Relative to the Frobenius norm. It exceeds the rounding errors, so no eigenvalue is negative.
+_RIDGE = 3e-4  # Relative to the Frobenius norm. It exceeds the rounding errors, so no eigenvalue is negative.
 _MIN_NORM = 1e-15
 
 
-def compute_norm(backend: Backend, matrix: Tensor) -> float:
-    """Return the Frobenius norm, or a small positive number if it is zero."""
-    row_sums = backend.multiply_matrices(matrix * matrix, backend.create_zeros((matrix.shape[1], 1)) + 1.0, 22)
-    return max(_MIN_NORM, math.sqrt(sum_axis(backend.download_array(row_sums), 0).item()))
+def compute_norms(backend: Backend, matrices: Tensor) -> FloatArray:
+    """Return the Frobenius norms [..., 1, 1] of a matrix or a stack, with a small positive number in place of zero."""
+    ones = backend.create_zeros((*matrices.shape[:-2], matrices.shape[-1], 1)) + 1.0
+    row_sums = backend.multiply_matrices(matrices * matrices, ones, PRECISE_BITS)
+    return np.sqrt(sum_axis(backend.download_array(row_sums), -2)).clip(_MIN_NORM)
 
 
-def orthogonalize_matrix(backend: Backend, matrix: Tensor, growth_count: int, final_count: int, bits: int) -> Tensor:
-    """Return `matrix` with each singular value above about `3.4**-growth_count` of its norm moved close to 1."""
-    if matrix.shape[0] < matrix.shape[1]:
-        return orthogonalize_matrix(backend, matrix.T, growth_count, final_count, bits).T
-    matrix = matrix * (1 / compute_norm(backend, matrix))
+def orthogonalize_matrices(backend: Backend, values: Tensor, growth_count: int, final_count: int, bits: int) -> Tensor:
+    """Move the singular values of a matrix or a stack close to 1, if above about `3.4**-growth_count` of the norm."""
+    if values.shape[-2] < values.shape[-1]:
+        return orthogonalize_matrices(backend, values.mT, growth_count, final_count, bits).mT
+    values = values * backend.upload_array(1 / compute_norms(backend, values))
     for linear, cubic, quintic in [_GROWTH] * growth_count + [_FINAL] * final_count:
-        gram = backend.multiply_matrices(matrix.T, matrix, bits, bits)
+        gram = backend.multiply_matrices(values.mT, values, bits, bits)
         polynomial = backend.multiply_matrices(gram, gram, bits, bits) * quintic + gram * cubic
-        matrix = backend.multiply_matrices(matrix, polynomial, bits, bits) + matrix * linear
-    return matrix
+        values = backend.multiply_matrices(values, polynomial, bits, bits) + values * linear
+    return values
 
 
 def compute_inverse_root(backend: Backend, matrix: Tensor, growth_count: int) -> Tensor:
@@ -41,7 +44,7 @@ def compute_inverse_root(backend: Backend, matrix: Tensor, growth_count: int) ->
     def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
         return backend.multiply_matrices(left, right, _ROOT_BITS, _ROOT_BITS)
 
-    norm = compute_norm(backend, matrix)
+    norm = compute_norms(backend, matrix).item()
     identity = backend.create_zeros(tuple(matrix.shape))
     identity.reshape(-1)[:: len(matrix) + 1] = 1.0
     remainder, root = matrix * (1 / norm) + identity * _RIDGE, identity * (1 / math.sqrt(norm))

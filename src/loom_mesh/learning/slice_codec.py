@@ -16,8 +16,10 @@ import constriction
 import numpy as np
 from numpy.typing import NDArray
 
+from loom_mesh.learning.ans_decoder import PROBABILITY_BITS, AnsDecoder, DecodingTable, build_decoding_table
+
 FORMAT_VERSION = 1
-BLOCK_SIZE = 64
+BLOCK_SIZE = 128
 MAX_LEVEL = 127
 OVERHEAD_BYTES = 8  # Typical cost of the header and the final ANS state.
 _HEADER = struct.Struct("<BH")
@@ -26,7 +28,7 @@ _MIN_STEP_EXPONENT = -40
 _STEP_COUNT = 44 * _STEPS_PER_OCTAVE  # Steps are below 16, which bounds every decoded value.
 _CLASS_COUNT = 16  # Class 0 is a block of zeros, whose levels are not coded.
 # Rounding magnitudes down slightly saves bits and puts each level near the centroid of its interval.
-_ROUNDING_OFFSET = np.float32(0.42)
+_ROUNDING_OFFSET = 0.33
 _MAX_SEARCH_BLOCK_COUNT = 4096
 _SEARCH_RUN_LENGTH = 16
 
@@ -44,18 +46,24 @@ class QuantizedSlice(NamedTuple):
         return self.levels.astype(np.float32) * np.float32(self.step)
 
 
+class _Categorical(NamedTuple):
+    encoding_model: Any
+    decoding_table: DecodingTable
+
+
 class _EntropyModels(NamedTuple):
-    class_difference: Any
-    levels_by_class: dict[int, Any]
+    class_difference: _Categorical
+    levels_by_class: dict[int, _Categorical]
     class_thresholds: NDArray[np.int64]  # Least sum of a block's magnitudes for each class from 1.
 
 
-def _create_categorical(weights: Sequence[int]) -> Any:
+def _create_categorical(weights: Sequence[int]) -> _Categorical:
     # constriction adds 1 to each weight; a total of 2**24 - len(weights) makes its rescaling the identity.
-    total, weight_sum = 2**24 - len(weights), sum(weights)
+    total, weight_sum = 2**PROBABILITY_BITS - len(weights), sum(weights)
     scaled = [weight * total // weight_sum for weight in weights]
     scaled[len(scaled) // 2] += total - sum(scaled)
-    return constriction.stream.model.Categorical(np.array(scaled, np.float64), perfect=False)
+    model = constriction.stream.model.Categorical(np.array(scaled, np.float64), perfect=False)
+    return _Categorical(model, build_decoding_table([weight + 1 for weight in scaled]))
 
 
 @functools.cache
@@ -92,8 +100,9 @@ def _encode_blocks(blocks: NDArray[np.float32], step_index: int) -> bytes:
     coder = constriction.stream.stack.AnsCoder()
     for scale_class in np.unique(classes[classes > 0])[::-1]:
         symbols = np.add(levels[classes == scale_class].ravel(), MAX_LEVEL, dtype=np.int32)
-        coder.encode_reverse(symbols, models.levels_by_class[scale_class])
-    coder.encode_reverse((np.diff(classes, prepend=0) + _CLASS_COUNT - 1).astype(np.int32), models.class_difference)
+        coder.encode_reverse(symbols, models.levels_by_class[scale_class].encoding_model)
+    differences = (np.diff(classes, prepend=0) + _CLASS_COUNT - 1).astype(np.int32)
+    coder.encode_reverse(differences, models.class_difference.encoding_model)
     return _HEADER.pack(FORMAT_VERSION, step_index) + bytes(coder.get_compressed().astype("<u4").tobytes())
 
 
@@ -129,17 +138,19 @@ def decode_slice(payload: bytes, coefficient_count: int) -> QuantizedSlice:
     if version != FORMAT_VERSION or step_index >= _STEP_COUNT:
         raise MalformedSliceError(f"slice header has unsupported {version=} or {step_index=}")
     try:
-        coder = constriction.stream.stack.AnsCoder(np.frombuffer(payload, "<u4", offset=_HEADER.size).astype(np.uint32))
+        coder = AnsDecoder(np.frombuffer(payload, "<u4", offset=_HEADER.size).astype(np.uint32))
     except ValueError as error:
         raise MalformedSliceError(f"slice is not an ANS stream: {error}") from error
     models = _get_entropy_models()
-    classes = np.cumsum(coder.decode(models.class_difference, len(levels)) - (_CLASS_COUNT - 1))
+    differences = coder.decode_symbols(models.class_difference.decoding_table, len(levels)).astype(np.int64)
+    classes = np.cumsum(differences - (_CLASS_COUNT - 1))
     if classes.min() < 0 or classes.max() >= _CLASS_COUNT:
         raise MalformedSliceError(f"slice has scale classes outside 0..{_CLASS_COUNT - 1}")
     for scale_class in np.unique(classes[classes > 0]):
         block_indices = np.flatnonzero(classes == scale_class)
-        symbols = coder.decode(models.levels_by_class[scale_class], len(block_indices) * BLOCK_SIZE)
-        levels[block_indices] = (symbols - MAX_LEVEL).reshape(-1, BLOCK_SIZE)
+        table = models.levels_by_class[scale_class].decoding_table
+        symbols = coder.decode_symbols(table, len(block_indices) * BLOCK_SIZE)
+        levels[block_indices] = (symbols - MAX_LEVEL).view(np.int8).reshape(-1, BLOCK_SIZE)
     if not coder.is_empty():
         raise MalformedSliceError(f"slice has data beyond {coefficient_count=}")
     return QuantizedSlice(levels.ravel(), _get_step(step_index))

@@ -1,0 +1,112 @@
+"""Print the validation losses of one run of the learner. Arguments are `name=value` terms.
+
+A name is a key of `DEFAULTS`, a field of `TrainingConfig`, a constant of a learning module such as `DAMPING`, or
+`role.field` for an entry of `WEIGHT_ROLES`. Example: `measure.py data=synthetic epochs=64 residual_decay=0`.
+"""
+
+import multiprocessing
+import os
+import sys
+import time
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+from driver import run_epochs
+from forgery import AVERAGES, forge_sketches
+
+from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning import learner as learner_module
+from loom_mesh.learning.core_layout import WEIGHT_ROLES
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.interface import SketchLayout
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.learning.training_config import TrainingConfig
+
+DEFAULTS = {
+    "data": "code",  # "synthetic", or "code" for the source files under $CORPUS_DIRECTORY.
+    "data_seed": 1,
+    "model": "1m",
+    "groups": 4,
+    "depth": 2,
+    "sketch_bytes": 11000,  # Of all slices together.
+    "delta_bytes": 13000,
+    "epochs": 32,
+    "evaluations": 4,
+    "era": 32,
+    "loss_rate": 0.0,  # Probability that a slice of a sketch is lost.
+    "empty_rate": 0.0,  # Probability that a whole delta is empty.
+    "attack": "",  # See forgery.py.
+    "average": "centered_clipping",
+    "processes": 4,
+}
+_forked_function = None
+
+
+def call_forked_function(argument):
+    return _forked_function(argument)
+
+
+def apply_overrides(terms):
+    config, training = SimpleNamespace(**DEFAULTS), TrainingConfig()
+    modules = [module for name, module in sys.modules.items() if name.startswith("loom_mesh.learning.")]
+    for name, text in (term.split("=") for term in terms):
+        role, _, field = name.partition(".")
+        if field:
+            WEIGHT_ROLES[role] = WEIGHT_ROLES[role]._replace(**{field: type(getattr(WEIGHT_ROLES[role], field))(text)})
+        elif hasattr(training, name):
+            training = msgspec.structs.replace(training, **{name: type(getattr(training, name))(text)})
+        elif owners := [owner for owner in (config, *modules) if hasattr(owner, name)]:
+            for owner in owners:
+                setattr(owner, name, type(getattr(owner, name))(text))
+        else:
+            raise SystemExit(f"unknown setting {name!r}")
+    return config, training
+
+
+def main():
+    start_time = time.monotonic()
+    config, training = apply_overrides(sys.argv[1:])
+    model, groups, generator = MODEL_PRESETS[config.model], config.groups, np.random.default_rng(training.seed)
+    data = DataConfig(seed=config.data_seed)
+    if config.data == "code":
+        data = DataConfig(source="directory", location=os.environ["CORPUS_DIRECTORY"])
+    layout = SketchLayout(groups, config.depth, config.sketch_bytes // groups, config.delta_bytes // groups)
+    dataset = open_dataset(data, model.vocabulary_size)
+    learner = learner_module.SketchLearner(model, training, layout, dataset, select_backend("cpu"))
+    learner_module.compute_robust_average = AVERAGES[config.average]
+    checkpoints = []
+
+    def transform_sketches(epoch, sketches):
+        if config.attack:
+            sketches = forge_sketches(learner, checkpoints[0] if checkpoints else None, epoch, sketches, config.attack)
+        loss_rate = 1 if generator.random() < config.empty_rate else config.loss_rate
+        return [[None if generator.random() < loss_rate else payload for payload in sketch] for sketch in sketches]
+
+    def map_groups(function, arguments):
+        global _forked_function
+        _forked_function = function
+        if checkpoints:
+            learner._get_next_subspace(checkpoints[0])  # The workers inherit the cached bases.
+        with multiprocessing.get_context("fork").Pool(min(groups, config.processes)) as pool:
+            return pool.map(call_forked_function, arguments)
+
+    losses = []
+    for epoch, checkpoint in run_epochs(
+        learner,
+        layout,
+        config.epochs,
+        seed=training.seed,
+        era_epoch_count=config.era,
+        transform_sketches=transform_sketches,
+        map_groups=map_groups if config.processes > 1 else map,
+    ):
+        checkpoints = [*checkpoints, checkpoint][-config.depth :]
+        if epoch % (config.epochs // config.evaluations) == 0:
+            losses.append(round(learner.compute_validation_loss(checkpoint.weights), 3))
+    print(*sys.argv[1:], losses, f"{time.monotonic() - start_time:.0f}s")
+
+
+if __name__ == "__main__":
+    main()
