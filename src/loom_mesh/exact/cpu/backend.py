@@ -82,7 +82,7 @@ class CpuBackend(NumpyBackend):
         token_count, (output_width, input_width) = len(inputs), weight.shape
         if _has_remainder(token_count, output_width, input_width):
             return super().apply_linear(inputs, weight, residual, gradient_bits)
-        # The backward operands are made while their sources are in the cache, and are a quarter of their size.
+        # The backward operands are made while their sources are in the cache, and are smaller than them.
         left, saved_inputs = _quantize_array(inputs, LEFT), _quantize_array(inputs, RIGHT)
         right, saved_weight = _quantize_array(weight.T, RIGHT), _quantize_array(weight, RIGHT)
 

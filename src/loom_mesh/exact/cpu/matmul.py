@@ -16,7 +16,7 @@ from loom_mesh.exact.cpu.simd import (
     store_vector,
     view_as_integers,
 )
-from loom_mesh.exact.cpu.words import INSTRUCTION_SET, add_dot_products
+from loom_mesh.exact.cpu.words import CODE_BYTES, INSTRUCTION_SET, add_dot_products
 
 _TILE_ROW_COUNT, _TILE_VECTOR_COUNT = INSTRUCTION_SET.tile_row_count, INSTRUCTION_SET.tile_vector_count
 _TILE_SIZE = _TILE_ROW_COUNT * _TILE_VECTOR_COUNT
@@ -67,7 +67,7 @@ def multiply_operands(
     """
     prevent_inlining()
     tile = allocate_tile(np.float32)
-    block_width = (_RIGHT_BLOCK_BYTES // (length * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
+    block_width = (_RIGHT_BLOCK_BYTES // (length * CODE_BYTES * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
     for start in range(0, product.column_count, block_width):
         for row in range(0, product.row_count, _TILE_ROW_COUNT):
             for column in range(start, min(start + block_width, product.column_count), _TILE_VECTOR_COUNT * LANE_COUNT):

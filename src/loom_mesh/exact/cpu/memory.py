@@ -16,7 +16,7 @@ from loom_mesh.exact.interface import FloatArray, Tensor
 
 _CACHE_LINE_BYTES = 64
 EMPTY_MATRIX: FloatArray = np.empty((0, 0), np.float32)  # Stands for an absent argument of a kernel.
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From glibc's malloc.h.
 
 
 def configure_allocator() -> None:
@@ -28,6 +28,7 @@ def configure_allocator() -> None:
         library = ctypes.CDLL(None)
         library.mallopt(_M_TRIM_THRESHOLD, 2**28)
         library.mallopt(_M_MMAP_THRESHOLD, 2**25)
+        library.mallopt(_M_ARENA_MAX, 1)  # Otherwise each thread retains its own freed memory.
 
 
 @define_intrinsic

@@ -28,12 +28,19 @@ from loom_mesh.exact.cpu.simd import (
     view_as_floats,
     view_as_integers,
 )
-from loom_mesh.exact.cpu.words import CODES_PER_WORD, INSTRUCTION_SET, add_dot_products, transpose_codes
+from loom_mesh.exact.cpu.words import (
+    CODE_BYTES,
+    CODES_PER_WORD,
+    INSTRUCTION_SET,
+    add_dot_products,
+    encode_words,
+    transpose_codes,
+)
 from loom_mesh.exact.formulas import OPERAND_BITS, ROUNDING_OFFSET, SUM_BITS, compute_step, select_maximum
 from loom_mesh.exact.interface import Tensor
 
 STEPS_OFFSET, CORRECTIONS_OFFSET, CODES_OFFSET = 0, LANE_COUNT, 2 * LANE_COUNT
-ELEMENTS_PER_CODE = LANE_COUNT // CODES_PER_WORD  # Panel elements per position along the reduction axis.
+ELEMENTS_PER_CODE = LANE_COUNT * CODE_BYTES // CODES_PER_WORD  # Panel elements per position along the reduction axis.
 BY_ROW, BY_COLUMN = True, False
 LEFT, RIGHT = True, False
 _HAS_UNSIGNED_RIGHT = INSTRUCTION_SET.has_unsigned_right
@@ -67,9 +74,11 @@ def _store_codes(codes: Pointer, panel: Pointer, position: int, by_row: bool, is
         vectors = transpose_codes(vectors)
     corrections = view_as_integers(load_vector(panel, CORRECTIONS_OFFSET)) if position else fill_vector(0)
     bias, tile_corrections = _BIAS_WORD if _HAS_UNSIGNED_RIGHT and not is_left else 0, fill_vector(0)
+    offset = CODES_OFFSET + position * ELEMENTS_PER_CODE
     for index in range(len(vectors)):
-        offset = CODES_OFFSET + position * ELEMENTS_PER_CODE + index * LANE_COUNT
-        store_vector(panel, offset, view_as_floats(vectors[index] ^ bias))
+        encoded = encode_words(vectors[index] ^ bias)
+        for part in range(CODE_BYTES):
+            store_vector(panel, offset + (index * CODE_BYTES + part) * LANE_COUNT, view_as_floats(encoded[part]))
         if _HAS_UNSIGNED_RIGHT:
             tile_corrections = add_dot_products(tile_corrections, vectors[index], fill_vector(_BIAS_WORD))
     store_vector(panel, CORRECTIONS_OFFSET, view_as_floats(corrections + tile_corrections))

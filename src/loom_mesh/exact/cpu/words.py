@@ -1,12 +1,16 @@
-"""Instructions on words: int32 lanes that each hold four int8 codes. This is the only processor-specific module."""
+"""Instructions on words: int32 lanes that each hold four int8 codes. This is the only processor-specific module.
+
+On processors without an int8 dot product, operands are widened to two int16 codes per word.
+"""
 
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from llvmlite import ir
+from numba import types
 
 from loom_mesh.exact.cpu.compiler import TARGET_FEATURES
-from loom_mesh.exact.cpu.simd import INTEGER_VECTOR, LANE_COUNT, define_intrinsic, emit_call, emit_shuffle
+from loom_mesh.exact.cpu.simd import INT32, INTEGER_VECTOR, LANE_COUNT, define_intrinsic, emit_call, emit_shuffle
 
 CODES_PER_WORD = 4
 
@@ -20,12 +24,8 @@ def _emit_vnni(builder: Any, totals: Any, left: Any, right: Any) -> Any:
 
 
 def _emit_avx2(builder: Any, totals: Any, left: Any, right: Any) -> Any:
-    # vpmaddubsw saturates at 32,767. Moving the sign of `left` to `right` bounds a pair by 2 * 128 * 127 = 32,512.
-    left, right = _emit_view(builder, left, 8), _emit_view(builder, right, 8)
-    magnitudes = emit_call(builder, "llvm.abs.v32i8", left.type, [left, ir.IntType(1)(0)])
-    signed = emit_call(builder, "llvm.x86.avx2.psign.b", left.type, [right, left])
-    pairs = emit_call(builder, "llvm.x86.avx2.pmadd.ub.sw", ir.VectorType(ir.IntType(16), 16), [magnitudes, signed])
-    return builder.add(totals, emit_call(builder, "llvm.x86.avx2.pmadd.wd", totals.type, [pairs, pairs.type([1] * 16)]))
+    operands = [_emit_view(builder, left, 16), _emit_view(builder, right, 16)]
+    return builder.add(totals, emit_call(builder, "llvm.x86.avx2.pmadd.wd", totals.type, operands))
 
 
 def _emit_neon(builder: Any, totals: Any, left: Any, right: Any) -> Any:
@@ -34,14 +34,12 @@ def _emit_neon(builder: Any, totals: Any, left: Any, right: Any) -> Any:
 
 
 def _emit_portable(builder: Any, totals: Any, left: Any, right: Any) -> Any:
-    def split_lanes(values: Any) -> tuple[Any, Any]:
-        """Return the sign-extended low and high half of each lane."""
-        shift = values.type([values.type.element.width // 2] * values.type.count)
-        return builder.ashr(builder.shl(values, shift), shift), builder.ashr(values, shift)
-
-    products = map(builder.mul, split_lanes(_emit_view(builder, left, 16)), split_lanes(_emit_view(builder, right, 16)))
-    pairs = builder.bitcast(builder.add(*products), totals.type)
-    return builder.add(totals, builder.add(*split_lanes(pairs)))
+    count = 2 * totals.type.count
+    products = builder.mul(
+        *(builder.sext(_emit_view(builder, words, 16), ir.VectorType(INT32, count)) for words in (left, right))
+    )
+    even, odd = (emit_shuffle(builder, products, products, range(start, count, 2)) for start in range(2))
+    return builder.add(totals, builder.add(even, odd))
 
 
 class InstructionSet(NamedTuple):
@@ -52,23 +50,25 @@ class InstructionSet(NamedTuple):
     tile_row_count: int
     tile_vector_count: int
     has_unsigned_right: bool = False  # The right operand must be stored as code + 128.
+    has_wide_codes: bool = False
 
 
 _ACCELERATED_SETS = (
     InstructionSet("avx512vnni", _emit_vnni, 16, 8, 2, has_unsigned_right=True),
     InstructionSet("avxvnni", _emit_vnni, 8, 4, 1, has_unsigned_right=True),
-    InstructionSet("avx2", _emit_avx2, 8, 4, 1),
+    InstructionSet("avx2", _emit_avx2, 8, 4, 1, has_wide_codes=True),
     InstructionSet("dotprod", _emit_neon, 4, 4, 1),
 )
 INSTRUCTION_SET = next(
     (candidate for candidate in _ACCELERATED_SETS if candidate.name in TARGET_FEATURES),
-    InstructionSet("portable", _emit_portable, 4, 2, 1),
+    InstructionSet("portable", _emit_portable, 4, 2, 1, has_wide_codes=True),
 )
+CODE_BYTES = 2 if INSTRUCTION_SET.has_wide_codes else 1
 
 
 @define_intrinsic
 def add_dot_products(typing_context: Any, totals: Any, left: Any, right: Any) -> Any:
-    """Add to each lane of `totals` the dot product of that word of `left` and `right`. No right code is -128."""
+    """Add to each lane of `totals` the dot product of that word of `left` and `right`."""
 
     def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         count = arguments[0].type.count
@@ -83,6 +83,23 @@ def add_dot_products(typing_context: Any, totals: Any, left: Any, right: Any) ->
         return emit_shuffle(builder, low, high, range(count))
 
     return INTEGER_VECTOR(INTEGER_VECTOR, INTEGER_VECTOR, INTEGER_VECTOR), emit_code
+
+
+@define_intrinsic
+def encode_words(typing_context: Any, words: Any) -> Any:
+    """Return the tuple of vectors in which `add_dot_products` expects the codes of `words`."""
+
+    def emit_code(context: Any, builder: Any, signature: Any, vectors: Any) -> Any:
+        if INSTRUCTION_SET.has_wide_codes:
+            pairs = _emit_view(builder, vectors[0], 16)
+            shift = pairs.type([8] * pairs.type.count)
+            vectors = [
+                builder.bitcast(builder.ashr(codes, shift), vectors[0].type)
+                for codes in (builder.shl(pairs, shift), pairs)
+            ]
+        return context.make_tuple(builder, signature.return_type, vectors)
+
+    return types.UniTuple(INTEGER_VECTOR, CODE_BYTES)(INTEGER_VECTOR), emit_code
 
 
 @define_intrinsic
