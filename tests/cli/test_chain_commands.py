@@ -1,11 +1,15 @@
 import contextlib
 import json
 import sqlite3
+from pathlib import Path
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.cli.files import read_json
+from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.disk import DATABASE_NAME
 
 
@@ -60,6 +64,29 @@ def test_requests_outside_the_chain_are_refused(run_loom, stored_chain):
     ]:
         result = run_loom(command, stored_chain.directory.path)
         assert (result.exit_status, expected in result.stderr) == (exit_status, True), result
+
+
+def test_successor_run_starts_from_the_exported_weights(run_loom, stored_chain):
+    weights_hash = run_loom(
+        "export --device numpy --output-directory data", stored_chain.directory.path
+    ).stdout.split()[-1]
+    Path("data/code.py").write_text("value = 1\n" * 10_000)
+    data_table = '[data]\nsource = "directory"\nlocation = "data"\n'
+    config = f'initial_weights_hash = "{weights_hash}"\n{Path("run.toml").read_text()}{data_table}'
+    run_loom("keygen --advertise 127.0.0.1:7470")
+    for old, new, expected in [
+        (weights_hash, "0" * 64, f"has SHA-256 {weights_hash}"),
+        ("hidden_width = 64", "hidden_width = 96", "has shape (64, 32); the run's model has (96, 32)"),
+        ("layer_count = 2", "layer_count = 1", "which the run's model lacks"),
+        (data_table, "", "requires a data.location"),
+    ]:
+        Path("run.toml").write_text(config.replace(old, new))
+        assert expected in run_loom("init run.toml default/member.json").stderr
+    Path("run.toml").write_text(config)
+    assert run_loom("init run.toml default/member.json").exit_status == 0
+    Path("data").rename("copy")
+    learner = create_learner(read_json(Path("genesis.json"), Genesis), "copy", "numpy")
+    np.testing.assert_equal(learner.create_initial_checkpoint().weights, stored_chain.tip.checkpoint.weights)
 
 
 def test_status_explains_a_stall_and_escapes_control_characters(run_loom, create_stored_chain, start_api):

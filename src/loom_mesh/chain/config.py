@@ -42,3 +42,11 @@ class RunConfig(Struct, frozen=True, forbid_unknown_fields=True):
     data: DataConfig = field(default_factory=DataConfig)
     training: TrainingConfig = field(default_factory=TrainingConfig)
     mesh: MeshConfig = field(default_factory=MeshConfig)
+    # A successor run starts from an exported model.safetensors with this SHA-256, stored at `data.location`.
+    initial_weights_hash: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")] | None = None
+
+    def __post_init__(self) -> None:
+        if self.initial_weights_hash and not self.data.location:
+            raise ValueError(
+                f"initial_weights_hash requires a data.location, which data.source={self.data.source!r} lacks"
+            )

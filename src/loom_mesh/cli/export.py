@@ -1,6 +1,7 @@
 """Write a finalized checkpoint, verified from the genesis, as a Llama model that `transformers` loads."""
 
 import argparse
+import hashlib
 
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import is_url
@@ -8,7 +9,7 @@ from loom_mesh.audit.ledger import load_verified_tip
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_source, select_epoch
-from loom_mesh.learning.export import export_model
+from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model
 from loom_mesh.node.learner_setup import create_learner
 
 
@@ -31,11 +32,14 @@ def run_command(arguments: argparse.Namespace) -> int:
             weights, checkpoint_hash = learner.get_weights(tip.checkpoint), tip.state.block_hash.hex()
     config = genesis.config
     export_model(weights, config.model, config.data, arguments.output_directory, arguments.training_data)
+    with (arguments.output_directory / WEIGHTS_FILE_NAME).open("rb") as file:
+        weights_hash = hashlib.file_digest(file, "sha256").hexdigest()
     print_fields(
         [
             ("Run id", genesis.run_id.hex()),
             ("Checkpoint", f"epoch {epoch}, hash {checkpoint_hash}"),
             ("Model", arguments.output_directory),
+            ("Weights hash", weights_hash),
         ]
     )
     return 0

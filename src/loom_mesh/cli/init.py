@@ -13,6 +13,7 @@ from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.options import parse_path
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.data.dataset import open_dataset, pin_data_config
+from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.key_file import create_key_file, read_key_file
 
@@ -43,6 +44,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     config = msgspec.structs.replace(config, data=pin_data_config(config.data, show_progress=True))
     # Data that does not fit the model must fail here, not on every node.
     open_dataset(config.data, config.model.vocabulary_size).sample_batch(b"", 1, config.model.sequence_length)
+    if config.initial_weights_hash:
+        load_exported_weights(config.model, config.data, config.initial_weights_hash)
 
     secret = read_key_file(key_path) if key_path.exists() else secrets.token_bytes(SECRET_BYTES)
     genesis = create_genesis(config, NodeKey(secret).public_key, members, secrets.token_bytes(SECRET_BYTES))

@@ -1,11 +1,14 @@
 """Builds the learner of a run on this machine."""
 
+import functools
+
 from threadpoolctl import threadpool_limits
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_sketch_layout
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.learning.self_test import run_self_test
@@ -26,4 +29,15 @@ def create_learner(
         from loom_mesh.exact.cuda.backend import measure_free_bytes
 
         recompute = estimate_memory(config.model, config.training, layout).needs_recomputation(measure_free_bytes())
-    return SketchLearner(config.model, config.training, layout, dataset, backend, recompute_activations=recompute)
+    load_weights = None
+    if weights_hash := config.initial_weights_hash:
+        load_weights = functools.partial(load_exported_weights, config.model, config.data, weights_hash, data_location)
+    return SketchLearner(
+        config.model,
+        config.training,
+        layout,
+        dataset,
+        backend,
+        recompute_activations=recompute,
+        load_initial_weights=load_weights,
+    )
