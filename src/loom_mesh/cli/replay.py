@@ -28,13 +28,15 @@ def run_command(arguments: argparse.Namespace) -> int:
             raise ValueError(f"{arguments.source} has no finalized epoch to replay")
         if group >= (group_count := genesis.plan.group_count):
             raise ValueError(f"{group=} must be below the run's {group_count=}")
+        task_count = epoch if arguments.sketch else 1
+        worker_count = arguments.workers or select_worker_count(genesis, arguments.device, task_count)
         expected, replayed = replay_update(
             source,
-            bind_learner(source, arguments),
+            bind_learner(source, arguments, worker_count),
             epoch,
             group,
             include_sketch=arguments.sketch,
-            worker_count=arguments.workers or select_worker_count(genesis, arguments.device, epoch),
+            worker_count=worker_count,
             track_progress=create_progress_bar,
         )
     names = ["update_key", "sketch_hash"] if arguments.sketch else ["update_key"]

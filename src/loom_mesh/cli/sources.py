@@ -36,9 +36,10 @@ def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
         yield source
 
 
-def bind_learner(source: ChainSource, arguments: argparse.Namespace) -> LearnerFactory:
+def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_count: int) -> LearnerFactory:
+    thread_count = None if worker_count == 1 else 1
     return functools.partial(
-        create_learner, source.rules.genesis, arguments.training_data, arguments.device, thread_count=1
+        create_learner, source.rules.genesis, arguments.training_data, arguments.device, thread_count
     )
 
 

@@ -28,7 +28,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         with create_progress_bar("Replaying", range(last_epoch)) as progress_bar:
             result = verify_chain(
                 source,
-                bind_learner(source, arguments),
+                bind_learner(source, arguments, worker_count),
                 last_epoch=last_epoch,
                 worker_count=worker_count,
                 on_epoch=lambda _: progress_bar.update(),
