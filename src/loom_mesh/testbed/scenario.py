@@ -87,7 +87,7 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     duration_epochs: PositiveInt
     # Multiplies link rates and the churn rate, and divides latencies and downtimes. Compute time is not compressed.
     time_compression: PositiveFloat = 1.0
-    target_losses: tuple[float, ...] = (3.0, 2.5, 2.0)
+    target_losses: tuple[float, ...] = (0.76, 0.574, 0.512)  # Those of the default model and data in docs/baselines.md.
     # The run fails if no epoch is finalized for this long outside a timed fault. By default derived from the plan.
     stall_timeout_seconds: PositiveFloat | None = None
     network: NetworkConfig = field(default_factory=NetworkConfig)

@@ -55,6 +55,7 @@ def build_report(history: History) -> Report:
         **_summarize_membership(history, chain),
         **_summarize_credit(history, chain),
         **_summarize_processes(history, chain),
+        "rejoin_seconds": _summarize_rejoins(history),
         "faults": _summarize_faults(history, chain),
         **learning,
         "epoch_durations_seconds": durations,
@@ -191,6 +192,25 @@ def _summarize_processes(history: History, chain: RecordedChain) -> Report:
         "unexpected_exit_count": len(exits),
         "unexpected_exits": exits[:MAX_LISTED_COUNT],
         "resource_samples": history.select_all(ResourcesSampled),
+    }
+
+
+def _summarize_rejoins(history: History) -> Report:
+    """By disk state, the time from a restart to the node's first live finalization."""
+    restarts: dict[str, NodeStarted] = {}
+    used_slots: set[int] = set()
+    durations = collections.defaultdict(list)
+    for event in history.observations:
+        match event:
+            case NodeStarted(is_hostile=False):
+                if event.slot in used_slots:
+                    restarts[event.node] = event
+                used_slots.add(event.slot)
+            case Finalized(is_live=True) if restart := restarts.pop(event.node, None):
+                durations[restart.disk].append(round(event.time - restart.time, 3))
+    return {
+        disk: {"count": len(seconds), "median": _compute_median(seconds), "max": max(seconds)}
+        for disk, seconds in durations.items()
     }
 
 

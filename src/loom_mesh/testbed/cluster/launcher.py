@@ -1,6 +1,5 @@
 """Runs one machine's share of a scenario. The launcher has one thread, so that it can fork at any time."""
 
-import collections
 import contextlib
 import gc
 import math
@@ -28,7 +27,7 @@ from loom_mesh.testbed.cluster.faults import FaultInjector
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.observer import Observer
 from loom_mesh.testbed.cluster.population import Population
-from loom_mesh.testbed.cluster.supervisor import Supervisor
+from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 from loom_mesh.testbed.emulation.router import PROGRESS_INTERVAL_SECONDS
 from loom_mesh.testbed.emulation.tunnel import Phase
@@ -38,6 +37,7 @@ POLL_INTERVAL_SECONDS = 0.05
 MIN_STALL_TIMEOUT_SECONDS = 120.0
 STALL_TIMEOUT_EPOCHS = 10  # Nominal epoch durations.
 RESOURCE_SAMPLE_COUNT = 10
+LOGGED_STATUS_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -188,10 +188,15 @@ class Launcher:
                 epoch, progress_time = max(epoch, *self._progress.epochs), time.monotonic()
             is_dead = self.image.network.machine_count == 1 and faults.has_lost_all_nodes
             if is_dead or time.monotonic() - progress_time > self._stall_timeout_seconds:
-                statuses = filter(None, map(self.observer.fetch_status, self.supervisor.list_honest_nodes()))
-                reasons = collections.Counter((item.finalized_epoch, item.stall_reason) for item in statuses)
-                self.log_event(f"finalization has stalled; nodes report (epoch, reason): {reasons.most_common(4)}")
+                self._log_statuses("finalization has stalled", self.supervisor.list_honest_nodes())
                 return
+
+    def _log_statuses(self, heading: str, nodes: list[Node]) -> None:
+        for status in filter(None, map(self.observer.fetch_status, nodes[:LOGGED_STATUS_COUNT])):
+            self.log_event(
+                f"{heading}: {status.name} is {status.phase} at epoch {status.finalized_epoch} "
+                f"of {status.sync_target_epoch} ({status.stall_reason})"
+            )
 
     def _wait_for_events(self) -> None:
         time.sleep(POLL_INTERVAL_SECONDS)
@@ -240,6 +245,8 @@ class Launcher:
         for node in self.supervisor.nodes.values():
             self.supervisor.set_paused(node, False)
         self._wait_until(self._has_settled, self._stall_timeout_seconds / 4)
+        lagging = [node for node in self.supervisor.list_honest_nodes() if node.finalized_epoch < observer.state.epoch]
+        self._log_statuses("behind at the end", lagging)
         source = observer.probe_holdings(observer.max_registry_size // 3 + 1)
         progress.phases[self._index] = Phase.SETTLED
         if self.image.network.machine_count > 1:
