@@ -1,0 +1,55 @@
+"""The learner applies operators, slices and views to the backend's tensors. They must be exact on torch too."""
+
+import numpy as np
+import pytest
+
+from loom_mesh.exact.backends import count_cuda_devices, select_backend
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.interface import SketchLayout, Task, WeightedSlice
+from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.learning.training_config import TrainingConfig
+
+torch = pytest.importorskip("torch")
+
+
+def wrap_in_tensors(value):
+    if isinstance(value, tuple):
+        return tuple(map(wrap_in_tensors, value))
+    if callable(value):
+        return lambda *arguments, **options: wrap_in_tensors(
+            value(*(item.numpy() if torch.is_tensor(item) else item for item in arguments), **options)
+        )
+    return torch.from_numpy(value) if isinstance(value, np.ndarray) else value
+
+
+class TorchTensorBackend:
+    """The reference kernels on torch tensors. Triton's interpreter would take minutes for one epoch."""
+
+    def __getattr__(self, name):
+        return wrap_in_tensors(getattr(select_backend("numpy"), name))
+
+    def download_array(self, values):
+        return values.numpy().copy()
+
+
+def run_epochs(backend, **options):
+    model, layout = MODEL_PRESETS["tiny"], SketchLayout(2, 2, 400, 500)
+    training, dataset = TrainingConfig(local_step_count=2), open_dataset(DataConfig(), model.vocabulary_size)
+    learner = SketchLearner(model, training, layout, dataset, backend, **options)
+    checkpoints, residual = [learner.create_initial_checkpoint()] * 2, None
+    for epoch in (1, 2, 3):
+        update = learner.compute_update(checkpoints[-2], Task(epoch, bytes([epoch]), (True, False)), residual)
+        checkpoints.append(learner.apply_delta(checkpoints[-1], epoch, [WeightedSlice(update.slices[0], 2), None]))
+        residual = update.residual
+    return update.change_hash, update.residual_hash, b"".join(learner.serialize_checkpoint(checkpoints[-1]))
+
+
+def test_torch_tensors_give_the_same_checkpoints():
+    assert run_epochs(TorchTensorBackend(), recompute_activations=True) == run_epochs(select_backend("numpy"))
+
+
+@pytest.mark.skipif(not count_cuda_devices(), reason="no NVIDIA GPU")
+def test_gpu_gives_the_same_checkpoints():
+    assert run_epochs(select_backend("cuda")) == run_epochs(select_backend("numpy"))
