@@ -16,7 +16,7 @@ from loom_mesh.cli.node_files import (
     store_run_files,
 )
 from loom_mesh.cli.options import add_training_options, parse_rate, parse_socket_address
-from loom_mesh.cli.status import describe_phase
+from loom_mesh.cli.status import ACTIVE_PHASES, describe_phase
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
@@ -102,8 +102,7 @@ class ProgressLog:
         asyncio.get_running_loop().call_later(POLL_INTERVAL_SECONDS, self.poll_status, get_status)
 
     def log_status(self, status: NodeStatus) -> None:
-        # These phases alternate within every epoch.
-        phase = "active" if status.phase in ("training", "exchanging", "voting") else status.phase
+        phase = "active" if status.phase in ACTIVE_PHASES else status.phase
         summary = (
             f"epoch {status.finalized_epoch} {status.finalized_hash[:12]}: {describe_phase(status)}; "
             f"{status.registry_size} nodes; credited updates: {status.credit}"

@@ -11,6 +11,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.status import NodeStatus
 
 TIMEOUT_SECONDS = 10.0
+ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -45,7 +46,8 @@ def _find_api_url(directory: DataDirectory) -> str:
 
 def describe_phase(status: NodeStatus) -> str:
     if status.phase != "syncing":
-        return status.phase + ("" if status.group is None else f" in group {status.group}")
+        has_group = status.phase in ACTIVE_PHASES and status.group is not None
+        return f"{status.phase} in group {status.group}" if has_group else status.phase
     if status.sync_target_epoch <= status.finalized_epoch:
         return "syncing, waiting for peers to confirm the latest epoch"
     eta = "" if status.sync_eta_seconds is None else f", about {format_duration(status.sync_eta_seconds)} left"
