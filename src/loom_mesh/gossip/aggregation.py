@@ -31,7 +31,7 @@ class _Pool:
 
 
 class Aggregation:
-    """With `on_certificate`, it hurries to `threshold` and retries. Without, it gathers all it can at least cost.
+    """With `on_certificate`, it hurries to `threshold` and retries. Without, it gathers all it can, slowly.
 
     `secret` is signed along with the digest but never sent, so only nodes that know it can contribute.
     """
@@ -45,6 +45,7 @@ class Aggregation:
         threshold: int,
         on_certificate: Callable[[Certificate], None] | None = None,
         secret: bytes = b"",
+        has_retries: bool = False,
     ) -> None:
         self._context, self._topic, self._committee, self._tree = context, topic, committee, tree
         self._threshold, self._on_certificate, self._secret = threshold, on_certificate, secret
@@ -52,6 +53,7 @@ class Aggregation:
         self._digest_counts: Counter[tuple[int, int]] = Counter()
         self._own_vote: Contribution | None = None
         self._attempt = 0
+        self._has_retries = has_retries or on_certificate is not None
         self._timers = Timers(context.clock)
 
     def close(self) -> None:
@@ -154,7 +156,7 @@ class Aggregation:
             self.handle_contribution(node_id, contribution)
 
     def _schedule_retry(self) -> None:
-        if self._on_certificate:
+        if self._has_retries:
             delay = self._context.timing.latency_seconds * min(0.6, 0.3 + 0.05 * self._attempt)
             self._timers.schedule("retry", delay, self._retry_contributions)
 

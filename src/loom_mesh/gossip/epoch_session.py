@@ -21,6 +21,7 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.network.messages import BODY_STAGE, Contribution, ItemId, Keepalive, Part, Proposal, SignedBody
 
 HEARTBEAT_INTERVAL_EPOCHS = 2
+MAX_ATTENDANCE_AGE_EPOCHS = 9
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
 BODY_HEADER_BYTES = 80
 
@@ -140,7 +141,10 @@ class EpochSession:
     def _start_aggregation(
         self, topic: Topic, committee: tuple[int, ...], tree: AggregationTree, secret: bytes
     ) -> None:
-        aggregation = Aggregation(self._context, topic, committee, tree, len(committee), secret=secret)
+        # Near a bare quorum, heartbeats that are lost at dead aggregators would prevent every eviction.
+        is_overdue = topic.epoch - self._context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
+        has_retries = is_overdue and topic.kind == Kind.HEARTBEAT
+        aggregation = Aggregation(self._context, topic, committee, tree, len(committee), None, secret, has_retries)
         self._aggregations[topic.kind] = aggregation
         aggregation.cast_vote(b"")
 
