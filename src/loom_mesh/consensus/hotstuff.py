@@ -232,7 +232,9 @@ class Consensus:
 
     def _restart_view_timer(self) -> None:
         view = self.log.view
-        share = COMMIT_TIMEOUT if self.has_proposal() or self.log.lock_view == view else PROPOSAL_TIMEOUT
+        # A later view leaves time for the retries that a bare quorum needs.
+        is_voting = self.has_proposal() or self.log.lock_view == view
+        share = COMMIT_TIMEOUT * (1 + min(view, 4)) if is_voting else PROPOSAL_TIMEOUT
         timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))

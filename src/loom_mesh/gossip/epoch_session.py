@@ -21,7 +21,7 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.network.messages import BODY_STAGE, Contribution, ItemId, Keepalive, Part, Proposal, SignedBody
 
 HEARTBEAT_INTERVAL_EPOCHS = 2
-MAX_ATTENDANCE_AGE_EPOCHS = 9
+MAX_ATTENDANCE_AGE_EPOCHS = 7
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
 BODY_HEADER_BYTES = 80
 
@@ -42,7 +42,10 @@ class EpochSession:
         self._aggregations: dict[Kind, Aggregation] = {}
         self._early_claims: dict[tuple[int, bool], Contribution] = {}
         distributor.expect_item(self._body_item, context.plan.body_bytes + BODY_HEADER_BYTES, self._accept_body)
-        if assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
+        # Near a bare quorum, evictions are urgent, and heartbeats lost at dead aggregators would prevent them.
+        is_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
+        self.is_degraded = is_overdue or 5 * len(context.state.missed_heartbeats) > len(assignment.registry)
+        if self.is_degraded or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
             tree = AggregationTree(len(assignment.registry), assignment.relays, role_index=0)
             self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, tree, b"")
         if not context.is_reachable(node_id) and node_id in assignment.registry:
@@ -141,9 +144,7 @@ class EpochSession:
     def _start_aggregation(
         self, topic: Topic, committee: tuple[int, ...], tree: AggregationTree, secret: bytes
     ) -> None:
-        # Near a bare quorum, heartbeats that are lost at dead aggregators would prevent every eviction.
-        is_overdue = topic.epoch - self._context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
-        has_retries = is_overdue and topic.kind == Kind.HEARTBEAT
+        has_retries = self.is_degraded and topic.kind == Kind.HEARTBEAT
         aggregation = Aggregation(self._context, topic, committee, tree, len(committee), None, secret, has_retries)
         self._aggregations[topic.kind] = aggregation
         aggregation.cast_vote(b"")

@@ -11,6 +11,7 @@ from loom_mesh.network.interface import Clock, Timer
 SAMPLE_COUNT = 7
 MIN_SAMPLE_COUNT = 3
 MIN_LATENCY_SECONDS = 0.5
+MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts only transmission time.
 HOPS_PER_LATENCY = 64  # With up to 64 nodes.
 HOPS_PER_DOUBLING = 6
 
@@ -26,6 +27,7 @@ class LatencyEstimator:
         self.latency_seconds = max(
             self._min_seconds, 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
         )
+        self._planned_seconds, self._max_seconds = self.latency_seconds, math.inf
 
     @property
     def hop_seconds(self) -> float:
@@ -34,12 +36,14 @@ class LatencyEstimator:
 
     def record_training(self, seconds: float, is_chain_incomplete: bool = False) -> None:
         """Without recent samples, this node's own training time bounds the estimate from below."""
+        # In a degraded mesh, samples consist of timeouts. Without a ceiling, those would lengthen each other.
+        self._max_seconds = 1.5 * self._planned_seconds + 4 * seconds + MAX_PROPAGATION_SECONDS
         if len(self._samples) < MIN_SAMPLE_COUNT or is_chain_incomplete:
             self.latency_seconds = max(self.latency_seconds, 2.5 * seconds)
 
     def record_latency(self, seconds: float) -> None:
         # The epochs in flight during a pause measure the pause, so one sample can at most triple the estimate.
-        self._samples.append(min(seconds, 3 * self.latency_seconds))
+        self._samples.append(min(seconds, 3 * self.latency_seconds, self._max_seconds))
         floor = self.latency_seconds if len(self._samples) < MIN_SAMPLE_COUNT else self._min_seconds
         self.latency_seconds = max(floor, statistics.median_low(self._samples))
 

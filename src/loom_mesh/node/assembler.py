@@ -99,8 +99,9 @@ class BlockAssembler:
 
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         self._collect_session_data()
-        # View 0 may have failed because of its body, so view 1 goes without.
-        body = self._session.body if self._session and view != 1 and not is_empty else ()
+        # View 0 may have failed because of its body, so view 1 goes without, unless evictions are urgent.
+        session = self._session
+        body = session.body if session and not is_empty and (view != 1 or session.is_degraded) else ()
         manifest = tuple(None if is_empty else entry for entry in self._entries)
         block = Block(
             epoch=self._epoch,
