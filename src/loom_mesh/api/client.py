@@ -1,5 +1,6 @@
 """A client that trusts only a run id. A node can withhold recent epochs from it, but cannot alter any."""
 
+import collections
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,13 +13,15 @@ from numpy.typing import NDArray
 
 from loom_mesh.api.http_client import DEFAULT_TIMEOUT_SECONDS, MissingDataError, fetch_json, stream_response
 from loom_mesh.api.views import CheckpointView, CreditsView, describe_checkpoint, describe_credits
-from loom_mesh.audit.ledger import iterate_ledger
+from loom_mesh.audit.ledger import create_initial_tip, iterate_ledger
+from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.files import open_atomic_file
 
 WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply many deltas before it sends the first byte.
@@ -52,6 +55,24 @@ class RemoteArchive:
         if hash_bytes(blob) != digest:
             raise ChainError(epoch, f"the delta slice {digest.hex()} does not match its digest")
         return blob
+
+    def read_nearest_snapshot(self, learner: Learner, epoch: int) -> Tip:
+        if epoch == 0:
+            return create_initial_tip(self.rules, learner)
+        ((entry, state),) = collections.deque(iterate_ledger(self, epoch), maxlen=1)
+        with tempfile.TemporaryFile() as file:
+            self.copy_weights(epoch, entry.block.weights_root.hex(), file)
+            file.seek(0)
+            return Tip(state, learner.deserialize_checkpoint(iter(lambda: file.read(2**20), b"")))
+
+    def copy_weights(self, epoch: int, weights_root: str, file: BinaryIO) -> None:
+        """Write a checkpoint to `file`, and then raise ChainError unless it hashes to `weights_root`."""
+        genesis = self.rules.genesis
+        max_bytes = 4 * BYTES_PER_PARAMETER * genesis.config.model.parameter_count + 2**20
+        chunks = stream_response(self.url, f"/v1/checkpoints/{epoch}/weights", max_bytes, WEIGHTS_TIMEOUT_SECONDS)
+        index_blobs = build_index_blobs(_write_chunks(chunks, file), genesis.plan.chunk_bytes)
+        if not index_blobs or hash_bytes(index_blobs[-1]).hex() != weights_root:
+            raise ChainError(epoch, f"the weights do not match {weights_root=}")
 
 
 class MeshClient:
@@ -93,13 +114,8 @@ class MeshClient:
         checkpoint = self.fetch_checkpoint(epoch)
         if checkpoint.weights_root is None:
             raise ValueError("epoch=0 has no block that certifies its weights; `loom export --epoch 0` computes them")
-        max_bytes = 4 * BYTES_PER_PARAMETER * self.genesis.config.model.parameter_count + 2**20
-        route = f"/v1/checkpoints/{checkpoint.epoch}/weights"
-        chunks = stream_response(self._archive.url, route, max_bytes, WEIGHTS_TIMEOUT_SECONDS)
         with open_atomic_file(Path(path)) as file:
-            index_blobs = build_index_blobs(_write_chunks(chunks, file), self.genesis.plan.chunk_bytes)
-            if not index_blobs or hash_bytes(index_blobs[-1]).hex() != checkpoint.weights_root:
-                raise ChainError(checkpoint.epoch, f"the weights do not match weights_root={checkpoint.weights_root}")
+            self._archive.copy_weights(checkpoint.epoch, checkpoint.weights_root, file)
         return checkpoint
 
     def fetch_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:

@@ -8,7 +8,6 @@ from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.learning.interface import Learner
-from loom_mesh.storage.archive import Archive
 
 # Receives a description and the epochs to process, and yields those epochs.
 ProgressTracker: TypeAlias = Callable[[str, range], Iterable[int]]
@@ -25,6 +24,9 @@ class ChainSource(Protocol):
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         """Return the bytes that hash to `digest`."""
+
+    def read_nearest_snapshot(self, learner: Learner, epoch: int) -> Tip:
+        """Return the initial tip, or one up to `epoch` whose checkpoint hashes to its block's `weights_root`."""
 
 
 def iterate_ledger(
@@ -65,12 +67,9 @@ def iterate_checkpoints(
 
 
 def load_verified_tip(source: ChainSource, learner: Learner, epoch: int, track_progress: ProgressTracker) -> Tip:
-    """Return the tip of `epoch`. A local snapshot replaces the deltas before it, but not their certificates."""
-    if isinstance(source, Archive):
-        snapshot = source.read_nearest_snapshot(learner, epoch)  # Its chunks hash to the block's `weights_root`.
-        tip = Tip(load_verified_state(source, snapshot.state.epoch), snapshot.checkpoint)
-    else:
-        tip = create_initial_tip(source.rules, learner)
+    """Return the tip of `epoch`. A snapshot replaces the deltas before it, but not their certificates."""
+    snapshot = source.read_nearest_snapshot(learner, epoch)
+    tip = Tip(load_verified_state(source, snapshot.state.epoch), snapshot.checkpoint)
     epochs = track_progress("Applying deltas", range(tip.state.epoch, epoch))
     for _, (_, next_tip) in zip(epochs, iterate_checkpoints(source, learner, tip, epoch), strict=True):
         tip = next_tip
