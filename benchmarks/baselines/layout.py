@@ -1,4 +1,4 @@
-"""The position of each weight in a flat vector: matrices first, then the normalization gains."""
+"""The position of each weight in a flat vector: the embedding, the other matrices, then the normalization gains."""
 
 import math
 
@@ -12,6 +12,7 @@ class Layout:
         self._offsets = np.cumsum([math.prod(shape) for shape in self._shapes.values()])
         self.matrix_shapes = list(matrix_shapes.values())
         self.matrix_parameter_count = int(self._offsets[len(matrix_shapes) - 1])
+        self.embedding_parameter_count = int(self._offsets[0])
         self.parameter_count = int(self._offsets[-1])
 
     def create_views(self, vector):

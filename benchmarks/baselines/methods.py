@@ -62,7 +62,7 @@ class GradientAveraging:
         pending = settings.residual_decay * self._residuals + peer_gradients
         gradient = self._averager.average_vectors(pending)
         self._residuals = pending - gradient
-        state = (self._shared_weights, gradient, self._moments, self._layout.matrix_parameter_count)
+        state = (self._shared_weights, gradient, self._moments, self._layout)
         apply_adamw(settings, self._step_index, settings.round_count, *state)
         self._step_index += 1
         peer_weights[:] = previous_weights if settings.overlap else self._shared_weights

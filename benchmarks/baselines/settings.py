@@ -15,6 +15,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     token_count: int = 0
     duration_seconds: float = 0.0
 
+    # Start from the mesh's structured weights. Off: from plain random weights, as published (journal/baselines.md).
+    structured_initialization: bool = False
+    embedding_rate_factor: float = 1.0  # The structured embedding is 50 times larger, and needs a larger rate.
+
     # AdamW, with a linear warm-up and a linear decay to `final_learning_rate_fraction`.
     sequence_count: int = 4
     learning_rate: float = 0.002

@@ -33,7 +33,7 @@ class Peers:
         self._settings, self._workload, self._local_step_count = settings, workload, local_step_count
         self.weights, self.gradients = create_shared_array(2, settings.peer_count, workload.layout.parameter_count)
         self._moments = create_shared_array(settings.peer_count, 2, workload.layout.parameter_count)
-        self.weights[:] = workload.create_initial_weights(settings.seed)
+        self.weights[:] = workload.create_initial_weights(settings)
 
     def train_round(self, peer_index, round_index):
         settings, workload, local_step_count = self._settings, self._workload, self._local_step_count
@@ -46,7 +46,7 @@ class Peers:
             else:
                 state = (self.weights[peer_index], gradient, self._moments[peer_index])
                 step_count = settings.round_count * local_step_count
-                apply_adamw(settings, step_index, step_count, *state, workload.layout.matrix_parameter_count)
+                apply_adamw(settings, step_index, step_count, *state, workload.layout)
 
 
 def train_peer_round(peer_index, round_index):

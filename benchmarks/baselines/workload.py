@@ -9,8 +9,10 @@ from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
+from loom_mesh.learning.initialization import create_initial_weights
 from loom_mesh.learning.model import Decoder, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.training_config import TrainingConfig
 
 DEFAULT_MODEL = ModelConfig()
 CORPUS_DIRECTORY = Path(__file__).parents[2] / ".corpus"
@@ -35,8 +37,11 @@ class Workload:
         self._gradient = np.empty(self.layout.parameter_count, dtype=np.float32)
         self._gradient_views = self.layout.create_views(self._gradient)
 
-    def create_initial_weights(self, seed):
-        weights = initialize_weights(self._decoder.config, seed)
+    def create_initial_weights(self, settings):
+        if settings.structured_initialization:
+            weights = create_initial_weights(self._decoder.config, TrainingConfig(seed=settings.seed))
+        else:
+            weights = initialize_weights(self._decoder.config, settings.seed)
         return np.concatenate([weights[name].ravel() for name in self._gradient_views])
 
     def compute_gradient(self, weights, batch_seed, sequence_count):

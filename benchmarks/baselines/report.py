@@ -1,0 +1,56 @@
+"""Print each method's shortest time to each target in benchmarks/targets.toml, as a Markdown table."""
+
+import argparse
+import tomllib
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.baselines.cost_model import Schedule, compute_step_seconds
+from benchmarks.baselines.settings import Record
+from loom_mesh.learning.model_config import ModelConfig
+
+TARGETS_PATH = Path(__file__).parents[1] / "targets.toml"
+RECORDS_PATH = Path(__file__).parent / "results" / "report.jsonl"
+
+
+def compute_time_to_target(record, target_loss, step_time_factor=1.0):
+    """Return the simulated seconds until the first evaluated loss at or below `target_loss`, or None."""
+    step_seconds = step_time_factor * compute_step_seconds(record.settings.sequence_count)
+    schedule = Schedule(record.local_step_count, record.upload_bytes, record.settings.overlap, step_seconds)
+    for round_count, loss in record.validation_losses.items():
+        if loss is not None and loss <= target_loss:
+            return schedule.compute_elapsed_seconds(round_count)
+    return None
+
+
+def format_fastest_run(records, target_loss, step_time_factor):
+    timed_records = [(compute_time_to_target(record, target_loss, step_time_factor), record) for record in records]
+    reached = [(seconds, record) for seconds, record in timed_records if seconds is not None]
+    if not reached:
+        return "not reached | | | | "
+    seconds, record = min(reached, key=lambda timed_record: timed_record[0])
+    traffic_fraction = 2 * record.upload_bytes / (4 * ModelConfig().parameter_count)
+    shape = f"{record.settings.peer_count} | {record.settings.round_count} | {record.local_step_count}"
+    return f"{seconds:,.0f} | {shape} | {traffic_fraction:.1%}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records_path", type=Path, nargs="?", default=RECORDS_PATH)
+    parser.add_argument("--step-time-factor", type=float, default=1.0, help="2 simulates a core half as fast")
+    arguments = parser.parse_args()
+    targets = tomllib.loads(TARGETS_PATH.read_text())
+    groups = {}
+    for record in msgspec.json.Decoder(Record).decode_lines(arguments.records_path.read_bytes()):
+        groups.setdefault((record.settings.dataset, record.settings.method), []).append(record)
+    print("| Dataset | Method | Target | Seconds | Peers | Rounds | Local steps | Traffic per round |")
+    print("|---" * 8 + "|")
+    for (dataset, method), records in sorted(groups.items()):
+        for target_loss in targets[dataset]["target_losses"]:
+            columns = format_fastest_run(records, target_loss, arguments.step_time_factor)
+            print(f"| {dataset} | {method} | {target_loss:.3f} | {columns} |")
+
+
+if __name__ == "__main__":
+    main()
