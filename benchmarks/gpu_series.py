@@ -45,7 +45,7 @@ def train_loom(arguments, decoder, dataset, training):
 
 def train_diloco(arguments, decoder, dataset, training):
     model, step_count = decoder.config, training.local_step_count
-    initial_weights = create_initial_weights(model, 0)
+    initial_weights = create_initial_weights(model, training)
     shared, *peers = (decoder.upload_weights(initial_weights) for _ in range(arguments.group_count + 1))
     optimizers, momentum = [AdamW(decoder.backend, weights) for weights in peers], dict.fromkeys(shared, 0.0)
     peak_rate = training.learning_rate_scale * 0.002 * math.sqrt(128 / model.width)
