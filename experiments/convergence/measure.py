@@ -8,6 +8,8 @@ import multiprocessing
 import os
 import sys
 import time
+import tomllib
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -34,6 +36,7 @@ DEFAULTS = {
     "delta_bytes": 13000,
     "epochs": 32,
     "evaluations": 4,
+    "targets": "",  # A table of benchmarks/targets.toml: also print the first epoch at or below each target.
     "era": 32,
     "loss_rate": 0.0,  # Probability that a slice of a sketch is lost.
     "empty_rate": 0.0,  # Probability that a whole delta is empty.
@@ -41,6 +44,7 @@ DEFAULTS = {
     "average": "centered_clipping",
     "processes": 4,
 }
+TARGETS_PATH = Path(__file__).parents[2] / "benchmarks" / "targets.toml"
 _forked_function = None
 
 
@@ -92,7 +96,8 @@ def main():
         with multiprocessing.get_context("fork").Pool(min(groups, config.processes)) as pool:
             return pool.map(call_forked_function, arguments)
 
-    losses = []
+    losses, target_epochs = [], {}
+    targets = tomllib.loads(TARGETS_PATH.read_text())[config.targets]["target_losses"] if config.targets else []
     for epoch, checkpoint in run_epochs(
         learner,
         layout,
@@ -103,9 +108,12 @@ def main():
         map_groups=map_groups if config.processes > 1 else map,
     ):
         checkpoints = [*checkpoints, checkpoint][-config.depth :]
-        if epoch % (config.epochs // config.evaluations) == 0:
-            losses.append(round(learner.compute_validation_loss(checkpoint.weights), 3))
-    print(*sys.argv[1:], losses, f"{time.monotonic() - start_time:.0f}s")
+        is_reported = epoch % (config.epochs // config.evaluations) == 0
+        loss = learner.compute_validation_loss(checkpoint.weights) if is_reported or targets else None
+        target_epochs = {target: epoch for target in targets if loss <= target} | target_epochs
+        if is_reported:
+            losses.append(round(loss, 3))
+    print(*sys.argv[1:], losses, target_epochs or "", f"{time.monotonic() - start_time:.0f}s")
 
 
 if __name__ == "__main__":

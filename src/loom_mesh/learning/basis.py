@@ -1,9 +1,9 @@
 """The shared low-rank bases, learned from the curvature of the loss at a checkpoint.
 
 The curvature of a linear layer is approximated, as in K-FAC, by the covariance of its inputs and the covariance of its
-output gradients, on a small batch that depends only on the epoch. For each covariance `C`, the basis spans
-`C @ noise`: it nearly contains the dominant eigenvectors in every epoch and samples the others in proportion to their
-eigenvalues. Its columns are scaled by `C**-0.25` within that span. All nodes derive the same bases, with no traffic.
+output gradients, on a small batch that depends only on the epoch. For each covariance `C`, the basis spans random
+directions with covariance `C + exploration**2`: it nearly contains the dominant eigenvectors in every epoch and covers
+the others over time. Its columns are scaled by `C**-0.25` within that span. Every node derives the same bases.
 """
 
 import functools
@@ -28,10 +28,8 @@ from loom_mesh.learning.model import Decoder
 
 DAMPING = 0.1  # Added to the eigenvalues of each covariance, whose mean is 1.
 # Weight of isotropic noise in the sampled directions. It starts at 0, because early progress is in dominant directions.
-EXPLORATION = 1.5
-EXPLORATION_WARMUP_EPOCHS = 12
-WHITEN = 0
-SPAN_COUNT = 4
+EXPLORATION = 4.0
+EXPLORATION_WARMUP_EPOCHS = 32
 
 
 class Basis(NamedTuple):
@@ -85,7 +83,7 @@ def _create_token_root(backend: Backend, tokens: IntegerArray, vocabulary_size: 
 def _compute_basis(
     backend: Backend, root: _CovarianceRoot, directions: Tensor, previous: Basis | None
 ) -> tuple[Basis, FloatArray]:
-    span = orthogonalize_matrices(backend, directions, SPAN_COUNT, 1, OPERAND_BITS)
+    span = orthogonalize_matrices(backend, directions, 4, 1, OPERAND_BITS)
     mapped_span = root.multiply_matrix(span)
 
     def project_covariance(matrix: Tensor, mapped_matrix: Tensor) -> Tensor:
@@ -94,10 +92,7 @@ def _compute_basis(
 
     covariance = project_covariance(span, mapped_span)
     inverse_root = compute_inverse_root(backend, covariance, 3)
-    if WHITEN:
-        scaling, inverse_root = inverse_root, np.eye(len(inverse_root), dtype=np.float32)
-    else:
-        scaling = compute_inverse_root(backend, _multiply_chain(backend, covariance, inverse_root), 2)
+    scaling = compute_inverse_root(backend, _multiply_chain(backend, covariance, inverse_root), 2)
     matrix = backend.multiply_matrices(span, scaling, OPERAND_BITS, PRECISE_BITS)
     step = float(compute_step(np.float32(float(abs(matrix).max())), OPERAND_BITS))
     levels = backend.download_array(matrix * (1 / step) + ROUNDING_OFFSET - ROUNDING_OFFSET).astype(np.int8, order="C")

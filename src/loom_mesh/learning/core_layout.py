@@ -19,8 +19,8 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.slice_codec import BLOCK_SIZE, OVERHEAD_BYTES
 
 REFERENCE_WIDTH = 128  # The width at which the constants were tuned; see journal/learning-tuning.md.
-SKETCH_BITS_PER_COEFFICIENT = 1.1
-DELTA_BITS_PER_COEFFICIENT = 1.1
+SKETCH_BITS_PER_COEFFICIENT = 1.3
+DELTA_BITS_PER_COEFFICIENT = 1.15
 MIN_SLICE_BYTES = 16
 REFERENCE_DENSITY = 0.06
 

@@ -1,8 +1,9 @@
 """Initial weights: random, plus attention patterns that would otherwise take many epochs of sketches to learn.
 
 The patterns do not depend on the data. Heads attend to one of the previous few positions, except in layer 1, where they
-attend to positions that follow an earlier occurrence of the current context (induction heads). For these, layer 0
-copies the first embedding channels of the previous tokens into reserved channels. See journal/learning-tuning.md.
+attend to positions that follow an earlier occurrence of the current context, and predict the token there (induction
+heads). For these, layer 0 copies the first embedding channels of the previous tokens into reserved channels.
+See journal/learning-tuning.md.
 """
 
 import math
@@ -18,10 +19,11 @@ from loom_mesh.learning.training_config import TrainingConfig
 
 POSITION_LOGIT = 21.0  # Attention logit at a head's preferred offset.
 MATCH_LOGIT = 10.0  # Attention logit of a position whose context matches.
+COPY_LOGIT = 8.0  # Output logit of a token on which all induction heads agree.
+COPY_GAIN = 1.6  # Gain of all induction heads together, from a token's channels to the prediction channels.
 CONSTANT_VALUE = 1.5  # Of the last eighth of the embedding channels, which replace the bias that the model lacks.
 MAX_OFFSET = 4
 MIN_HEAD_WIDTH = 8
-TIE = 0.0
 
 
 def _add_offset_attention(query: FloatArray, key: FloatArray, offset: int) -> None:
@@ -48,19 +50,17 @@ def _add_attention_patterns(model: ModelConfig, weights: dict[str, FloatArray]) 
     features = np.arange(model.head_width // 4 * 2)
     copied_token_count = min(MAX_OFFSET, model.head_count) - 1
     weights["embedding"][:, -(model.width // 8) :] = CONSTANT_VALUE
-    weights["embedding"][:, len(features) : len(features) * (copied_token_count + 1)] = 0
+    predictions = features + len(features) * (copied_token_count + 1)
+    weights["embedding"][:, len(features) : predictions[-1] + 1] = 0
+    weights["head"][:, predictions] = weights["embedding"][:, features] * (COPY_LOGIT / COPY_GAIN / len(features))
     for layer in range(model.layer_count):
         projections = weights[f"layers.{layer}.query_key_value"].reshape(3, model.head_count, -1, model.width)
         output = weights[f"layers.{layer}.attention_output"]
         for head, (query, key, value) in enumerate(projections.swapaxes(0, 1)):
-            if layer == 1 and copied_token_count:
+            if layer == 1:
                 _add_match_attention(query, key, len(features), copied_token_count - head % copied_token_count)
-                if TIE:
-                    weights["embedding"][:, 64:80] = 0
-                    value[features] = 0
-                    value[features, features + 80] = 1
-                    output[features + 64, features + head * model.head_width] = 0.4
-                    weights["head"][:, 64:80] = weights["embedding"][:, 80:96] * TIE
+                value[features] = np.eye(len(features), model.width)
+                output[predictions, features + head * model.head_width] = COPY_GAIN / model.head_count
             else:
                 _add_offset_attention(query, key, head % MAX_OFFSET + 1)
             if layer == 0 and head < copied_token_count:
@@ -73,6 +73,6 @@ def create_initial_weights(model: ModelConfig, training: TrainingConfig) -> dict
     for name, weight in weights.items():
         if weight.ndim == 2:
             weight *= get_weight_role(model, name).initial_deviation * math.sqrt(3) / INITIAL_WEIGHT_BOUND
-    if training.initial_attention_patterns and model.head_width >= MIN_HEAD_WIDTH:
+    if training.initial_attention_patterns and model.head_width >= MIN_HEAD_WIDTH and model.head_count > 1:
         _add_attention_patterns(model, weights)
     return weights

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -20,13 +21,18 @@ from loom_mesh.learning.local_training import add_core, train_cores
 from loom_mesh.learning.matrix_functions import PRECISE_BITS
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
-from loom_mesh.learning.slice_codec import MalformedSliceError, QuantizedSlice, decode_slice, encode_slice
+from loom_mesh.learning.slice_codec import (
+    MalformedSliceError,
+    QuantizedSlice,
+    decode_slice,
+    encode_slice,
+    estimate_quantizer_gain,
+)
 from loom_mesh.learning.training_config import TrainingConfig
 
-CALIBRATION_TOKENS_PER_WIDTH = 8
+CALIBRATION_TOKENS_PER_WIDTH = 4
 MAX_CALIBRATION_TOKEN_COUNT = 4096
-OVERLAP_CORRECTION = 0.3  # Share of the previous step that a delta trained without it is assumed to repeat.
-QUANTIZER_GAIN = 1.0
+OVERLAP_CORRECTION = 0.35  # Share of the previous step that a delta trained without it is assumed to repeat.
 MAX_COEFFICIENT = 16.0  # Far above honest values. It keeps the recursions of the residual and the overlap bounded.
 
 
@@ -67,6 +73,10 @@ class SketchLearner:
         self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
         self._codec = CheckpointCodec(model, self.core_layout)
         self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
+        self._quantizer_gain = math.prod(
+            estimate_quantizer_gain(self.core_layout.slice_length, byte_limit)
+            for byte_limit in (layout.sketch_slice_bytes, layout.delta_slice_bytes)
+        )
         self._subspace_lock = threading.Lock()
         # A device that needs recomputation has no memory for two copies of the model.
         self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
@@ -103,7 +113,7 @@ class SketchLearner:
         byte_limit = self.layout.sketch_slice_bytes
         slices = tuple(encode_slice(values, byte_limit) for values in self.core_layout.split_vector(total))
         sketches[task.epoch] = slices
-        error = total * np.float32(QUANTIZER_GAIN) - self._decode_vector(slices)
+        error = total - self._decode_vector(slices)
         digests = [hashlib.sha256(payload).digest() for sketch in sketches.values() for payload in sketch]
         residual_hash = hashlib.sha256(b"".join([_hash_vector(error), *digests])).digest()
         return Update(change.hash, slices, SketchResidual(task.epoch, error, sketches, transfers), residual_hash)
@@ -125,9 +135,10 @@ class SketchLearner:
         # An average of fewer groups is noisier, so it takes a shorter step.
         shares = [min(max(item.weight, 0), group_count) / group_count if item else 0.0 for item in slices]
         delta = self._decode_vector([item.payload if item else b"" for item in slices]).reshape(-1, group_count)
-        rates = (np.sqrt(shares) * self.training.get_outer_learning_rate(epoch) * delta.any(0)).astype(np.float32)
-        step = ((delta - parent.overlap.reshape(delta.shape) * np.float32(OVERLAP_CORRECTION)) * rates).ravel()
-        step = step.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
+        step = delta * (self.training.get_outer_learning_rate(epoch, self.layout.pipeline_depth) / self._quantizer_gain)
+        step -= parent.overlap.reshape(delta.shape) * OVERLAP_CORRECTION
+        step *= (np.sqrt(shares) * delta.any(0)).astype(np.float32)
+        step = step.ravel().clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
 
         weights, bases = dict(parent.weights), self._get_bases(parent, epoch)
         for name, cores in self.core_layout.cores.items() if step.any() else ():

@@ -12,25 +12,27 @@ from loom_mesh.exact.interface import Backend, FloatArray, Tensor
 from loom_mesh.exact.reductions import sum_axis
 
 PRECISE_BITS = 15
-_ROOT_BITS = 15  # Products are exact up to a rank of 2**15.
 _GROWTH = (3.4445, -4.775, 2.0315)
 _FINAL = (1.875, -1.25, 0.375)
 _RIDGE = 3e-4  # Relative to the Frobenius norm. It exceeds the rounding errors, so no eigenvalue is negative.
-_MIN_NORM = 1e-15
+_MIN_NORM = 1e-12
+_NORM_SCALE = 2.0**30  # Keeps the squares of small gradients above the smallest quantization step of a product.
 
 
 def compute_norms(backend: Backend, matrices: Tensor) -> FloatArray:
     """Return the Frobenius norms [..., 1, 1] of a matrix or a stack, with a small positive number in place of zero."""
     ones = backend.create_zeros((*matrices.shape[:-2], matrices.shape[-1], 1)) + 1.0
-    row_sums = backend.multiply_matrices(matrices * matrices, ones, PRECISE_BITS)
-    return np.sqrt(sum_axis(backend.download_array(row_sums), -2)).clip(_MIN_NORM)
+    squares = matrices * (_NORM_SCALE * _NORM_SCALE)
+    squares *= matrices
+    row_sums = backend.download_array(backend.multiply_matrices(squares, ones, PRECISE_BITS))
+    return (np.sqrt(sum_axis(row_sums, -2)) / np.float32(_NORM_SCALE)).clip(_MIN_NORM)
 
 
 def orthogonalize_matrices(backend: Backend, values: Tensor, growth_count: int, final_count: int, bits: int) -> Tensor:
     """Move the singular values of a matrix or a stack close to 1, if above about `3.4**-growth_count` of the norm."""
     if values.shape[-2] < values.shape[-1]:
         return orthogonalize_matrices(backend, values.mT, growth_count, final_count, bits).mT
-    values = values * backend.upload_array(1 / compute_norms(backend, values))
+    values = values * backend.upload_array(np.float32(1) / compute_norms(backend, values))
     for linear, cubic, quintic in [_GROWTH] * growth_count + [_FINAL] * final_count:
         gram = backend.multiply_matrices(values.mT, values, bits, bits)
         polynomial = backend.multiply_matrices(gram, gram, bits, bits) * quintic + gram * cubic
@@ -42,7 +44,7 @@ def compute_inverse_root(backend: Backend, matrix: Tensor, growth_count: int) ->
     """Return about `matrix**-0.5` for a positive semidefinite `matrix` with a condition below `12**growth_count`."""
 
     def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
-        return backend.multiply_matrices(left, right, _ROOT_BITS, _ROOT_BITS)
+        return backend.multiply_matrices(left, right, PRECISE_BITS, PRECISE_BITS)
 
     norm = compute_norms(backend, matrix).item()
     identity = backend.create_zeros(tuple(matrix.shape))

@@ -27,8 +27,6 @@ _STEPS_PER_OCTAVE = 64
 _MIN_STEP_EXPONENT = -40
 _STEP_COUNT = 44 * _STEPS_PER_OCTAVE  # Steps are below 16, which bounds every decoded value.
 _CLASS_COUNT = 16  # Class 0 is a block of zeros, whose levels are not coded.
-# Rounding magnitudes down slightly saves bits and puts each level near the centroid of its interval.
-_ROUNDING_OFFSET = 0.33
 _MAX_SEARCH_BLOCK_COUNT = 4096
 _SEARCH_RUN_LENGTH = 16
 
@@ -88,10 +86,10 @@ def _get_step(step_index: int) -> float:
     return math.ldexp(1 + fraction / _STEPS_PER_OCTAVE, octave + _MIN_STEP_EXPONENT)
 
 
-def _encode_blocks(blocks: NDArray[np.float32], step_index: int) -> bytes:
+def _encode_blocks(blocks: NDArray[np.float32], step_index: int, rounding_offset: float) -> bytes:
     models = _get_entropy_models()
     scaled = np.abs(blocks) * np.float32(1 / _get_step(step_index))
-    scaled += _ROUNDING_OFFSET
+    scaled += rounding_offset
     np.minimum(scaled, np.float32(MAX_LEVEL), out=scaled)
     levels = np.copysign(scaled, blocks, out=scaled).astype(np.int8)
     classes = np.searchsorted(models.class_thresholds, np.abs(levels).sum(1, dtype=np.int32), side="right")
@@ -106,9 +104,16 @@ def _encode_blocks(blocks: NDArray[np.float32], step_index: int) -> bytes:
     return _HEADER.pack(FORMAT_VERSION, step_index) + bytes(coder.get_compressed().astype("<u4").tobytes())
 
 
+def estimate_quantizer_gain(coefficient_count: int, byte_limit: int) -> float:
+    """Return the factor by which coding shrinks Gaussian values on average. The formula is an empirical fit."""
+    return 1 - 0.33 / max(0.7, 8 * byte_limit / coefficient_count)
+
+
 def encode_slice(values: NDArray[np.float32], byte_limit: int) -> bytes:
     """Encode finite `values`, a multiple of `BLOCK_SIZE` in count, with the finest step that fits `byte_limit`."""
     blocks = values.reshape(-1, BLOCK_SIZE)
+    # At low rates, rounding magnitudes down saves bits and puts each level near the centroid of its interval.
+    offset = 0.5 - 0.19 / max(1, 8 * byte_limit / len(values))
     # A large slice is searched on runs of adjacent blocks, which keep the cost of the class differences.
     stride = -(-len(blocks) // _MAX_SEARCH_BLOCK_COUNT)
     sample = blocks[np.arange(len(blocks)) // _SEARCH_RUN_LENGTH % stride == 0]
@@ -116,10 +121,13 @@ def encode_slice(values: NDArray[np.float32], byte_limit: int) -> bytes:
     step_indices = range(_STEP_COUNT - 1)
     unclipped_index = bisect.bisect_left(step_indices, float(np.abs(values).max()) / MAX_LEVEL, key=_get_step)
     step_index = bisect.bisect_left(
-        step_indices, True, lo=unclipped_index, key=lambda index: len(_encode_blocks(sample, index)) <= sample_limit
+        step_indices,
+        True,
+        lo=unclipped_index,
+        key=lambda index: len(_encode_blocks(sample, index, offset)) <= sample_limit,
     )
     while step_index < _STEP_COUNT:
-        payload = _encode_blocks(blocks, step_index)
+        payload = _encode_blocks(blocks, step_index, offset)
         if len(payload) <= byte_limit:
             return payload
         # Doubling the step saves at most 1 bit per coefficient.
