@@ -29,8 +29,8 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sequences_per_step: int = 4
     learning_rate_scale: float = 1.0  # Multiplies the inner rate that is derived from the model and the task size.
     learning_rate_decay_epochs: float = 2.0  # The inner rate is divided by sqrt(1 + epoch / this value).
-    # If positive, the inner rate also falls linearly from half of this epoch to this epoch, and then stays low. It is off
-    # because a run has no fixed length; set it to the last epoch if that is known. Gain: journal/learning-tuning.md.
+    # If positive, the inner rate also falls linearly from half of this epoch to this epoch, which lowers the loss
+    # there (journal/learning-tuning.md). It is off because runs are open-ended; set it if the last epoch is known.
     cooldown_epoch: int = 0
     outer_learning_rate: float = 0.8  # Values above about 1.1 can diverge at a pipeline depth of 2.
     residual_decay: float = 0.4  # Share of the residual that is carried into the next epoch; 0 disables error feedback.
