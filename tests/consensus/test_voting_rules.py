@@ -18,13 +18,13 @@ from loom_mesh.network.messages import BlobReply, BlobRequest, Contribution, Pol
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 
-NODE_COUNT = 7
-QUORUM = compute_quorum(NODE_COUNT)
+REGISTRY_SIZE = 7
+QUORUM = compute_quorum(REGISTRY_SIZE)
 
 
 class ScriptedMesh(Mesh):
     def __init__(self):
-        super().__init__(create_small_config(node_count=NODE_COUNT), shard_index=0)
+        super().__init__(create_small_config(node_count=REGISTRY_SIZE), shard_index=0)
         self.assignment = self.rules.create_initial_state().assignments[0]
         leaders = set(map(self.assignment.get_leader, range(4)))
         self.host = next(host for host in self.hosts if host.index not in leaders)

@@ -12,8 +12,9 @@ from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
         ({"pipeline_depth": 1}, {}),
         ({"group_count": 4, "max_fan_in": 2, "max_hostile_fraction": 0.05}, {}),
         ({}, {"outbound_only_fraction": 0.25}),
+        ({}, {"node_count": 4, "outbound_only_fraction": 0.75, "epoch_count": 30}),
     ],
-    ids=["largest payload", "no pipelining", "two rounds", "outbound only"],
+    ids=["largest payload", "no pipelining", "two rounds", "outbound only", "one permanent leader"],
 )
 def test_fault_free_mesh_merges_and_credits_all_work_within_the_cap(mesh_settings, settings):
     report = create_report(run_simulation(create_small_config(mesh_settings, **settings)))

@@ -74,6 +74,15 @@ def test_history_outlives_all_genesis_nodes():
     assert simulation.monitor.records.violations == []
 
 
+def test_small_mesh_admits_three_times_its_size_at_once():
+    simulation = Simulation(create_small_config(node_count=4))
+    simulation.run_to_epoch(5)
+    for _ in range(12):
+        simulation.admit_host()
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(5))
+    assert simulation.monitor.records.violations == []
+
+
 def test_joiner_refuses_a_chain_that_contradicts_its_ticket():
     simulation = Simulation(create_small_config(node_count=5))
     simulation.run_to_epoch(3)

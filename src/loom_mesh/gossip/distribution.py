@@ -23,6 +23,7 @@ FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.25  # An offer leaves this long before the uplink runs idle.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
 MAX_UNSOLICITED_REQUESTS = 2  # Per item.
+MAX_OFFERED_TRANSFERS = 2  # Per item and receiver, which may have cancelled the first and have no other source.
 MAX_OFFERS_PER_SOURCE = 3  # Per item.
 MAX_REFUSALS_PER_PEER = 4  # Per epoch. Further unsolicited requests that cannot be served get no answer.
 MIN_SOURCE_SPEED = 0.4  # Share of the typical uplink below which a source is replaced, and a node makes no offers.
@@ -34,7 +35,7 @@ class _Upload:
     message: Part | SignedBody
     size: int
     offered: dict[int, Priority] = field(default_factory=dict)
-    served: set[int] = field(default_factory=set)
+    served: Counter[int] = field(default_factory=Counter)
 
 
 @dataclass
@@ -217,8 +218,11 @@ class Distributor:
         upload = self._uploads.get(item)
         if (
             upload is None
-            or receiver in upload.served
-            or (receiver not in upload.offered and len(upload.served - set(upload.offered)) >= MAX_UNSOLICITED_REQUESTS)
+            or upload.served[receiver] >= (MAX_OFFERED_TRANSFERS if receiver in upload.offered else 1)
+            or (
+                receiver not in upload.offered
+                and len(upload.served.keys() - set(upload.offered)) >= MAX_UNSOLICITED_REQUESTS
+            )
         ):
             self._refuse_request(receiver, item)
             return
@@ -231,7 +235,7 @@ class Distributor:
                 self._context.send_message([receiver], Cancellation(item))
                 self.queue_offers(item, [[receiver]])
             return
-        upload.served.add(receiver)
+        upload.served[receiver] += 1
         self._context.send_message([receiver], upload.message, priority, tag=(item, receiver))
         self.payload_bytes += _count_payload_bytes(upload.message)
         if self._open_offer == (item, receiver):

@@ -109,6 +109,7 @@ class BlobRequest(Record, frozen=True, tag=11):
 class BlobReply(Record, frozen=True, tag=12):
     key: BlobKey
     blob: bytes | None  # None if the sender lacks the blob or the traffic budget.
+    is_deferred: bool = False  # The sender is serving another node first.
 
 
 class Keepalive(Record, frozen=True, tag=13):

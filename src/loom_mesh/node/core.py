@@ -52,9 +52,9 @@ from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.ledger import MAX_URGENT_LAG_EPOCHS, Ledger
 from loom_mesh.sync.poller import Poller
-from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
+from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Recency
 from loom_mesh.sync.server import SyncServer
 
 MAX_EARLY_MESSAGES_PER_PEER = 16
@@ -111,7 +111,7 @@ class NodeCore:
     def start(self) -> None:
         self._trainer.add_tip(self.tip)
         self._start_next_epoch()
-        self._poller.start()
+        self._poller.start(is_first_start=not self._votes.has_log())
 
     def leave(self) -> None:
         self._trainer.stop()
@@ -259,13 +259,11 @@ class NodeCore:
 
     def create_poll(self, nonce: int) -> Poll:
         consensus, state = self._consensus, self.ledger.state
-        if consensus is None or consensus.commit_certificate or self.context.node_id not in state.registry:
+        if consensus is None or consensus.commit_certificate or not self._is_voter():
             return Poll(nonce, state.epoch)
         return Poll(nonce, state.epoch, consensus.log.view, consensus.has_proposal(), consensus.log.lock_view, True)
 
     def handle_confirmation(self) -> None:
-        if self.ledger.certified_epoch == 0 and not self._votes.has_log():
-            self._recency.add_observation(Observation(0, self.context.clock.time()))  # The run starts now.
         could_sign = self._votes.may_sign(self.tip.state.epoch + 1)
         self._enable_signing()
         if self._consensus and not could_sign and not self._is_finalizing:
@@ -285,7 +283,9 @@ class NodeCore:
         self._close_consensus()
         if state.epoch > self.tip.state.epoch + 1:
             self.context.transport.start_window()  # The download counts against the epochs that it covers.
-        if self.ledger.reported_epoch <= state.epoch <= self.tip.state.epoch + MAX_BASE_LAG_EPOCHS:
+        if self.ledger.reported_epoch <= state.epoch <= self.tip.state.epoch + MAX_URGENT_LAG_EPOCHS:
+            if not self._is_voter():
+                self._enable_signing()  # Once it is registered, a missing vote log would count as lost.
             self._submitter.submit_registration(state)
         self.apply_stored_entries()
 
@@ -293,11 +293,14 @@ class NodeCore:
         is_near = self.ledger.certified_epoch <= base_epoch + MAX_BASE_LAG_EPOCHS
         return is_near and self._consensus is not None and self._recency.is_base_current(base_epoch)
 
+    def _is_voter(self) -> bool:
+        state = self.ledger.state
+        return state.find_node_id(self.context.key.transport_key) in state.registry
+
     def _enable_signing(self) -> None:
         epoch = self.ledger.certified_epoch
-        has_account = self.ledger.state.find_node_id(self.context.key.transport_key) is not None
         is_after_start = self._recency.estimate_time(epoch) > self._start_time
-        self._try_write(lambda: self._votes.enable_signing(epoch, has_account, is_after_start))
+        self._try_write(lambda: self._votes.enable_signing(epoch, self._is_voter(), is_after_start))
 
     # Finalization
 
@@ -436,7 +439,7 @@ class NodeCore:
                 body := self._pool.select_body(state, self._list_pending_operations())
             ):
                 session.publish_body(body)
-        if state.next_leader != node_id:
+        if state.next_leader != node_id or state.assignments[-1].leader == node_id:
             self._submitter.empty_pool()
 
     def _submit_operations(self) -> None:

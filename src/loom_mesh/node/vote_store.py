@@ -46,13 +46,13 @@ class VoteStore:
     def has_log(self) -> bool:
         return self._log is not None
 
-    def enable_signing(self, mesh_epoch: int, has_account: bool, is_after_start: bool) -> None:
+    def enable_signing(self, mesh_epoch: int, is_voter: bool, is_after_start: bool) -> None:
         """Peers have confirmed `mesh_epoch`. `is_after_start`: it was finalized after this process had started."""
         if self._first_signable_epoch is not None:
             return
         if self._confirmed_epoch is None:
             self._confirmed_epoch = mesh_epoch
-        if self._log is None and not (has_account and mesh_epoch):
+        if self._log is None and not (is_voter and mesh_epoch):
             self.write_log(VoteLog(mesh_epoch + 1))  # An empty disk in epoch 1 cannot be told from a first start.
         elif self._log is None and is_after_start and mesh_epoch > self._confirmed_epoch:
             self.write_log(

@@ -8,13 +8,14 @@ from dataclasses import dataclass
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest
 from loom_mesh.storage.interface import StorageError, Store
 
 REPLY_HEADER_BYTES = 48
 MAX_CHECK_COUNT = 5
 MAX_BACKOFF_HOPS = 16
+MAX_DEFERRAL_FACTOR = 32
 CANDIDATE_COUNT = 8
 FAILED_PEER_COUNT = 32
 
@@ -31,6 +32,7 @@ class _Fetch:
     peer: Peer | None = None
     start_progress: int = 0
     failure_count: int = 0
+    deferral_count: int = 0
 
 
 class Fetcher:
@@ -64,11 +66,21 @@ class Fetcher:
         if reply.blob is None or not fetch.accept(reply.blob):
             self._failed_peers.append(source)
             delay = min(MAX_BACKOFF_HOPS, fetch.failure_count) * self._context.timing.hop_seconds
+            if reply.is_deferred:
+                delay *= min(MAX_DEFERRAL_FACTOR, 2**fetch.deferral_count) * self._context.random.uniform(0.5, 1.5)
+                fetch.deferral_count += 1
             fetch.failure_count += 1
             self._timers.schedule(reply.key, delay, functools.partial(self._send_request, reply.key))
 
     def _send_request(self, key: BlobKey) -> None:
         context, fetch, is_urgent = self._context, self._fetches[key], self._is_urgent()
+        backlog_seconds = (
+            context.transport.get_queued_bytes(Priority.CONTROL) / context.transport.uplink_bytes_per_second
+        )
+        if backlog_seconds > get_urgent_timeout(context) / 2:  # The request would time out in this node's own queue.
+            fetch.peer = None
+            self._timers.schedule(key, backlog_seconds, functools.partial(self._send_request, key))
+            return
         avoided_peers = [*self._failed_peers, *(other.peer for other in self._fetches.values())]
         fetch.peer = min(self._select_peers(CANDIDATE_COUNT), key=avoided_peers.count, default=None)
         if fetch.peer:

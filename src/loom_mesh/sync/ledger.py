@@ -21,7 +21,7 @@ from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
 
 MAX_PARALLEL_ENTRY_COUNT = 8
-MAX_URGENT_LAG_EPOCHS = 4
+MAX_URGENT_LAG_EPOCHS = 6  # This close to the mesh, a node registers, and its requests become urgent.
 ENTRY_HEADER_BYTES = 500
 SLICE_ENTRY_BYTES = 150
 

@@ -43,9 +43,11 @@ class Poller:
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
         self._confirmations: dict[bytes, Observation] = {}
+        self._is_first_start = False
         self.finalization_time = self._poll_time = context.clock.time()
 
-    def start(self) -> None:
+    def start(self, is_first_start: bool) -> None:
+        self._is_first_start = is_first_start
         self.finalization_time = self._context.clock.time()
         self._handle_tick()
 
@@ -76,6 +78,8 @@ class Poller:
             and ledger.state.find_node_id(peer.transport_key) in ledger.state.registry
         ):
             age_seconds = math.inf if reply.age_milliseconds is None else reply.age_milliseconds / 1000
+            if self._is_first_start and not (ledger.is_caught_up or ledger.certified_epoch):
+                age_seconds = 0  # Nodes start at different times, so checkpoint 0 has no age.
             self._confirmations[peer.transport_key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._count_confirmations()
 
@@ -123,9 +127,10 @@ class Poller:
         self._host.apply_stored_entries()
 
     def _poll_peers(self, count: int) -> None:
-        for peer in self._ledger.select_peers(count):
+        peers = self._ledger.select_peers(count)
+        for peer in peers:
             self._send_poll(peer)
-        if not self._ledger.is_caught_up:
+        if not (peers and self._ledger.is_caught_up):
             self._count_confirmations()
 
     def _send_poll(self, peer: Peer) -> None:

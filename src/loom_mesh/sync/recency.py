@@ -6,6 +6,7 @@ epochs are assumed to take at least `MIN_EPOCH_SHARE` of their usual time.
 """
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 from loom_mesh.chain.bitmaps import has_member
@@ -14,6 +15,9 @@ from loom_mesh.gossip.context import NodeContext
 
 MAX_BASE_LAG_EPOCHS = 2
 MIN_EPOCH_SHARE = 0.5
+LATENCY_COUNT = 16
+INCOMPLETE_GROWTH = 1.2
+MAX_GROWTH_EXPONENT = 8
 
 
 class Observation(NamedTuple):
@@ -27,12 +31,19 @@ class Recency:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._observation = self._own_observation = Observation(0, -math.inf)
+        self._latencies: deque[float] = deque(maxlen=LATENCY_COUNT)  # An outage inflates the latest estimates.
+        self._streak_start_time = 0.0
         self._last_vote: tuple[Topic, float] | None = None
 
     def estimate_time(self, epoch: int, observation: Observation | None = None) -> float:
         """Return the earliest local time at which the mesh can have finalized `epoch`."""
         known_epoch, time = observation or self._observation
-        epoch_seconds = self._context.timing.latency_seconds / self._context.config.pipeline_depth
+        context = self._context
+        # Incomplete blocks give no latency sample, so an estimate that is too short must not stop training for good.
+        growth = INCOMPLETE_GROWTH ** min(context.state.incomplete_streak, MAX_GROWTH_EXPONENT)
+        epoch_seconds = (
+            growth * min(self._latencies, default=context.timing.latency_seconds) / context.config.pipeline_depth
+        )
         return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * epoch_seconds
 
     def is_base_current(self, base_epoch: int) -> bool:
@@ -48,12 +59,20 @@ class Recency:
     def record_commit_certificate(self, certificate: Certificate) -> None:
         """`certificate` finalizes the successor of the tip."""
         context = self._context
+        self._latencies.append(context.timing.latency_seconds)
         is_signer = has_member(certificate.aggregate.signers, context.state.registry, context.node_id)
-        if is_signer and self._last_vote and self._last_vote[0] == certificate.topic:
-            self._own_observation = Observation(certificate.topic.epoch, self._last_vote[1])
-            # After a pause, a late vote can complete a second certificate of an old epoch; peers must confirm it.
-            if self._own_observation.time < self.estimate_time(certificate.topic.epoch + MAX_BASE_LAG_EPOCHS + 1):
-                self._observation = self._own_observation
+        if not (is_signer and self._last_vote and self._last_vote[0] == certificate.topic):
+            return
+        observation = Observation(certificate.topic.epoch, self._last_vote[1])
+        stale_epoch = observation.epoch + MAX_BASE_LAG_EPOCHS + 1
+        if observation.time >= self.estimate_time(stale_epoch, self._own_observation):
+            self._streak_start_time = observation.time
+        self._own_observation = observation
+        # After a pause, late votes can complete second certificates of old epochs. Unless peers confirm the tip,
+        # own votes therefore count again only once they have been in certificates for a whole epoch latency.
+        has_streak = observation.time - self._streak_start_time > context.timing.latency_seconds
+        if has_streak or observation.time < self.estimate_time(stale_epoch):
+            self._observation = observation
 
     def estimate_age(self, epoch: int) -> float:
         """Return the seconds since `epoch` was finalized, as this node reports them to peers."""

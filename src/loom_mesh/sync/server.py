@@ -22,11 +22,13 @@ DATA_SHARE = 0.06
 IDLE_DATA_SHARE = 0.5  # When the run is finished or paused.
 SHORT_REPLY_SHARE = 0.1
 SHORT_REPLY_SHARE_PER_PEER = 0.01
+REQUESTER_MEMORY_EPOCHS = 4
 
 
 class SyncServer:
     def __init__(self, context: NodeContext, archive: Archive, recency: Recency) -> None:
         self._context, self._archive, self._recency = context, archive, recency
+        self._request_epochs: dict[bytes, int] = {}  # By key, the tip at its last request that was not urgent.
         self.start_window()
 
     def start_window(self, is_paused: bool = False) -> None:
@@ -34,7 +36,15 @@ class SyncServer:
         is_idle = is_paused or context.state.epoch == context.config.final_epoch
         cap_bytes = context.plan.traffic_cap_bytes
         unplanned_bytes = cap_bytes - sum(context.plan.budget_bytes.values())
-        self._free_data_bytes = IDLE_DATA_SHARE * cap_bytes if is_idle else DATA_SHARE * cap_bytes + unplanned_bytes / 2
+        self._data_limit_bytes = (
+            IDLE_DATA_SHARE * cap_bytes if is_idle else DATA_SHARE * cap_bytes + unplanned_bytes / 2
+        )
+        self._served_bytes: Counter[bool] = Counter()  # By whether the requester was preferred.
+        self._request_epochs = {
+            key: epoch
+            for key, epoch in self._request_epochs.items()
+            if not is_paused and context.state.epoch - epoch < REQUESTER_MEMORY_EPOCHS
+        }
         self._short_reply_bytes: Counter[bytes] = Counter()
         self._window_end = context.clock.time() + context.plan.nominal_epoch_seconds
 
@@ -43,24 +53,40 @@ class SyncServer:
         if not self._can_reply(peer):
             return
         for message in consensus_messages if poll.is_voter else ():
-            self._send_reply(peer, message, 0)
+            self._send_short_reply(peer, message)
         if poll.is_voter and poll.latest_epoch + 1 == latest_epoch:
             with contextlib.suppress(ChainError):
-                self._send_reply(peer, self._archive.read_entry(latest_epoch).certificate, 0)
+                self._send_short_reply(peer, self._archive.read_entry(latest_epoch).certificate)
         age = 1000 * self._recency.estimate_age(latest_epoch)
-        self._send_reply(peer, PollReply(poll.nonce, latest_epoch, math.ceil(age) if age < 2**30 else None), 0)
+        self._send_short_reply(peer, PollReply(poll.nonce, latest_epoch, math.ceil(age) if age < 2**30 else None))
 
     def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
         key = request.key
         if request.is_cancelled:
             self._context.transport.cancel_messages((peer.transport_key, key))
         elif self._can_reply(peer):
-            transport = self._context.transport
-            backlog_seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
-            is_busy = request.is_urgent and backlog_seconds > get_urgent_timeout(self._context) / 2
-            blob = self._read_blob(key) if self._can_serve(0) and not is_busy else None
-            blob = blob if blob and self._can_serve(len(blob)) else None
-            self._send_reply(peer, BlobReply(key, blob), len(blob or b""), request.is_urgent)
+            is_preferred = request.is_urgent or self._is_preferred(peer)
+            has_capacity = self._served_bytes[is_preferred] < self._data_limit_bytes and self._fits_window(0)
+            blob = self._read_blob(key) if has_capacity and not self._is_busy(request, is_preferred) else None
+            if blob and self._fits_window(len(blob)):
+                self._served_bytes[is_preferred] += len(blob)
+                priority = Priority.BULK if request.is_urgent else Priority.PREFETCH
+                self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
+            else:
+                self._send_short_reply(peer, BlobReply(key, None, is_deferred=not is_preferred))
+
+    def _is_preferred(self, peer: Peer) -> bool:
+        """All servers prefer the same node. Shared equally among many, their spare capacity lets none catch up."""
+        state = self._context.state
+        self._request_epochs[peer.transport_key] = state.epoch
+        return peer.transport_key == min(self._request_epochs, key=lambda key: (state.find_node_id(key) is None, key))
+
+    def _is_busy(self, request: BlobRequest, is_preferred: bool) -> bool:
+        transport = self._context.transport
+        exchange_bytes = transport.get_queued_bytes(Priority.BULK)
+        if request.is_urgent:
+            return exchange_bytes / transport.uplink_bytes_per_second > get_urgent_timeout(self._context) / 2
+        return not is_preferred and transport.get_queued_bytes(Priority.BACKGROUND) > exchange_bytes
 
     def _read_blob(self, key: BlobKey) -> bytes | None:
         if isinstance(key, bytes):
@@ -70,14 +96,10 @@ class SyncServer:
         except ChainError:
             return None
 
-    def _send_reply(self, peer: Peer, message: Message, data_bytes: int, is_urgent: bool = True) -> None:
-        self._free_data_bytes -= data_bytes
-        if not data_bytes:
-            size = compute_wire_bytes(len(msgspec.msgpack.encode(message)), self._context.plan.datagram_bytes)
-            self._short_reply_bytes[peer.transport_key] += size
-        tag = (peer.transport_key, message.key) if isinstance(message, BlobReply) else None
-        data_priority = Priority.BULK if is_urgent else Priority.PREFETCH
-        self._context.send_to_peer(peer, message, data_priority if data_bytes else Priority.CONTROL, tag)
+    def _send_short_reply(self, peer: Peer, message: Message) -> None:
+        size = compute_wire_bytes(len(msgspec.msgpack.encode(message)), self._context.plan.datagram_bytes)
+        self._short_reply_bytes[peer.transport_key] += size
+        self._context.send_to_peer(peer, message)
 
     def _can_reply(self, peer: Peer) -> bool:
         if self._context.clock.time() >= self._window_end:
@@ -88,8 +110,7 @@ class SyncServer:
             and self._short_reply_bytes.total() < SHORT_REPLY_SHARE * cap_bytes
         )
 
-    def _can_serve(self, size: int) -> bool:
+    def _fits_window(self, size: int) -> bool:
         transport, plan = self._context.transport, self._context.plan
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND)
-        fits = used + compute_wire_bytes(size, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes
-        return self._free_data_bytes > 0 and fits
+        return used + compute_wire_bytes(size, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes

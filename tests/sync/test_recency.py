@@ -1,0 +1,38 @@
+"""A node trains only with evidence that its base is current, and gets that evidence again after an outage."""
+
+import pytest
+
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def list_task_times(simulation, host):
+    events = simulation.monitor.records.events
+    return [event.time for event in events if (event.host_index, event.name) == (host.index, "task_started")]
+
+
+@pytest.mark.parametrize("reachable_count", [1, 2])
+def test_only_running_relay_resumes_training_after_a_pause(reachable_count):
+    simulation = Simulation(create_small_config(node_count=4, outbound_only_fraction=1 - reachable_count / 4))
+    relay, *other_relays = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    simulation.run_to_epoch(4)
+    for host in other_relays:
+        simulation.stop_process(host)
+    resume_time = relay.process.clock.resume_time = simulation.scheduler.now + 100
+    assert simulation.run_until(lambda: list_task_times(simulation, relay)[-1] > resume_time)
+
+
+def test_cut_off_peers_do_not_vouch_for_a_restarted_node():
+    faults = (Fault(20, "partition", (0, 1, 2, 3)), Fault(20, "crash", (0,), 80))
+    simulation = Simulation(create_small_config(node_count=14, faults=faults))
+    simulation.advance_time(200)
+    assert simulation.hosts[0].process.core.ledger.is_caught_up
+    assert list_task_times(simulation, simulation.hosts[0])[-1] < 20
+
+
+def test_node_behind_a_slow_path_does_not_train_on_late_certificates():
+    simulation = Simulation(create_small_config(node_count=6, faults=(Fault(20, "delay", (0,), delay_seconds=60),)))
+    simulation.advance_time(200)
+    assert simulation.hosts[0].process.core.tip.state.epoch < simulation.monitor.latest_state.epoch - 2
+    assert simulation.monitor.records.violations == []
