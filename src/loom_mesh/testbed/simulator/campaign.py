@@ -12,6 +12,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.node.vote_store import LOG_KEY
+from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.diagnostics import format_node_states, format_trace
 from loom_mesh.testbed.simulator.random_scenarios import HEALING_SECONDS, SCENARIO_FAMILIES
 from loom_mesh.testbed.simulator.records import Violation
@@ -42,9 +45,12 @@ class BoundedFaultSimulation(Simulation):
         names = {host.settings.name for host in hostile[(len(registry) - 1) // 3 :]}
         for host in self.hosts:
             if host.adversary and host.settings.name in names:
+                # Its twin's votes would otherwise make it abstain, so that it would still count as faulty.
+                Archive(self.rules, host.disk).write_values({LOG_KEY: VoteLog(self.monitor.latest_state.epoch + 1)})
                 self.replace_adversary(host, replace(host.adversary, behaviors=()))
                 if host.index >= self.config.node_count:
-                    self.stop_process(host)  # It is a twin.
+                    self.stop_process(host)
+                    self.network.remove_twin(host.link)
 
     def check_recovery(self) -> float:
         """Run past the faults, and return the seconds from healing to the next finalization."""

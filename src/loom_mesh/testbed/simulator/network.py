@@ -44,6 +44,9 @@ class VirtualNetwork:
         self._links.append(link)
         self._links_by_address.setdefault(link.address, []).append(link)
 
+    def remove_twin(self, link: Link) -> None:
+        del self._links_by_address[link.address][1:]
+
     def add_fault(self, fault: Fault) -> None:
         self._faults.append((fault, frozenset(fault.nodes)))
 

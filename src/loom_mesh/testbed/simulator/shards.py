@@ -11,11 +11,13 @@ import pickle
 from collections.abc import Iterator
 from multiprocessing.connection import Connection
 
+from loom_mesh.network import sessions
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 STEP_BYTES = 64  # A step is the time that the planned uplink needs for this shortest datagram.
 MIN_GROUP_MEMBERS_PER_SHARD = 8  # To recognize valid slices, each shard must compute the results of every group.
+MAX_SESSION_COUNT = 512  # Per node of a worker. Sessions with thousands of former peers would take most of the memory.
 GC_THRESHOLDS = (200_000, 20, 20)  # Full collections of a large mesh's heap take seconds.
 
 
@@ -60,6 +62,7 @@ class MainShard(Shard):
 
 def _run_worker(config: SimulationConfig, shard_index: int, connection: Connection) -> None:
     gc.set_threshold(*GC_THRESHOLDS)
+    sessions.MAX_KNOWN_SESSIONS = MAX_SESSION_COUNT
     shard = Shard(config, shard_index)
     while True:
         connection.send(shard.run_step())
