@@ -111,7 +111,9 @@ class ProgressLog:
             f"AUDIT ALARM: a merged update of epoch {epoch} failed replay" for epoch in status.audit_alarm_epochs
         ]
         notices += [f"stalled: {status.stall_reason}"] if status.stall_reason else []
-        lines: dict[object, str] = {(status.finalized_epoch, status.sync_target_epoch, phase): summary}
+        lines: dict[object, str] = {
+            (status.finalized_epoch, phase, phase == "syncing" and status.sync_target_epoch): summary
+        }
         lines.update((notice, notice) for notice in notices)
         if phase == "active":  # A reason is logged once while it persists.
             refusals = sorted(status.credit_refusals.items())
