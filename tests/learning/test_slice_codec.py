@@ -22,6 +22,16 @@ def test_rate_control_fills_the_limit_near_the_rate_distortion_bound(block_count
     assert np.mean(error**2) < 1.65 * values.var() / 4**bits
 
 
+@pytest.mark.parametrize("group_count", [1, 2, 3, 4])
+@pytest.mark.parametrize("byte_limit", [3300, 3600, 3900])
+def test_average_of_few_sketches_fills_the_limit(group_count, byte_limit):
+    signal, *noises = generate_normal((group_count + 1) * 25600).reshape(-1, 25600)
+    average = np.mean([decode_slice(encode_slice(signal + noise, 4000), 25600).dequantize() for noise in noises], 0)
+    payload = encode_slice(average, byte_limit)
+    assert len(payload) > 0.9 * byte_limit
+    assert np.var(decode_slice(payload, 25600).dequantize() - average) < 0.4 * average.var()
+
+
 @pytest.mark.parametrize("scale", [0, 1e-30, 1, 1e4, 1e30])
 @pytest.mark.parametrize("byte_limit", [0, 7, 16, 100, 10_000])
 def test_limit_holds_for_extreme_values(scale, byte_limit):
@@ -32,7 +42,7 @@ def test_limit_holds_for_extreme_values(scale, byte_limit):
 
 def test_encoding_matches_stored_digest():
     payload = encode_slice(generate_uniform(0, 0, (4096,)) * generate_uniform(0, 1, (4096,)), 1000)
-    assert hashlib.sha256(payload).hexdigest()[:16] == "df7caab7b226b3d0"
+    assert hashlib.sha256(payload).hexdigest()[:16] == "666462c0a450ae8e"
 
 
 @pytest.mark.parametrize("payload", [b"\x01", b"\x09\x00\x00abcd", b"\x01\xff\xffabcd", b"\x01\x00\x00" + bytes(4)])

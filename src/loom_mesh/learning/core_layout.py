@@ -19,8 +19,7 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.slice_codec import BLOCK_SIZE, OVERHEAD_BYTES
 
 REFERENCE_WIDTH = 128  # The width at which the constants were tuned; see journal/learning-tuning.md.
-SKETCH_BITS_PER_COEFFICIENT = 1.3
-DELTA_BITS_PER_COEFFICIENT = 1.15
+BITS_PER_COEFFICIENT = 2.5  # In the sketch and the delta together. Each of them gets at least 1.
 MIN_SLICE_BYTES = 16
 REFERENCE_DENSITY = 0.06
 
@@ -93,10 +92,8 @@ class CoreLayout:
             raise ValueError(f"{layout} must have a positive group_count and a pipeline_depth of 1 or 2")
         if min(layout.sketch_slice_bytes, layout.delta_slice_bytes) < MIN_SLICE_BYTES:
             raise ValueError(f"{layout} must allow at least {MIN_SLICE_BYTES} bytes per slice")
-        slice_capacity = 8 * min(
-            (layout.sketch_slice_bytes - OVERHEAD_BYTES) / SKETCH_BITS_PER_COEFFICIENT,
-            (layout.delta_slice_bytes - OVERHEAD_BYTES) / DELTA_BITS_PER_COEFFICIENT,
-        )
+        bit_counts = [8 * (limit - OVERHEAD_BYTES) for limit in (layout.sketch_slice_bytes, layout.delta_slice_bytes)]
+        slice_capacity = min(sum(bit_counts) / BITS_PER_COEFFICIENT, *bit_counts)
         resolution = 2**16
         numerator = bisect.bisect_right(
             range(1, 4 * resolution),

@@ -16,6 +16,7 @@ import constriction
 import numpy as np
 from numpy.typing import NDArray
 
+from loom_mesh.exact.reductions import sum_axis
 from loom_mesh.learning.ans_decoder import PROBABILITY_BITS, AnsDecoder, DecodingTable, build_decoding_table
 
 FORMAT_VERSION = 1
@@ -27,6 +28,9 @@ _STEPS_PER_OCTAVE = 64
 _MIN_STEP_EXPONENT = -40
 _STEP_COUNT = 44 * _STEPS_PER_OCTAVE  # Steps are below 16, which bounds every decoded value.
 _CLASS_COUNT = 16  # Class 0 is a block of zeros, whose levels are not coded.
+# An average of few sketches has few distinct values. With one rounding threshold they would all change level at once,
+# and the rate control could miss the limit by half.
+_TIE_BREAKERS = (np.arange(BLOCK_SIZE, dtype=np.float32) * 49 % BLOCK_SIZE - BLOCK_SIZE / 2) / (8 * BLOCK_SIZE)
 _MAX_SEARCH_BLOCK_COUNT = 4096
 _SEARCH_RUN_LENGTH = 16
 
@@ -86,12 +90,21 @@ def _get_step(step_index: int) -> float:
     return math.ldexp(1 + fraction / _STEPS_PER_OCTAVE, octave + _MIN_STEP_EXPONENT)
 
 
-def _encode_blocks(blocks: NDArray[np.float32], step_index: int, rounding_offset: float) -> bytes:
-    models = _get_entropy_models()
+def _quantize_blocks(blocks: NDArray[np.float32], step_index: int, offsets: NDArray[np.float32]) -> NDArray[np.int8]:
     scaled = np.abs(blocks) * np.float32(1 / _get_step(step_index))
-    scaled += rounding_offset
+    scaled += offsets
     np.minimum(scaled, np.float32(MAX_LEVEL), out=scaled)
-    levels = np.copysign(scaled, blocks, out=scaled).astype(np.int8)
+    return np.copysign(scaled, blocks, out=scaled).astype(np.int8)
+
+
+def _fit_step_index(blocks: NDArray[np.float32], levels: NDArray[np.int8]) -> int:
+    """Return the index of the step with which `levels` approximate `blocks` with the least squared error."""
+    product, square = (sum_axis((levels * values).ravel(), 0).item() for values in (blocks, levels.astype(np.float32)))
+    return bisect.bisect_left(range(_STEP_COUNT - 1), product / max(square, 1), key=_get_step)
+
+
+def _encode_levels(levels: NDArray[np.int8], step_index: int) -> bytes:
+    models = _get_entropy_models()
     classes = np.searchsorted(models.class_thresholds, np.abs(levels).sum(1, dtype=np.int32), side="right")
     if not classes.any():
         return b""
@@ -106,14 +119,15 @@ def _encode_blocks(blocks: NDArray[np.float32], step_index: int, rounding_offset
 
 def estimate_quantizer_gain(coefficient_count: int, byte_limit: int) -> float:
     """Return the factor by which coding shrinks Gaussian values on average. The formula is an empirical fit."""
-    return 1 - 0.33 / max(0.7, 8 * byte_limit / coefficient_count)
+    bits = max(0.7, 8 * byte_limit / coefficient_count)
+    return bits * bits / (bits * bits + 0.5)
 
 
 def encode_slice(values: NDArray[np.float32], byte_limit: int) -> bytes:
     """Encode finite `values`, a multiple of `BLOCK_SIZE` in count, with the finest step that fits `byte_limit`."""
     blocks = values.reshape(-1, BLOCK_SIZE)
     # At low rates, rounding magnitudes down saves bits and puts each level near the centroid of its interval.
-    offset = 0.5 - 0.19 / max(1, 8 * byte_limit / len(values))
+    offsets = _TIE_BREAKERS + np.float32(0.5 - 0.17 / max(1, 8 * byte_limit / len(values)))
     # A large slice is searched on runs of adjacent blocks, which keep the cost of the class differences.
     stride = -(-len(blocks) // _MAX_SEARCH_BLOCK_COUNT)
     sample = blocks[np.arange(len(blocks)) // _SEARCH_RUN_LENGTH % stride == 0]
@@ -124,10 +138,11 @@ def encode_slice(values: NDArray[np.float32], byte_limit: int) -> bytes:
         step_indices,
         True,
         lo=unclipped_index,
-        key=lambda index: len(_encode_blocks(sample, index, offset)) <= sample_limit,
+        key=lambda index: len(_encode_levels(_quantize_blocks(sample, index, offsets), index)) <= sample_limit,
     )
     while step_index < _STEP_COUNT:
-        payload = _encode_blocks(blocks, step_index, offset)
+        fitted_index = _fit_step_index(sample, _quantize_blocks(sample, step_index, offsets)) or step_index
+        payload = _encode_levels(_quantize_blocks(blocks, step_index, offsets), fitted_index)
         if len(payload) <= byte_limit:
             return payload
         # Doubling the step saves at most 1 bit per coefficient.
