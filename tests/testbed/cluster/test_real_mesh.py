@@ -25,6 +25,7 @@ from loom_mesh.testbed.checker.history import (
     History,
     HistoryFile,
     HoldingsProbed,
+    MachineStarted,
     NodeStopped,
     SignerProbed,
     TaskStarted,
@@ -89,6 +90,11 @@ def test_partition_and_kill_of_all_nodes_cost_only_time(history):
 def test_earlier_run_is_not_overwritten(history, scenario_path):
     with pytest.raises(FileExistsError, match="earlier run"):
         record_history(scenario_path, scenario_path.parent / "run")
+
+
+def test_history_of_another_release_is_refused(history):
+    with pytest.raises(ValueError, match="release that recorded it"):
+        replace_last(history, MachineStarted, run_id="00" * 32)
 
 
 def test_record_with_a_forged_certificate_breaks_p1(history):

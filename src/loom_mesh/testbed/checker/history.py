@@ -23,7 +23,7 @@ class Observation(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
 
 
 class MachineStarted(Observation, frozen=True):
-    wall_time: float
+    monotonic_time: float
     machine_index: int
     machine_count: int
     core_count: int
@@ -187,6 +187,11 @@ class History:
         genesis = next((machine.genesis for machine in machines if machine.genesis), None)
         if genesis is None:
             raise ValueError("the history of machine 0, which holds the genesis, is missing")
+        if genesis.run_id.hex() not in run_ids:
+            raise ValueError(
+                f"the history has run_id={machines[0].run_id}, but this release derives {genesis.run_id.hex()} from "
+                "its genesis; check it with the release that recorded it"
+            )
         self.genesis, self.scenario = genesis, machines[0].scenario
 
     def select_all(self, observation_type: type[Selected]) -> list[Selected]:
@@ -221,7 +226,7 @@ class HistoryFile:
         return _decode_lines(data.splitlines(), self.path)
 
     def compress_file(self) -> None:
-        with self.path.open("rb") as source, gzip.open(f"{self.path}.gz", "ab", compresslevel=6) as target:
+        with self.path.open("rb") as source, gzip.open(f"{self.path}.gz", "wb", compresslevel=6) as target:
             shutil.copyfileobj(source, target)
         self.path.unlink()
 

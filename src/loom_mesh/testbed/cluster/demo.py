@@ -10,7 +10,6 @@ from loom_mesh.testbed.scenario import Fault, HostileConfig, NetworkConfig, Scen
 MIN_NODE_COUNT = 7  # The smallest registry whose quorum survives a hostile node and a crashed one.
 MAX_DEFAULT_NODE_COUNT = 20
 MAX_TIME_COMPRESSION = 6
-LIVE_SEQUENCE_COUNT = 16  # Validation sequences per progress line. The report uses all of them.
 
 
 def create_demo_scenario(core_count: int, node_count: int | None, duration_epochs: int) -> Scenario:
@@ -44,7 +43,7 @@ class DemoProgress:
             chunks = stream_response(
                 url, f"/v1/checkpoints/{state.epoch}/weights", sys.maxsize, DEFAULT_TIMEOUT_SECONDS
             )
-            loss = learner.compute_validation_loss(learner.deserialize_checkpoint(chunks).weights, LIVE_SEQUENCE_COUNT)
+            loss = learner.compute_validation_loss(learner.deserialize_checkpoint(chunks).weights)
             suffix = f"  loss {loss:.3f}"
         launcher.log_epoch(suffix)
         for line in lines:

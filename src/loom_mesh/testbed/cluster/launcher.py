@@ -86,6 +86,8 @@ def _validate_options(scenario: Scenario, options: LaunchOptions, node_directory
         raise ValueError(f"hosts must hold at most node_count={scenario.node_count} distinct addresses")
     histories = options.output_directory.glob(f"history-{options.machine_index}.jsonl*")
     paths = [*(path for path in histories if path.stat().st_size), *node_directory.glob(f"node{options.machine_index}")]
+    if finished_paths := [path for path in paths if path.suffix == ".gz"]:
+        raise FileExistsError(f"{finished_paths[0]} belongs to an earlier run that finished; choose another directory")
     if paths and not options.resume:
         raise FileExistsError(f"{paths[0]} belongs to an earlier run; choose another directory, or resume that run")
 
@@ -136,14 +138,15 @@ class Launcher:
                 missing = [index for index, phase in enumerate(progress.phases) if phase < Phase.READY]
                 raise TimeoutError(f"machines {missing} were not ready after {self._options.start_timeout_seconds} s")
             time.sleep(POLL_INTERVAL_SECONDS)
-        run_seconds = starts[-1].time + time.time() - starts[-1].wall_time if starts else 0.0
+        # Wall clocks may be skewed. If a reboot has reset the monotonic clock, the outage itself is not counted.
+        run_seconds = starts[-1].time + time.monotonic() - starts[-1].monotonic_time if starts else 0.0
         run_seconds = max([run_seconds, *(item.time for item in earlier_observations)])
         origins = [origin for origin in progress.origins if not math.isnan(origin)]
         progress.origins[self._index] = self._history.origin = min(origins, default=time.monotonic() - run_seconds)
         progress.phases[self._index] = Phase.RUNNING
         started = MachineStarted(
             time=self._history.get_time(),
-            wall_time=time.time(),
+            monotonic_time=time.monotonic(),
             machine_index=self._index,
             machine_count=network.machine_count,
             core_count=self._core_count,
