@@ -111,6 +111,8 @@ def main():
         is_reported = epoch % (config.epochs // config.evaluations) == 0
         loss = learner.compute_validation_loss(checkpoint.weights) if is_reported or targets else None
         target_epochs = {target: epoch for target in targets if loss <= target} | target_epochs
+        if targets:
+            print(*sys.argv[1:], f"{epoch=} {loss=:.3f}", target_epochs, file=sys.stderr)
         if is_reported:
             losses.append(round(loss, 3))
     print(*sys.argv[1:], losses, target_epochs or "", f"{time.monotonic() - start_time:.0f}s")

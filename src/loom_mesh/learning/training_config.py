@@ -9,7 +9,6 @@ from loom_mesh.learning.model_config import ModelConfig
 # Tuned values; see journal/learning-tuning.md.
 BASE_LEARNING_RATE = 0.05
 FINAL_STEP_RATE_SHARE = 0.55
-COOLDOWN_RATE_SHARE = 0.35
 
 _INCLUSIVE_RANGES = {
     "seed": (0, 2**32 - 1),
@@ -17,7 +16,6 @@ _INCLUSIVE_RANGES = {
     "sequences_per_step": (1, 2**16),
     "learning_rate_scale": (1e-6, 100),
     "learning_rate_decay_epochs": (0.1, 1e9),
-    "cooldown_epoch": (0, 2**63 - 1),
     "outer_learning_rate": (1e-6, 10),
     "residual_decay": (0, 1),
 }
@@ -29,10 +27,7 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sequences_per_step: int = 4
     learning_rate_scale: float = 1.0  # Multiplies the inner rate that is derived from the model and the task size.
     learning_rate_decay_epochs: float = 2.0  # The inner rate is divided by sqrt(1 + epoch / this value).
-    # If positive, the inner rate also falls linearly from half of this epoch to this epoch, which lowers the loss
-    # there (journal/learning-tuning.md). It is off because runs are open-ended; set it if the last epoch is known.
-    cooldown_epoch: int = 0
-    outer_learning_rate: float = 0.8  # Values above about 1.1 can diverge at a pipeline depth of 2.
+    outer_learning_rate: float = 0.8  # At a pipeline depth of 2, use 0.55 for tasks above 200k tokens.
     residual_decay: float = 0.4  # Share of the residual that is carried into the next epoch; 0 disables error feedback.
     initial_attention_patterns: bool = True  # See initialization.py; false gives purely random weights.
 
@@ -50,8 +45,6 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         task_factor = math.sqrt(math.sqrt(min(self.sequences_per_step, 16) / 4 / max(self.local_step_count, 16)))
         step_factor = 1 - (1 - FINAL_STEP_RATE_SHARE) * step_index / self.local_step_count
         epoch_factor = 1 / math.sqrt(1 + epoch / self.learning_rate_decay_epochs)
-        if self.cooldown_epoch:
-            epoch_factor *= 1 - (1 - COOLDOWN_RATE_SHARE) * min(max(2 * epoch / self.cooldown_epoch - 1, 0), 1)
         return BASE_LEARNING_RATE * self.learning_rate_scale * task_factor * step_factor * epoch_factor
 
     def get_outer_learning_rate(self, epoch: int, pipeline_depth: int) -> float:
