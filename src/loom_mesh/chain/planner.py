@@ -21,7 +21,7 @@ MAX_DEFAULT_GROUP_COUNT = 64
 CAP_BYTES_PER_GROUP = 20_000  # Each group adds an attestation, offers and a credit receipt to every node's traffic.
 DATAGRAM_OVERHEAD_BYTES = 56
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
-SKETCH_SHARE = 0.42
+SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.0
 MIN_SLICE_BYTES = 256
@@ -135,8 +135,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     # A node that did not train also fetches its own group's slices.
     cost_per_byte = framing * max(PAYLOAD_HEADROOM * exchanged_share, 2 * exchanged_share + 1 / group_count)
     affordable_bytes = int((cap_bytes - sum(budget.values())) / cost_per_byte)
-    default_bytes = min(affordable_bytes, int(group_count * MAX_SLICE_CAP_SHARE * cap_bytes / (1 - SKETCH_SHARE)))
-    payload_bytes = max(mesh.payload_bytes or default_bytes, int(MIN_SLICE_BYTES * group_count / SKETCH_SHARE))
+    default_bytes = min(affordable_bytes, int(group_count * MAX_SLICE_CAP_SHARE * cap_bytes / SKETCH_SHARE))
+    payload_bytes = max(mesh.payload_bytes or default_bytes, int(MIN_SLICE_BYTES * group_count / (1 - SKETCH_SHARE)))
     budget["sketches and deltas"] = int(payload_bytes * cost_per_byte)
     if payload_bytes > affordable_bytes:
         largest = max(budget, key=budget.__getitem__)

@@ -52,7 +52,8 @@ class Environment:
 
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:
-    largest_part_bytes = plan.delta_slice_bytes * plan.group_count // plan.fan_ins[0]
+    slice_bytes = max(plan.sketch_slice_bytes, plan.delta_slice_bytes)
+    largest_part_bytes = slice_bytes * plan.group_count // plan.fan_ins[0]
     ledger_entry_bytes = plan.body_bytes + 160 * plan.group_count + 4096
     return TransportLimits(
         uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
