@@ -33,6 +33,7 @@ VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 PROPOSAL_TIMEOUT = 0.18
 COMMIT_TIMEOUT = 0.35
 TIMEOUT_GROWTH = 1.3
+MIN_TIMEOUT_BITMAP_COUNT = 48  # In a large registry, a phase takes about 30 transmissions of the signer bitmap.
 MAX_TIMEOUT_EXPONENT = 16
 FIRST_EMPTY_VIEW = 4  # From this view on, new blocks have no slices, so that unavailable data cannot block an epoch.
 
@@ -236,6 +237,8 @@ class Consensus:
         is_voting = self.has_proposal() or self.log.lock_view == view
         share = COMMIT_TIMEOUT * (1 + min(view, 4)) if is_voting else PROPOSAL_TIMEOUT
         timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
+        plan = self._context.plan
+        timeout = max(timeout, MIN_TIMEOUT_BITMAP_COUNT * len(self._parent.registry) / 8 / plan.uplink_bytes_per_second)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
 
