@@ -8,6 +8,7 @@ import argparse
 import json
 import math
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
@@ -39,8 +40,9 @@ def train_loom(arguments, decoder, dataset, training):
         count, arguments.pipeline_depth, 4 * plan.sketch_slice_bytes // count, 4 * plan.delta_slice_bytes // count
     )
     learner = SketchLearner(decoder.config, training, layout, dataset, decoder.backend)
-    for _, checkpoint in run_epochs(learner, layout, arguments.epoch_count):
-        yield decoder.upload_weights(checkpoint.weights)
+    with ThreadPoolExecutor(arguments.thread_count) as pool:
+        for _, checkpoint in run_epochs(learner, layout, arguments.epoch_count, map_groups=pool.map):
+            yield decoder.upload_weights(checkpoint.weights)
 
 
 def train_diloco(arguments, decoder, dataset, training):
@@ -74,14 +76,17 @@ def main():
     parser.add_argument("source_directory")
     parser.add_argument("--device", default="auto", choices=DEVICES)
     parser.add_argument("--group-count", type=int, default=4)
-    parser.add_argument("--epoch-count", type=int, default=16)
+    parser.add_argument("--epoch-count", type=int, default=12)
+    parser.add_argument("--sequence-length", type=int, default=128)
     parser.add_argument("--local-step-count", type=int, default=32)
     parser.add_argument("--learning-rate-scale", type=float, default=1.0)
+    parser.add_argument("--thread-count", type=int, default=1, help="of loom")
     parser.add_argument("--pipeline-depth", type=int, default=2, help="of loom")
     parser.add_argument("--outer-learning-rate", type=float, default=1.0, help="of diloco")
-    parser.add_argument("--outer-momentum", type=float, default=0.5, help="of diloco")
+    parser.add_argument("--outer-momentum", type=float, default=0.3, help="of diloco")
     arguments = parser.parse_args()
-    decoder, start = Decoder(MODELS[arguments.model], select_backend(arguments.device)), time.perf_counter()
+    model = replace(MODELS[arguments.model], sequence_length=arguments.sequence_length)
+    decoder, start = Decoder(model, select_backend(arguments.device)), time.perf_counter()
     dataset = open_dataset(DataConfig("directory", arguments.source_directory), decoder.config.vocabulary_size)
     tokens = dataset.get_validation_batch(128, decoder.config.sequence_length)
     training = TrainingConfig(
