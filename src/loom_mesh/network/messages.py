@@ -1,5 +1,6 @@
 """The messages that nodes exchange. The genesis gives their version, and transport keys are bound to it."""
 
+from enum import IntEnum
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -100,9 +101,15 @@ class PollReply(Record, frozen=True, tag=10):
     age_milliseconds: Index | None  # Upper bound on the time since `latest_epoch` was finalized, if one is known.
 
 
+class Urgency(IntEnum):
+    LIVE = 0  # The receiver replies soon or declines.
+    CATCH_UP = 1  # It uses idle time of its uplink.
+    BACKFILL = 2  # It does so only with budget that no other request has used.
+
+
 class BlobRequest(Record, frozen=True, tag=11):
     key: BlobKey
-    is_urgent: bool = False  # If so, the receiver replies soon or declines. If not, it uses idle time of its uplink.
+    urgency: Urgency = Urgency.CATCH_UP
     is_cancelled: bool = False
 
 

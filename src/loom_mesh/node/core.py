@@ -52,7 +52,7 @@ from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import MAX_URGENT_LAG_EPOCHS, Ledger
+from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.poller import Poller
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Recency
 from loom_mesh.sync.server import SyncServer
@@ -283,7 +283,7 @@ class NodeCore:
         self._close_consensus()
         if state.epoch > self.tip.state.epoch + 1:
             self.context.transport.start_window()  # The download counts against the epochs that it covers.
-        if self.ledger.reported_epoch <= state.epoch <= self.tip.state.epoch + MAX_URGENT_LAG_EPOCHS:
+        if self.ledger.reported_epoch <= state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
             if not self._is_voter():
                 self._enable_signing()  # Once it is registered, a missing vote log would count as lost.
             self._submitter.submit_registration(state)

@@ -7,7 +7,7 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.node.environment import Environment, JobQueue
-from loom_mesh.storage.archive import RETAINED_SNAPSHOT_COUNT, Archive
+from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.downloads import SliceDownload, SnapshotDownload
 from loom_mesh.sync.fetcher import BlobFetcher
@@ -45,7 +45,7 @@ class Resync:
         fetch_count = min(MAX_PARALLEL_FETCHES, len(self._ledger.state.registry))
         if self._is_loading_snapshot:
             return False
-        if self._snapshot and latest_epoch >= self._snapshot.epoch + RETAINED_SNAPSHOT_COUNT * interval:
+        if self._snapshot and latest_epoch >= self._snapshot.epoch + self._archive.served_snapshot_count * interval:
             self._end_snapshot(None)  # Its holders have deleted it: this mesh cannot serve one in time.
             return False
         if self._snapshot is None:
@@ -71,7 +71,8 @@ class Resync:
         epoch = self._context.state.epoch
         if self._backfill.next_epoch >= epoch:
             self._backfill.next_epoch = 1
-        self._backfill.request_slices(min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS - 1), 1)
+        last_epoch = min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS - 1)
+        self._backfill.request_slices(last_epoch, 1, is_backfill=True)
 
     def _select_snapshot(self, latest_epoch: int) -> int | None:
         """Return the epoch of the last snapshot up to `latest_epoch`, if it is smaller than the deltas it replaces."""

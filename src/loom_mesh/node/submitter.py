@@ -67,8 +67,9 @@ class Submitter:
         self._receipts = {key: item for key, item in self._receipts.items() if state.epoch - key < RECENT_EPOCH_COUNT}
         self._equivocations = {node: item for node, item in self._equivocations.items() if node not in state.banned}
         operations += [*self._receipts.values(), *self._equivocations.values()]
-        if context.random.random() * len(state.registry) >= EXPECTED_SENDER_COUNT:
-            operations = [item for item in operations if not isinstance(item, Equivocation | FalseResult | Forgery)]
+        attester_count, draw = context.plan.group_count * context.plan.group_size, context.random.random()
+        holder_counts = {Equivocation: len(state.registry), Forgery: len(state.registry), FalseResult: attester_count}
+        operations = [item for item in operations if draw * holder_counts.get(type(item), 1) < EXPECTED_SENDER_COUNT]
         if operations:
             kinds = set(map(type, operations))
             editor = context.rules.create_editor(state, [other for other in pending if type(other) in kinds])

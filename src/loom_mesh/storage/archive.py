@@ -19,6 +19,7 @@ RETAINED_SNAPSHOT_COUNT = 2  # Of those at the run's snapshot interval, which pe
 # Snapshots of small models are cheap, so more of them are written to shorten a restart.
 MAX_SMALL_PARAMETER_COUNT = 50_000_000
 SMALL_SNAPSHOT_INTERVAL_EPOCHS = 4
+RETAINED_SMALL_SNAPSHOT_COUNT = 6  # A mesh of 16 nodes needs about 100 epochs to serve one.
 
 Value = TypeVar("Value")
 
@@ -29,6 +30,8 @@ class Archive:
     def __init__(self, rules: ChainRules, store: Store) -> None:
         self.rules, self.store = rules, store
         self._interval = rules.genesis.config.mesh.snapshot_interval_epochs
+        self._is_small = rules.genesis.config.model.parameter_count <= MAX_SMALL_PARAMETER_COUNT
+        self.served_snapshot_count = RETAINED_SMALL_SNAPSHOT_COUNT if self._is_small else RETAINED_SNAPSHOT_COUNT
 
     def read_value(self, key: str, value_type: type[Value]) -> Value | None:
         try:
@@ -108,9 +111,8 @@ class Archive:
             tip = self.advance_tip(learner, tip)
 
     def is_snapshot_due(self, state: ChainState) -> bool:
-        is_small = self.rules.genesis.config.model.parameter_count <= MAX_SMALL_PARAMETER_COUNT
         is_useful = state.epoch % SMALL_SNAPSHOT_INTERVAL_EPOCHS == 0 or state.epoch == self._get_era_base_epoch(state)
-        return state.epoch % self._interval == 0 or (is_small and is_useful)
+        return state.epoch % self._interval == 0 or (self._is_small and is_useful)
 
     def _get_era_base_epoch(self, state: ChainState) -> int:
         """Return the epoch from which a residual of the latest era is recomputed."""
@@ -123,6 +125,6 @@ class Archive:
         index_blobs = build_index_blobs(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes)
         self.store.write_snapshot(tip.state.epoch, itertools.chain(chunks, index_blobs))
         stored = self.store.list_snapshots()
-        served = [epoch for epoch in stored if epoch % self._interval == 0][-RETAINED_SNAPSHOT_COUNT:]
+        served = [epoch for epoch in stored if epoch % self._interval == 0][-self.served_snapshot_count :]
         for epoch in set(stored) - {*served, stored[-1], self._get_era_base_epoch(tip.state)}:
             self.store.delete_snapshot(epoch)

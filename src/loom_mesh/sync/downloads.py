@@ -16,7 +16,7 @@ class SliceDownload:
         self._pending: set[bytes] = set()
         self.next_epoch = 1
 
-    def request_slices(self, last_epoch: int, max_pending_count: int) -> None:
+    def request_slices(self, last_epoch: int, max_pending_count: int, is_backfill: bool = False) -> None:
         size = self._archive.rules.genesis.plan.delta_slice_bytes
         while self.next_epoch <= last_epoch:
             try:
@@ -28,7 +28,7 @@ class SliceDownload:
                     if len(self._pending) >= max_pending_count:
                         return
                     self._pending.add(entry.digest)
-                    self._fetcher.fetch_blob(entry.digest, size, self._handle_blob)
+                    self._fetcher.fetch_blob(entry.digest, size, self._handle_blob, is_backfill)
             self.next_epoch += 1
 
     def _handle_blob(self, digest: bytes) -> None:

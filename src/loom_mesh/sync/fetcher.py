@@ -9,7 +9,7 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest
+from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest, Urgency
 from loom_mesh.storage.interface import StorageError, Store
 
 REPLY_HEADER_BYTES = 48
@@ -29,6 +29,7 @@ def get_urgent_timeout(context: NodeContext) -> float:
 class _Fetch:
     size: int
     accept: Callable[[bytes], bool]
+    is_backfill: bool
     peer: Peer | None = None
     start_progress: int = 0
     failure_count: int = 0
@@ -46,10 +47,10 @@ class Fetcher:
         self._fetches: dict[BlobKey, _Fetch] = {}
         self._failed_peers: deque[Peer] = deque(maxlen=FAILED_PEER_COUNT)
 
-    def start_fetch(self, key: BlobKey, size: int, accept: Callable[[bytes], bool]) -> None:
+    def start_fetch(self, key: BlobKey, size: int, accept: Callable[[bytes], bool], is_backfill: bool = False) -> None:
         """`accept` returns whether a reply is valid. It must end the fetch with `cancel_fetch` if so."""
         if key not in self._fetches:
-            self._fetches[key] = _Fetch(size, accept)
+            self._fetches[key] = _Fetch(size, accept, is_backfill)
             self._send_request(key)
 
     def cancel_fetch(self, key: BlobKey) -> None:
@@ -60,12 +61,15 @@ class Fetcher:
     def handle_reply(self, peer: Peer, reply: BlobReply) -> None:
         fetch = self._fetches.get(reply.key)
         if not (fetch and fetch.peer and fetch.peer.transport_key == peer.transport_key):
+            if fetch and reply.blob is not None and isinstance(reply.key, bytes):
+                fetch.accept(reply.blob)  # A late reply is as good as any if it matches its digest.
             return
         source, fetch.peer = fetch.peer, None
         self._timers.cancel(reply.key)
         if reply.blob is None or not fetch.accept(reply.blob):
             self._failed_peers.append(source)
-            delay = min(MAX_BACKOFF_HOPS, fetch.failure_count) * self._context.timing.hop_seconds
+            hop_count = fetch.failure_count if self._is_urgent() else MAX_BACKOFF_HOPS * fetch.failure_count
+            delay = min(MAX_BACKOFF_HOPS, hop_count) * self._context.timing.hop_seconds
             if reply.is_deferred:
                 delay *= min(MAX_DEFERRAL_FACTOR, 2**fetch.deferral_count) * self._context.random.uniform(0.5, 1.5)
                 fetch.deferral_count += 1
@@ -73,10 +77,9 @@ class Fetcher:
             self._timers.schedule(reply.key, delay, functools.partial(self._send_request, reply.key))
 
     def _send_request(self, key: BlobKey) -> None:
-        context, fetch, is_urgent = self._context, self._fetches[key], self._is_urgent()
-        backlog_seconds = (
-            context.transport.get_queued_bytes(Priority.CONTROL) / context.transport.uplink_bytes_per_second
-        )
+        context, transport, fetch = self._context, self._context.transport, self._fetches[key]
+        urgency = Urgency.BACKFILL if fetch.is_backfill else Urgency.LIVE if self._is_urgent() else Urgency.CATCH_UP
+        backlog_seconds = transport.get_queued_bytes(Priority.CONTROL) / transport.uplink_bytes_per_second
         if backlog_seconds > get_urgent_timeout(context) / 2:  # The request would time out in this node's own queue.
             fetch.peer = None
             self._timers.schedule(key, backlog_seconds, functools.partial(self._send_request, key))
@@ -85,9 +88,10 @@ class Fetcher:
         fetch.peer = min(self._select_peers(CANDIDATE_COUNT), key=avoided_peers.count, default=None)
         if fetch.peer:
             self._context.transport.expect_bytes(fetch.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
-            self._context.send_to_peer(fetch.peer, BlobRequest(key, is_urgent))
+            self._context.send_to_peer(fetch.peer, BlobRequest(key, urgency))
         fetch.start_progress = self._get_progress(fetch)
-        self._schedule_check(key, 0, get_urgent_timeout(context) if is_urgent else context.timing.latency_seconds, 1)
+        timeout = get_urgent_timeout(context) if urgency == Urgency.LIVE else context.timing.latency_seconds
+        self._schedule_check(key, 0, backlog_seconds + timeout, 1)
 
     def _get_progress(self, fetch: _Fetch) -> int:
         return self._context.transport.get_inbound_progress(fetch.peer.transport_key) if fetch.peer else 0
@@ -117,10 +121,12 @@ class BlobFetcher:
         self._timers = Timers(context.clock)
         self._callbacks: dict[bytes, dict[Callable[[bytes], None], None]] = {}
 
-    def fetch_blob(self, digest: bytes, size: int, on_stored: Callable[[bytes], None]) -> None:
+    def fetch_blob(
+        self, digest: bytes, size: int, on_stored: Callable[[bytes], None], is_backfill: bool = False
+    ) -> None:
         """Call `on_stored(digest)` once the blob, of at most `size` bytes, has been downloaded and synced."""
         if digest not in self._callbacks:
-            self._fetcher.start_fetch(digest, size, functools.partial(self._accept_blob, digest))
+            self._fetcher.start_fetch(digest, size, functools.partial(self._accept_blob, digest), is_backfill)
         self._callbacks.setdefault(digest, {})[on_stored] = None
 
     def cancel_fetches(self, on_stored: Callable[[bytes], None]) -> None:

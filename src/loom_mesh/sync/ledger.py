@@ -21,7 +21,9 @@ from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
 
 MAX_PARALLEL_ENTRY_COUNT = 8
-MAX_URGENT_LAG_EPOCHS = 6  # This close to the mesh, a node registers, and its requests become urgent.
+MAX_URGENT_LAG_EPOCHS = 2
+MAX_REGISTRATION_LAG_EPOCHS = 5
+RELAY_LIFETIME_EPOCHS = 16  # Most relays of a state this recent are still there.
 ENTRY_HEADER_BYTES = 500
 SLICE_ENTRY_BYTES = 150
 
@@ -46,7 +48,7 @@ class Ledger:
         self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
         self._downloads: dict[int, LedgerEntry | None] = {}  # By epoch. They can only be verified in order.
         self._highest_claim = 0
-        self.fetcher = Fetcher(context, self.select_peers, self._is_participating)
+        self.fetcher = Fetcher(context, self._select_sources, self._is_participating)
         self.state = context.state
         with contextlib.suppress(ChainError):  # The entries from a corrupt one on are fetched again.
             while self.state.epoch < archive.read_latest_epoch():
@@ -74,11 +76,17 @@ class Ledger:
         self._archive.append_entry(entry, state)
         self.state, self.certified_epoch = state, max(epoch, self.certified_epoch)
 
-    def record_claims(self, peer: Peer, median_epoch: int, highest_epoch: int) -> None:
-        """`peer` has answered a poll. The epochs are those of the latest few answers."""
-        self._peers.record_response(peer)
+    def record_claims(self, peer: Peer, claimed_epoch: int, median_epoch: int, highest_epoch: int) -> None:
+        """`peer` has answered a poll with `claimed_epoch`. The other epochs are those of the latest few answers."""
+        if claimed_epoch >= max(median_epoch, self.state.epoch):
+            self._peers.record_response(peer)
         self.reported_epoch, self._highest_claim = median_epoch, highest_epoch
         self._append_downloads()
+
+    def _select_sources(self, count: int) -> list[Peer]:
+        return self._peers.select_peers(
+            self.state, self.reported_epoch <= self.state.epoch + RELAY_LIFETIME_EPOCHS, count
+        )
 
     def _is_participating(self) -> bool:
         is_near = max(self.state.epoch, self.reported_epoch) <= self._context.state.epoch + MAX_URGENT_LAG_EPOCHS

@@ -14,7 +14,7 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, PollReply
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.recency import Observation, Recency
 
 CONFIRMATION_COUNT = 3
@@ -68,7 +68,7 @@ class Poller:
         if send_time is None:
             return
         self._claims.append(reply.latest_epoch)
-        ledger.record_claims(peer, statistics.median_low(self._claims), max(self._claims))
+        ledger.record_claims(peer, reply.latest_epoch, statistics.median_low(self._claims), max(self._claims))
         self._confirmations.pop(peer.transport_key, None)
         if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations:
             # Each claim of a longer chain cancels one confirmation, so that the majority's answer prevails.
@@ -115,7 +115,11 @@ class Poller:
         self._timers.schedule("tick", TICK_INTERVAL * latency, self._handle_tick)
         epoch_seconds = latency / (context.config.pipeline_depth if state.epoch else 1)
         is_overdue = now - self.finalization_time > OVERDUE_EPOCH_COUNT * epoch_seconds
-        if not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
+        if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
+            # Polls would compete with the download for the small quota that peers grant unregistered nodes.
+            if now - self._poll_time >= latency:
+                self._poll_peers(1)
+        elif not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
             self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else CONFIRMATION_COUNT + 1)
         elif state.epoch != context.config.final_epoch and (
             (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)

@@ -11,7 +11,7 @@ from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest, Message, Poll, PollReply
+from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest, Message, Poll, PollReply, Urgency
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.fetcher import get_urgent_timeout
@@ -39,7 +39,7 @@ class SyncServer:
         self._data_limit_bytes = (
             IDLE_DATA_SHARE * cap_bytes if is_idle else DATA_SHARE * cap_bytes + unplanned_bytes / 2
         )
-        self._served_bytes: Counter[bool] = Counter()  # By whether the requester was preferred.
+        self._served_bytes: Counter[Urgency] = Counter()
         self._request_epochs = {
             key: epoch
             for key, epoch in self._request_epochs.items()
@@ -50,6 +50,7 @@ class SyncServer:
 
     def answer_poll(self, peer: Peer, poll: Poll, latest_epoch: int, consensus_messages: Sequence[Message]) -> None:
         """A voter that is one epoch behind gets the commit certificate first; it usually holds the block's data."""
+        self._renew_window()
         if not self._can_reply(peer):
             return
         for message in consensus_messages if poll.is_voter else ():
@@ -64,29 +65,40 @@ class SyncServer:
         key = request.key
         if request.is_cancelled:
             self._context.transport.cancel_messages((peer.transport_key, key))
+            return
+        self._renew_window()
+        urgency = self._grant_urgency(peer, request.urgency)
+        blob = self._read_blob(key) if self._has_capacity(urgency) else None
+        if blob and self._fits_window(len(blob)):
+            self._served_bytes[urgency] += len(blob)
+            priority = Priority.BULK if urgency == Urgency.LIVE else Priority.PREFETCH
+            self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
         elif self._can_reply(peer):
-            is_preferred = request.is_urgent or self._is_preferred(peer)
-            has_capacity = self._served_bytes[is_preferred] < self._data_limit_bytes and self._fits_window(0)
-            blob = self._read_blob(key) if has_capacity and not self._is_busy(request, is_preferred) else None
-            if blob and self._fits_window(len(blob)):
-                self._served_bytes[is_preferred] += len(blob)
-                priority = Priority.BULK if request.is_urgent else Priority.PREFETCH
-                self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
-            else:
-                self._send_short_reply(peer, BlobReply(key, None, is_deferred=not is_preferred))
+            self._send_short_reply(peer, BlobReply(key, None, is_deferred=urgency == Urgency.BACKFILL))
 
-    def _is_preferred(self, peer: Peer) -> bool:
+    def _grant_urgency(self, peer: Peer, requested: Urgency) -> Urgency:
         """All servers prefer the same node. Shared equally among many, their spare capacity lets none catch up."""
         state = self._context.state
+        if requested == Urgency.BACKFILL or (
+            requested == Urgency.LIVE and state.find_node_id(peer.transport_key) is not None
+        ):
+            return requested
         self._request_epochs[peer.transport_key] = state.epoch
-        return peer.transport_key == min(self._request_epochs, key=lambda key: (state.find_node_id(key) is None, key))
+        preferred_key = min(self._request_epochs, key=lambda key: (state.find_node_id(key) is None, key))
+        return Urgency.CATCH_UP if peer.transport_key == preferred_key else Urgency.BACKFILL
 
-    def _is_busy(self, request: BlobRequest, is_preferred: bool) -> bool:
+    def _has_capacity(self, urgency: Urgency) -> bool:
         transport = self._context.transport
         exchange_bytes = transport.get_queued_bytes(Priority.BULK)
-        if request.is_urgent:
-            return exchange_bytes / transport.uplink_bytes_per_second > get_urgent_timeout(self._context) / 2
-        return not is_preferred and transport.get_queued_bytes(Priority.BACKGROUND) > exchange_bytes
+        if not self._fits_window(0):
+            return False
+        if urgency == Urgency.CATCH_UP:
+            return self._served_bytes[urgency] < 2 * self._data_limit_bytes
+        if urgency == Urgency.LIVE:
+            is_prompt = exchange_bytes / transport.uplink_bytes_per_second <= get_urgent_timeout(self._context) / 2
+            return is_prompt and self._served_bytes[urgency] < self._data_limit_bytes
+        is_idle = transport.get_queued_bytes(Priority.BACKGROUND) == exchange_bytes
+        return is_idle and self._served_bytes.total() < self._data_limit_bytes
 
     def _read_blob(self, key: BlobKey) -> bytes | None:
         if isinstance(key, bytes):
@@ -101,9 +113,11 @@ class SyncServer:
         self._short_reply_bytes[peer.transport_key] += size
         self._context.send_to_peer(peer, message)
 
-    def _can_reply(self, peer: Peer) -> bool:
+    def _renew_window(self) -> None:
         if self._context.clock.time() >= self._window_end:
             self.start_window(is_paused=True)
+
+    def _can_reply(self, peer: Peer) -> bool:
         cap_bytes = self._context.plan.traffic_cap_bytes
         return (
             self._short_reply_bytes[peer.transport_key] < SHORT_REPLY_SHARE_PER_PEER * cap_bytes

@@ -11,7 +11,7 @@ from loom_mesh.network.pacer import OutboundMessage
 
 
 @functools.lru_cache(maxsize=2**14)
-def _classify_payload(payload: bytes) -> tuple[str, Message | None]:
+def classify_payload(payload: bytes) -> tuple[str, Message | None]:
     message = decode_message(payload)
     label = type(message).__name__
     match message:
@@ -31,6 +31,6 @@ class ObservedEndpoint(Endpoint):
         previous_bytes = self.sent_bytes
         super()._send_fragment(message, index)
         if message.kind is wire.Kind.MESSAGE:
-            self.on_datagram_sent(*_classify_payload(message.payload), self.sent_bytes - previous_bytes)
+            self.on_datagram_sent(*classify_payload(message.payload), self.sent_bytes - previous_bytes)
         else:
             self.on_datagram_sent(f"transport {message.kind.name.lower()}", None, self.sent_bytes - previous_bytes)

@@ -89,12 +89,17 @@ class Mesh:
         host.is_running = True
         if not host.link.is_local:
             return
+
+        def handle_message(peer: Peer, payload: bytes) -> None:
+            self.monitor.record_inbound_message(host, payload)
+            core.handle_message(peer, payload)
+
         endpoint = ObservedEndpoint(
             clock,
             host.settings.key.transport_secret,
             self.genesis.run_id,
             functools.partial(self.network.send_datagram, host.link),
-            lambda peer, payload: core.handle_message(peer, payload),
+            handle_message,
             lambda prefix: core.find_transport_keys(prefix),
             create_transport_limits(self._plan, host.link.uplink_bytes_per_second),
             create_ciphers=create_null_ciphers,

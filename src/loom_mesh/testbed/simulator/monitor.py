@@ -1,12 +1,14 @@
 """Records what the honest nodes report and send, and checks the invariants as it happens."""
 
 import math
+from collections import Counter
 from typing import Any, NamedTuple
 
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
+from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.host import Host
 from loom_mesh.testbed.simulator.records import Event, Records, Violation
 from loom_mesh.testbed.simulator.scheduler import Scheduler
@@ -30,6 +32,7 @@ class TrafficWindow(NamedTuple):
     start_bytes: int
     start_unsolicited_bytes: int
     start_epoch: int
+    received_bytes_by_type: Counter[str]
 
 
 class Monitor:
@@ -52,11 +55,14 @@ class Monitor:
             self.records.sent_bytes_by_type[message_type] += byte_count
             self._votes.record_message(host, message)
 
+    def record_inbound_message(self, host: Host, payload: bytes) -> None:
+        self._windows[host].received_bytes_by_type[classify_payload(payload)[0]] += len(payload)
+
     def record_disk_loss(self, host: Host) -> None:
         self._reported_epochs.pop(host, None)
 
     def record_start(self, host: Host, epoch: int) -> None:
-        self._windows[host] = TrafficWindow(self._scheduler.now, 0, 0, epoch)
+        self._windows[host] = TrafficWindow(self._scheduler.now, 0, 0, epoch, Counter())
         self.record_event(host, "started", {"epoch": epoch})
 
     def record_event(self, host: Host, name: str, fields: dict[str, Any]) -> None:
@@ -117,7 +123,7 @@ class Monitor:
 
     def _close_window(self, host: Host, epoch: int, total_bytes: int) -> None:
         window, now, plan = self._windows[host], self._scheduler.now, self._rules.genesis.plan
-        self._windows[host] = TrafficWindow(now, total_bytes, host.link.unsolicited_bytes, epoch)
+        self._windows[host] = TrafficWindow(now, total_bytes, host.link.unsolicited_bytes, epoch, Counter())
         byte_count, epoch_count = total_bytes - window.start_bytes, epoch - window.start_epoch
         if epoch_count == 1:
             self.records.window_bytes.append(byte_count)
@@ -125,4 +131,5 @@ class Monitor:
         renewal_count = math.ceil((now - window.start_time) / plan.nominal_epoch_seconds)
         allowance = plan.traffic_cap_bytes * max(1, epoch_count, renewal_count)
         if byte_count > allowance:
-            self.add_violation("traffic", f"host {host.index} used {byte_count=} up to {epoch=}, above {allowance=}")
+            received = dict(window.received_bytes_by_type.most_common(3))
+            self.add_violation("traffic", f"host {host.index}: {byte_count=} > {allowance=} at {epoch=}; {received=}")

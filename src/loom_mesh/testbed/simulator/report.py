@@ -31,6 +31,8 @@ class Report(Struct, frozen=True):
     uplink_busy_seconds: float  # Mean bytes sent per node and epoch, over the planned uplink rate.
     merged_fraction: float  # Share of the groups' sketch slices that reached a finalized delta.
     credited_fraction: float | None  # Share of the tasks finished in time that were credited.
+    catch_up_seconds: list[float]  # From each later start to the node's first live finalization.
+    lagging_seconds: list[float]  # The same for nodes that had none by the end of the run.
     traffic_cap_bytes: int
     max_window_bytes: int
     mean_window_bytes: float
@@ -56,6 +58,20 @@ def compute_credited_fraction(mesh: Mesh) -> float | None:
     return statistics.fmean(outcomes) if outcomes else None
 
 
+def measure_catch_ups(mesh: Mesh) -> tuple[list[float], list[float]]:
+    """Return the durations of the finished and of the unfinished catch-ups."""
+    start_times: dict[int, float] = {}
+    durations = []
+    for time, host_index, name, fields in mesh.monitor.records.events:
+        if name == "started" and time > 0:
+            start_times[host_index] = time
+        elif name == "stopped":
+            start_times.pop(host_index, None)
+        elif name == "finalized" and fields["is_live"] and host_index in start_times:
+            durations.append(time - start_times.pop(host_index))
+    return durations, [mesh.scheduler.now - time for time in start_times.values()]
+
+
 def compute_timeline(monitor: Monitor) -> dict[str, list[float]]:
     offsets = defaultdict(list)
     for time, _, name, fields in monitor.records.events:
@@ -75,6 +91,7 @@ def create_report(mesh: Mesh) -> Report:
     node_epoch_count = max(1, honest_count * len(chain))
     slices = [entry for item in chain for entry in item.entry.manifest if entry]
     merged_count = sum(decode_mask(entry.contributors).bit_count() for entry in slices)
+    catch_up_seconds, lagging_seconds = measure_catch_ups(mesh)
     return Report(
         node_count=mesh.config.node_count,
         registry_size=len(monitor.latest_state.registry),
@@ -87,6 +104,8 @@ def create_report(mesh: Mesh) -> Report:
         uplink_busy_seconds=records.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
         merged_fraction=merged_count / max(1, len(chain)) / plan.group_count**2,
         credited_fraction=compute_credited_fraction(mesh),
+        catch_up_seconds=catch_up_seconds,
+        lagging_seconds=lagging_seconds,
         traffic_cap_bytes=plan.traffic_cap_bytes,
         max_window_bytes=max(records.window_bytes, default=0),
         mean_window_bytes=statistics.fmean(records.window_bytes or [0]),
@@ -110,6 +129,9 @@ def format_report(report: Report) -> str:
         f"  {median / (report.uplink_busy_seconds or np.nan):.2f} x sent bytes / uplink of "
         f"{report.uplink_busy_seconds:.2f} s",
         f"merged {report.merged_fraction:.1%}, credited {'n/a' if credited is None else f'{credited:.1%}'}",
+        f"{len(report.catch_up_seconds)} catch-ups: median {statistics.median(report.catch_up_seconds or [0]):.0f} s, "
+        f"longest {max(report.catch_up_seconds, default=0):.0f} s; {len(report.lagging_seconds)} unfinished, "
+        f"longest {max(report.lagging_seconds, default=0):.0f} s",
         f"traffic per epoch: worst {report.max_window_bytes}, mean {report.mean_window_bytes:.0f}, "
         f"cap {report.traffic_cap_bytes} bytes",
         f"seconds since the previous finalization, percentiles {TIMELINE_PERCENTILES}:",
