@@ -73,9 +73,12 @@ def list_broken_promises(history):
     return [promise for promise, is_kept in build_report(history)["promises"].items() if not is_kept]
 
 
+def replace_observation(history, observation, **changes):
+    return History(replace(item, **changes) if item is observation else item for item in history.observations)
+
+
 def replace_last(history, observation_type, **changes):
-    last = history.select_all(observation_type)[-1]
-    return History(replace(item, **changes) if item is last else item for item in history.observations)
+    return replace_observation(history, history.select_all(observation_type)[-1], **changes)
 
 
 def test_partition_and_kill_of_all_nodes_cost_only_time(history):
@@ -128,11 +131,11 @@ def test_altered_record_breaks_its_promise(history, observation_type, changes, e
 
 @pytest.mark.parametrize(("excess_bytes", "flood_bytes", "expected"), [(-1, 0, []), (0, 0, ["P5"]), (0, 1, [])])
 def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expected):
-    name = history.select_all(NodeStopped)[-1].node
-    start = [event for event in history.select_all(Finalized) if event.node == name and event.is_live][-1]
+    start = [event for event in history.select_all(Finalized) if event.is_live and event.epoch == 8][-1]
+    stop = [event for event in history.select_all(NodeStopped) if event.node == start.node][-1]
     received_bytes = start.counters.received_bytes + history.genesis.plan.traffic_cap_bytes + excess_bytes
     counters = replace(start.counters, received_bytes=received_bytes, flood_bytes=flood_bytes)
-    assert list_broken_promises(replace_last(history, NodeStopped, time=start.time, counters=counters)) == expected
+    assert list_broken_promises(replace_observation(history, stop, time=start.time, counters=counters)) == expected
 
 
 def test_record_of_progress_during_a_partition_breaks_p6(history):
@@ -168,11 +171,36 @@ def test_nodes_that_discard_an_old_delta_break_p1(scenario_path, tmp_path, monke
 
 def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, monkeypatch):
     monkeypatch.setattr(thresholds.compute_quorum, "__code__", (lambda node_count: node_count // 2).__code__)
-    faults = (Fault("partition", at_epoch=1),)
-    history = record_history(
-        scenario_path, tmp_path, node_count=8, duration_epochs=5, faults=faults, stall_timeout_seconds=40
-    )
-    assert {"P2", "P6"} <= set(list_broken_promises(history))
+
+    def interrupt_once_both_sides_advanced(launcher):
+        if (
+            min(node.finalized_epoch for node in launcher.supervisor.nodes.values())
+            >= 2
+            < launcher.observer.state.epoch
+        ):
+            raise InterruptedError
+
+    faults = (Fault("partition", at_epoch=0),)
+    scenario = replace(read_toml(scenario_path, Scenario), node_count=8, duration_epochs=100, faults=faults)
+    with pytest.raises(InterruptedError):
+        run_machine(scenario, LaunchOptions(tmp_path, on_epoch=interrupt_once_both_sides_advanced))
+    violations = build_report(read_history([tmp_path]))["violations"]
+    assert "reported hash" in violations["P2"][0]
+    assert "epoch 2 was finalized while 4 of 8 nodes were connected" in violations["P6"]
+
+
+def test_node_that_trains_before_it_catches_up_breaks_p4(scenario_path, tmp_path, monkeypatch):
+    class UnsyncedCore(NodeCore):
+        def _is_base_current(self, base_epoch):
+            return True
+
+        def start(self):
+            super().start()
+            self._trainer.start_next_task()
+
+    monkeypatch.setattr(node_image, "NodeCore", UnsyncedCore)
+    faults = (Fault("kill", at_epoch=3, duration_seconds=0.01, disk="empty"),)
+    assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=5, faults=faults)) == ["P4"]
 
 
 def test_nodes_that_all_train_on_another_batch_break_p3(scenario_path, tmp_path, monkeypatch):

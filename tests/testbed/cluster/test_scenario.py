@@ -87,7 +87,7 @@ def test_disk_states(tmp_path):
     assert not store_path.exists()
 
 
-@pytest.mark.parametrize(("core_count", "expected_node_count"), [(1, 7), (2, 7), (8, 16), (32, 20)])
+@pytest.mark.parametrize(("core_count", "expected_node_count"), [(1, 8), (2, 8), (8, 16), (32, 20)])
 def test_demo_adapts_to_the_core_count(core_count, expected_node_count):
     scenario = create_demo_scenario(core_count, None, 16)
     assert scenario.node_count == expected_node_count

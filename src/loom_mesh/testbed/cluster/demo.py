@@ -7,7 +7,7 @@ from loom_mesh.api.http_client import DEFAULT_TIMEOUT_SECONDS, ApiError, stream_
 from loom_mesh.testbed.cluster.launcher import Launcher
 from loom_mesh.testbed.scenario import Fault, HostileConfig, NetworkConfig, Scenario
 
-MIN_NODE_COUNT = 7  # The smallest registry whose quorum survives a hostile node and a crashed one.
+MIN_NODE_COUNT = 8  # The smallest mesh with two groups. Its quorum survives a hostile node and a crashed one.
 MAX_DEFAULT_NODE_COUNT = 20
 MAX_TIME_COMPRESSION = 6
 

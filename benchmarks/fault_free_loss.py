@@ -1,0 +1,65 @@
+"""Trains on a recorded run's own batches as if no fault had occurred, and compares the validation losses.
+
+Every sketch is merged and residuals reset only every `era_epochs`. Unlike a second run with the same seed, whose
+beacon differs after the first changed leader, this reference differs from the recorded run by the faults alone.
+"""
+
+import argparse
+import collections
+import statistics
+from pathlib import Path
+
+from loom_mesh.audit.merges import recompute_slice
+from loom_mesh.learning.interface import Task, WeightedSlice
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.testbed.checker.history import ChainEvaluated, read_history
+from loom_mesh.testbed.checker.recorded_chain import build_chain
+
+AVERAGED_EPOCH_COUNT = 5
+
+
+def iterate_fault_free_checkpoints(genesis, learner, states):
+    mesh, groups = genesis.config.mesh, range(genesis.plan.group_count)
+    checkpoints = collections.deque([learner.create_initial_checkpoint()], mesh.pipeline_depth)
+    updates = {}
+    for state in states[:-1]:
+        epoch, assignment = state.epoch + 1, state.assignments[0]
+        for group in groups:
+            task = Task(epoch, assignment.derive_batch_seed(group), (True,) * len(groups))
+            residual = updates[group].residual if state.epoch % mesh.era_epochs else None
+            updates[group] = learner.compute_update(checkpoints[0], task, residual)
+        sketch_slices = [{group: updates[group].slices[index] for group in groups} for index in groups]
+        merged = [
+            recompute_slice(learner, genesis.plan.fan_ins, epoch, index, sketch_slices[index]) for index in groups
+        ]
+        delta = [WeightedSlice(payload, len(groups)) for payload in merged]
+        checkpoints.append(learner.apply_delta(checkpoints[-1], epoch, delta))
+        yield epoch, checkpoints[-1]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("histories", type=Path, nargs="+", help="output directories of `loom cluster run`")
+    parser.add_argument("--interval-epochs", type=int, default=50)
+    arguments = parser.parse_args()
+    history = read_history(arguments.histories)
+    chain, recorded_losses = build_chain(history), history.select_all(ChainEvaluated)[-1].validation_losses
+    learner, reference_losses = create_learner(history.genesis, device="cpu", thread_count=1), {}
+    for epoch, checkpoint in iterate_fault_free_checkpoints(history.genesis, learner, chain.states):
+        remaining_count = min(-epoch % arguments.interval_epochs, chain.last_epoch - epoch)
+        if remaining_count < AVERAGED_EPOCH_COUNT:
+            reference_losses[epoch] = learner.compute_validation_loss(checkpoint.weights)
+        if remaining_count == 0:
+            epochs = list(reference_losses)[-AVERAGED_EPOCH_COUNT:]
+            recorded, reference = (
+                statistics.mean(losses[index] for index in epochs) for losses in (recorded_losses, reference_losses)
+            )
+            print(
+                f"epochs {epochs[0]}-{epoch}: recorded {recorded:.4f}, fault-free {reference:.4f}, "
+                f"{recorded / reference - 1:+.2%}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()
