@@ -13,6 +13,7 @@ from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.messages import Contribution
 
 MAX_DIGESTS_PER_SENDER = 3
+MAX_UNCERTIFIED_ATTEMPTS = 5  # Without a certificate, nothing else ends the retries.
 MARGIN_PER_LEVEL = 0.04  # Lower ranges gather more than their share, to make up for those that fall short.
 NEAR_SHARE = 0.8
 DEBOUNCE_HOPS = 1.0
@@ -156,7 +157,7 @@ class Aggregation:
             self.handle_contribution(node_id, contribution)
 
     def _schedule_retry(self) -> None:
-        if self._has_retries:
+        if self._has_retries and (self._on_certificate or self._attempt < MAX_UNCERTIFIED_ATTEMPTS):
             delay = self._context.timing.latency_seconds * min(0.6, 0.3 + 0.05 * self._attempt)
             self._timers.schedule("retry", delay, self._retry_contributions)
 
