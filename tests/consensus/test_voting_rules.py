@@ -185,3 +185,11 @@ def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):
 def test_missing_proposal_causes_a_timeout_vote(mesh):
     mesh.scheduler.advance_time(60)
     assert mesh.has_voted(Kind.TIMEOUT, 0, None)
+
+
+def test_commit_certificate_inside_a_proposal_does_not_block_finalization(mesh):
+    abandoned, committed = mesh.create_block(0), mesh.create_block(1)
+    mesh.encoded_blocks[hash_block(committed)] = msgspec.msgpack.encode(committed)
+    certificate = mesh.create_certificate(Kind.COMMIT, 1, committed)
+    mesh.deliver_messages(mesh.create_proposal(0, abandoned, lock=certificate), certificate)
+    assert mesh.get_finalized_hash() == hash_block(committed)

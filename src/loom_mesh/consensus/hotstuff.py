@@ -177,7 +177,7 @@ class Consensus:
             self._host.report_equivocation(Equivocation(leader, topic, digests, (known.signature, proposal.signature)))
             self._vote_timeout(view)
             return
-        if proposal.lock:
+        if proposal.lock and proposal.lock.topic.kind == Kind.PREPARE:  # The leader's signature does not cover it.
             self.handle_certificate(proposal.lock)
         lock = self.log.lock if self.log.lock and self.log.lock.digest == digest else None
         if (lock or block.view == view) and context.rules.is_valid_header(self._parent, block):
