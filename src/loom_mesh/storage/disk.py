@@ -159,7 +159,9 @@ class DiskStore:
             yield self._read_file(digest, 0, None) if value is None else value
         query = "SELECT file_id, start, size FROM chunks JOIN snapshots USING (epoch) WHERE digest = ?"
         for file_id, start, size in self._query_rows(query, digest):
-            yield self._read_file(file_id, start, size)
+            chunk = self._read_file(file_id, start, size)
+            if chunk is not None:  # A concurrent `delete_snapshot` is no sign of damage.
+                yield chunk
 
     def _read_file(self, file_id: bytes, start: int, size: int | None) -> bytes | None:
         try:
