@@ -1,0 +1,56 @@
+"""Every release must open the data directories of the earlier ones. Add a directory per format; never regenerate one.
+
+`released_runs/version_1` is the directory of one of four `loom node` processes on loopback. Its key is for tests only.
+"""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from loom_mesh.chain.checkpoints import compute_weights_root
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis
+from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.vote_store import VoteStore
+from loom_mesh.storage.archive import Archive
+
+RUN_ID = "ebec133629d2bf857c3a36469fb2ca41ea90480308ab4d07cc9bb8d91ec9c1d8"
+FINAL_HASH = "b686a3a92880a3286696d344e25e8904d6bd1b4645f50f02af79338d94baf103"
+FINAL_EPOCH = 7
+SNAPSHOT_EPOCH = 4
+
+
+@pytest.fixture
+def directory(tmp_path):
+    directory = DataDirectory(shutil.copytree(Path(__file__).parent / "released_runs/version_1", tmp_path / "node"))
+    directory.key_path.chmod(0o600)  # Git does not store this mode.
+    return directory
+
+
+def test_node_opens_its_key_vote_log_snapshot_and_chain(directory):
+    genesis, key = read_genesis(directory), NodeKey(read_key_file(directory.key_path))
+    assert genesis.run_id.hex() == RUN_ID
+    assert find_genesis_member(genesis, key).identity.transport_key == key.transport_key
+    learner = create_learner(genesis, device="numpy")
+    with directory.open_store() as store:
+        bind_store(store, genesis)
+        archive = Archive(ChainRules(genesis), store)
+        assert VoteStore(archive, key.transport_key).get_log(FINAL_EPOCH).prepared_digest.hex() == FINAL_HASH
+        assert archive.read_nearest_snapshot(learner, FINAL_EPOCH).state.epoch == SNAPSHOT_EPOCH
+        state = archive.rules.apply_entry(archive.read_state(SNAPSHOT_EPOCH - 1), archive.read_entry(SNAPSHOT_EPOCH))
+        assert archive.read_value(f"state/{SNAPSHOT_EPOCH}", ChainState) == state
+        tip = archive.read_latest_tip(learner)
+        assert tip.state.block_hash.hex() == FINAL_HASH
+        weights_root = compute_weights_root(learner, tip.checkpoint, genesis.plan.chunk_bytes)
+        assert weights_root == archive.read_entry(FINAL_EPOCH).block.weights_root
+
+
+def test_verify_replays_the_run(directory, run_loom):
+    result = run_loom(f"verify --device numpy --workers 1 --run-id {RUN_ID}", directory.path)
+    assert result.exit_status == 0, result.stderr
+    assert f"epoch {FINAL_EPOCH}, hash {FINAL_HASH}" in result.stdout and "14 updates" in result.stdout
