@@ -3,6 +3,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.genesis import create_ticket
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, MIN_REGISTRY_SIZE, RECENT_EPOCH_COUNT
 from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Topic
+from loom_mesh.consensus.operation_pool import MAX_SENDER_COUNT, OperationPool
 
 
 def create_join(chain, name, admission_key=None, address=("127.0.0.1", 2000)):
@@ -82,3 +83,25 @@ def test_attendance_needs_a_quorum(chain):
     chain.append_block()
     assert chain.is_accepted(create_attendance(chain, range(5)))
     assert not chain.is_accepted(create_attendance(chain, range(6)))
+
+
+def test_nodes_that_keep_leaving_and_returning_block_neither_joins_nor_evictions(chain):
+    chain.keys.append(chain.create_key("joiner"))
+    chain.append_block(create_presence(chain, 0, is_leaving=True))
+    for _ in range(2 * MAX_MISSED_HEARTBEATS):
+        pool = OperationPool(chain.rules)
+        for node_id in (0, 1):
+            pool.add_operation(b"hostile", create_presence(chain, node_id, node_id in chain.state.registry))
+        pool.add_operation(b"relay", create_attendance(chain, [9, 16]))
+        pool.add_operation(b"relay", create_join(chain, "joiner"))
+        chain.append_block(*pool.select_body(chain.state, ()))
+    assert (len(chain.state.accounts), 9 in chain.state.registry) == (17, False)
+
+
+def test_unknown_keys_cannot_fill_the_operation_pool(chain):
+    pool, presence = OperationPool(chain.rules), create_presence(chain, 3)
+    invalid_join = create_join(chain, "joiner", admission_key=chain.keys[0])
+    for index in range(MAX_SENDER_COUNT):
+        pool.add_join(index.to_bytes(32), invalid_join)
+    pool.add_operation(chain.keys[3].transport_key, presence)
+    assert pool.select_body(chain.state, ()) == (presence,)

@@ -6,12 +6,14 @@ from collections.abc import Iterable
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.records import Attendance, Body, Operation, Presence, Receipt
+from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS
+from loom_mesh.chain.records import Attendance, Body, Join, Operation, Presence, Receipt
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 
 MAX_OPERATIONS_PER_SENDER = 12
 MAX_SENDER_COUNT = 1024
+MAX_JOINER_COUNT = 256  # Anyone can create keys, so those without an account have a separate limit.
 ARRAY_HEADER_BYTES = 5
 
 
@@ -19,16 +21,26 @@ def _count_covered_nodes(operation: Attendance | Receipt) -> int:
     return decode_mask(operation.members if isinstance(operation, Receipt) else operation.aggregate.signers).bit_count()
 
 
+def _get_presence_epoch(state: ChainState, operation: Operation) -> int:
+    """Return the epoch of the author's previous Presence, or -1 for another operation."""
+    if isinstance(operation, Presence) and operation.node_id < len(state.accounts):
+        return state.accounts[operation.node_id].presence_epoch
+    return -1
+
+
 def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list[Operation]:
     """The fullest attendance and receipts come first, then the operations that the chain needs, then the others."""
     summaries: dict[tuple[int, int], list[Attendance | Receipt]] = {}
     needed: list[Operation] = []
     needless: list[Operation] = []
+    is_eviction_overdue = max(state.missed_heartbeats.values(), default=0) > MAX_MISSED_HEARTBEATS
     for operation in operations:
         match operation:
             case Attendance() | Receipt():
                 group = operation.group if isinstance(operation, Receipt) else -1
                 summaries.setdefault((operation.epoch, group), []).append(operation)
+            case Presence(is_leaving=True) if is_eviction_overdue:
+                pass  # Departures are removed first, so nodes that keep leaving and returning would block evictions.
             case Presence(node_id, _, address, False) if (
                 node_id not in state.missed_heartbeats
                 and node_id in state.registry
@@ -37,6 +49,8 @@ def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list
                 needless.append(operation)
             case _:
                 needed.append(operation)
+    # Nodes that send a Presence in every epoch must not take every registration, or fill the body.
+    needed.sort(key=lambda operation: _get_presence_epoch(state, operation))
     ranked = [sorted(summaries[key], key=_count_covered_nodes, reverse=True) for key in sorted(summaries)]
     return [*(items[0] for items in ranked), *needed, *(item for items in ranked for item in items[1:]), *needless]
 
@@ -45,6 +59,12 @@ class OperationPool:
     def __init__(self, rules: ChainRules) -> None:
         self._rules = rules
         self._operations: dict[bytes, list[Operation]] = {}
+        self._joins: dict[bytes, Join] = {}
+
+    def add_join(self, sender_key: bytes, operation: Operation) -> None:
+        """A key without an account can submit only one Join."""
+        if isinstance(operation, Join) and len(self._joins) < MAX_JOINER_COUNT:
+            self._joins[sender_key] = operation
 
     def add_operation(self, sender_key: bytes, operation: Operation) -> None:
         if sender_key in self._operations or len(self._operations) < MAX_SENDER_COUNT:
@@ -52,18 +72,21 @@ class OperationPool:
             if len(operations) < MAX_OPERATIONS_PER_SENDER:
                 operations.append(operation)
 
+    def _list_operations(self) -> list[Operation]:
+        return list(dict.fromkeys(itertools.chain(*self._operations.values(), self._joins.values())))
+
     def remove_operations(self) -> list[Operation]:
-        operations = list(dict.fromkeys(itertools.chain(*self._operations.values())))
+        operations = self._list_operations()
         self._operations.clear()
+        self._joins.clear()
         return operations
 
     def select_body(self, state: ChainState, pending: Body) -> Body:
         """Return the operations that still apply after `pending`, the bodies that are published but not final."""
         editor = self._rules.create_editor(state, pending)
         free_bytes = self._rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
-        candidates = dict.fromkeys(itertools.chain(*self._operations.values()))
         body = []
-        for operation in _sort_by_urgency(state, candidates):
+        for operation in _sort_by_urgency(state, self._list_operations()):
             size = len(msgspec.msgpack.encode(operation))
             if size <= free_bytes and editor.apply_operation(operation):
                 body.append(operation)

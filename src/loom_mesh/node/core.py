@@ -145,6 +145,8 @@ class NodeCore:
                 self._server.answer_blob_request(peer, message)
             case BlobReply():
                 self.ledger.fetcher.handle_reply(peer, message)
+            case Submission() if self.ledger.state.find_node_id(peer.transport_key) is None:
+                self._pool.add_join(peer.transport_key, message.operation)
             case Submission():
                 self._pool.add_operation(peer.transport_key, message.operation)
             case _ if sender is None:
