@@ -193,3 +193,16 @@ def test_commit_certificate_inside_a_proposal_does_not_block_finalization(mesh):
     certificate = mesh.create_certificate(Kind.COMMIT, 1, committed)
     mesh.deliver_messages(mesh.create_proposal(0, abandoned, lock=certificate), certificate)
     assert mesh.get_finalized_hash() == hash_block(committed)
+
+
+def test_polls_of_unknown_keys_leave_reply_budget_for_voters(mesh):
+    block = mesh.create_block(0)
+    mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.PREPARE, 0, block))
+    process, receivers = mesh.host.process, []
+    process.endpoint.send_message = lambda peer, *_, **__: receivers.append(peer.transport_key)
+    poll = Poll(nonce=0, latest_epoch=0, is_voter=True)
+    for index in range(60):  # About as many as the transport admits in one window.
+        process.core.handle_message(Peer(index.to_bytes(32), None), msgspec.msgpack.encode(poll))
+    voter_key = mesh.peers[0].settings.key.transport_key
+    process.core.handle_message(Peer(voter_key, None), msgspec.msgpack.encode(poll))
+    assert voter_key in receivers

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.network.messages import BlobRequest
 from loom_mesh.sync.ledger import UntrustedChainError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.campaign import run_seed
@@ -14,6 +15,7 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 
 # Its checkpoint is as large as the deltas of about 10 epochs.
 SMALL_MODEL = ModelConfig(vocabulary_size=64, width=16, hidden_width=32, layer_count=1, head_count=2)
+SNAPSHOT_MESH = replace(SMALL_MESH, snapshot_interval_epochs=16, traffic_fraction=4.5, uplink_bits_per_second=15_400)
 
 
 def wait_for_credit(simulation, host):
@@ -97,10 +99,9 @@ def test_joiner_refuses_a_chain_that_contradicts_its_ticket():
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_joiner_resyncs_from_a_snapshot_despite_corrupt_chunks_and_backfills_history(is_interrupted):
-    mesh = replace(SMALL_MESH, snapshot_interval_epochs=16, traffic_fraction=4.5, uplink_bits_per_second=15_400)
     config = create_small_config(
         node_count=8,
-        run=RunConfig(model=SMALL_MODEL, mesh=mesh),
+        run=RunConfig(model=SMALL_MODEL, mesh=SNAPSHOT_MESH),
         checkpoint_bytes=4 * SMALL_MODEL.parameter_count,
         hostile_fraction=0.25,
         adversary=AdversaryConfig(("corrupt_data",)),
@@ -117,6 +118,34 @@ def test_joiner_resyncs_from_a_snapshot_despite_corrupt_chunks_and_backfills_his
     assert wait_for_credit(simulation, joiner)
     assert simulation.run_until(lambda: has_all_slices(simulation, joiner, 16))
     assert simulation.monitor.records.violations == []
+
+
+def test_joiner_uses_deltas_if_no_peer_holds_the_last_snapshot():
+    run = RunConfig(model=SMALL_MODEL, mesh=replace(SNAPSHOT_MESH, final_epoch=16))
+    config = create_small_config(node_count=8, run=run, checkpoint_bytes=4 * SMALL_MODEL.parameter_count)
+    simulation = Simulation(config)
+    assert simulation.run_until(lambda: all(16 in host.disk.list_snapshots() for host in simulation.hosts))
+    for host in simulation.hosts:
+        host.disk.delete_snapshot(16)
+    joiner = simulation.admit_host()
+    assert simulation.run_until(lambda: joiner.process.core.tip.state.epoch == 16)
+
+
+def test_node_that_requests_old_slices_without_end_cannot_block_a_joiner(monkeypatch):
+    monkeypatch.setattr("loom_mesh.sync.server.MAX_PREFERRED_WINDOWS", 32)
+    simulation = Simulation(create_small_config(node_count=8))
+    simulation.run_to_epoch(20)
+    context = simulation.hosts[0].process.core.context
+    digests = [item.digest for epoch in range(1, 9) for item in simulation.monitor.chain[epoch].entry.manifest if item]
+
+    def send_requests():
+        for digest in context.random.sample(digests, 4):
+            context.send_message(context.state.registry, BlobRequest(digest))
+        context.clock.call_later(3, send_requests)
+
+    send_requests()
+    joiner = simulation.admit_host()
+    assert simulation.run_until(lambda: joiner.index not in simulation.list_lagging_hosts(20))
 
 
 def test_finished_run_stays_fetchable():

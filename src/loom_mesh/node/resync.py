@@ -15,6 +15,7 @@ from loom_mesh.sync.ledger import Ledger
 
 MAX_PARALLEL_FETCHES = 64
 BACKFILL_SCAN_EPOCHS = 3  # Per finalization.
+SNAPSHOT_TIMEOUT_WINDOWS = 8  # Without a chunk or an entry for this long, deltas are used until the next entry.
 
 
 class Resync:
@@ -35,6 +36,7 @@ class Resync:
         self._slices = SliceDownload(archive, fetcher, self._handle_progress)
         self._snapshot: SnapshotDownload | None = None
         self._is_loading_snapshot = self._has_snapshot_failed = False
+        self._progress_time, self._progress_epoch, self._is_snapshot_overdue = context.clock.time(), 0, False
         self._backfill = SliceDownload(archive, fetcher, lambda: None)
         self._backfill.next_epoch = context.random.randint(1, max(1, context.state.epoch))
 
@@ -48,6 +50,7 @@ class Resync:
         if self._snapshot and latest_epoch >= self._snapshot.epoch + self._archive.served_snapshot_count * interval:
             self._end_snapshot(None)  # Its holders have deleted it: this mesh cannot serve one in time.
             return False
+        self._check_snapshot_timeout()
         if self._snapshot is None:
             snapshot_epoch = self._select_snapshot(latest_epoch)
             if snapshot_epoch != self._select_snapshot(max(latest_epoch, self._ledger.reported_epoch)):
@@ -74,14 +77,25 @@ class Resync:
         last_epoch = min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS - 1)
         self._backfill.request_slices(last_epoch, 1, is_backfill=True)
 
+    def _check_snapshot_timeout(self) -> None:
+        """Peers may all lack a snapshot, and in a paused or finished run no later one replaces it."""
+        now, timeout = self._context.clock.time(), SNAPSHOT_TIMEOUT_WINDOWS * self._context.plan.nominal_epoch_seconds
+        if self._progress_epoch != self._ledger.state.epoch:
+            self._progress_time, self._progress_epoch, self._is_snapshot_overdue = now, self._ledger.state.epoch, False
+        elif self._snapshot and now - self._progress_time > max(timeout, 2 * self._context.timing.latency_seconds):
+            self._snapshot.cancel()  # Its chunks stay in the store, so the download can resume.
+            self._snapshot, self._is_snapshot_overdue = None, True
+
     def _select_snapshot(self, latest_epoch: int) -> int | None:
         """Return the epoch of the last snapshot up to `latest_epoch`, if it is smaller than the deltas it replaces."""
         context = self._context
         epoch = latest_epoch - latest_epoch % context.config.snapshot_interval_epochs
         delta_bytes = (epoch - context.state.epoch) * context.plan.group_count * context.plan.delta_slice_bytes
-        return epoch if delta_bytes > self._checkpoint_bytes and not self._has_snapshot_failed else None
+        is_available = not (self._has_snapshot_failed or self._is_snapshot_overdue)
+        return epoch if delta_bytes > self._checkpoint_bytes and is_available else None
 
     def _handle_progress(self) -> None:
+        self._progress_time = self._context.clock.time()
         if self._ledger.state.epoch > self._context.state.epoch:
             # The download counts against the epochs that it covers, not against the current window.
             self._context.transport.start_window()

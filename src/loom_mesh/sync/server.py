@@ -23,12 +23,17 @@ IDLE_DATA_SHARE = 0.5  # When the run is finished or paused.
 SHORT_REPLY_SHARE = 0.1
 SHORT_REPLY_SHARE_PER_PEER = 0.01
 REQUESTER_MEMORY_EPOCHS = 4
+# A requester that has been preferred for this many windows is ranked last, so that a hostile one cannot block the rest.
+MAX_PREFERRED_WINDOWS = 128
 
 
 class SyncServer:
     def __init__(self, context: NodeContext, archive: Archive, recency: Recency) -> None:
         self._context, self._archive, self._recency = context, archive, recency
         self._request_epochs: dict[bytes, int] = {}  # By key, the tip at its last request that was not urgent.
+        # Both by node id. All keys without an account count as one requester, None.
+        self._preferred_window_counts: Counter[int | None] = Counter()
+        self._demotion_times: dict[int | None, float] = {}
         self.start_window()
 
     def start_window(self, is_paused: bool = False) -> None:
@@ -40,6 +45,8 @@ class SyncServer:
             IDLE_DATA_SHARE * cap_bytes if is_idle else DATA_SHARE * cap_bytes + unplanned_bytes / 2
         )
         self._served_bytes: Counter[Urgency] = Counter()
+        if self._request_epochs:
+            self._charge_preferred_requester()
         self._request_epochs = {
             key: epoch
             for key, epoch in self._request_epochs.items()
@@ -53,9 +60,11 @@ class SyncServer:
         self._renew_window()
         if not self._can_reply(peer):
             return
-        for message in consensus_messages if poll.is_voter else ():
+        # Replies to unknown keys stay shorter than their polls, so that they cannot exhaust `SHORT_REPLY_SHARE`.
+        is_voter = poll.is_voter and self._context.state.find_node_id(peer.transport_key) is not None
+        for message in consensus_messages if is_voter else ():
             self._send_short_reply(peer, message)
-        if poll.is_voter and poll.latest_epoch + 1 == latest_epoch:
+        if is_voter and poll.latest_epoch + 1 == latest_epoch:
             with contextlib.suppress(ChainError):
                 self._send_short_reply(peer, self._archive.read_entry(latest_epoch).certificate)
         age = 1000 * self._recency.estimate_age(latest_epoch)
@@ -84,8 +93,21 @@ class SyncServer:
         ):
             return requested
         self._request_epochs[peer.transport_key] = state.epoch
-        preferred_key = min(self._request_epochs, key=lambda key: (state.find_node_id(key) is None, key))
-        return Urgency.CATCH_UP if peer.transport_key == preferred_key else Urgency.BACKFILL
+        return Urgency.CATCH_UP if peer.transport_key == self._select_preferred_key() else Urgency.BACKFILL
+
+    def _select_preferred_key(self) -> bytes:
+        def rank_requester(key: bytes) -> tuple[float, bool, bytes]:
+            node_id = self._context.state.find_node_id(key)
+            return self._demotion_times.get(node_id, -math.inf), node_id is None, key
+
+        return min(self._request_epochs, key=rank_requester)
+
+    def _charge_preferred_requester(self) -> None:
+        node_id = self._context.state.find_node_id(self._select_preferred_key())
+        self._preferred_window_counts[node_id] += 1
+        if self._preferred_window_counts[node_id] >= MAX_PREFERRED_WINDOWS:
+            del self._preferred_window_counts[node_id]
+            self._demotion_times[node_id] = self._context.clock.time()
 
     def _has_capacity(self, urgency: Urgency) -> bool:
         transport = self._context.transport
