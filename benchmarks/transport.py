@@ -12,8 +12,8 @@ import subprocess
 import sys
 import time
 
+from loom_mesh.crypto.keys import derive_transport_key
 from loom_mesh.network import wire
-from loom_mesh.network.cipher import derive_transport_key
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.limits import TransportLimits

@@ -9,6 +9,7 @@ import threading
 import pytest
 
 from loom_mesh.api.server import serve_api
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root, create_commitment, create_task
@@ -26,7 +27,6 @@ from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.learner_setup import create_learner
-from loom_mesh.node.status import NodeStatus
 from loom_mesh.storage.archive import Archive
 
 

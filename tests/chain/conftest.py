@@ -1,4 +1,4 @@
-"""Builds a chain block by block, with every node's key at hand."""
+"""Builds a chain block by block, with access to every node's key."""
 
 import pytest
 from msgspec.structs import replace

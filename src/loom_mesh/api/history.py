@@ -5,10 +5,10 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar, TypeVarTuple
 
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.interface import Checkpoint, Learner
-from loom_mesh.node.status import NodeStatus
 from loom_mesh.storage.archive import Archive
 
 IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed and evaluation stops.

@@ -2,8 +2,8 @@
 
 from typing import get_args
 
+from loom_mesh.api.status import NodeStatus, Phase
 from loom_mesh.chain.state import ChainState
-from loom_mesh.node.status import NodeStatus, Phase
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

@@ -8,6 +8,8 @@ from msgspec import Meta, Struct
 
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
+SLICE_ENTRY_BYTES = 150  # Upper bound on an encoded SliceEntry.
+
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
 OptionalDigest: TypeAlias = Annotated[bytes, Meta(max_length=32)]

@@ -5,8 +5,7 @@ import functools
 from loom_mesh.chain.records import Commitment, Identity, NodeAddress, Record
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
-
-KEY_PREFIX_BYTES = 4
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 
 
 class Account(Record, frozen=True):

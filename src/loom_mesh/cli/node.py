@@ -6,6 +6,7 @@ import dataclasses
 import logging
 from collections.abc import Callable
 
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.cli.formatting import escape_text
 from loom_mesh.cli.node_files import (
     add_node_options,
@@ -22,7 +23,6 @@ from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.options import DEFAULT_API_ADDRESS
-from loom_mesh.node.status import NodeStatus
 
 logger = logging.getLogger(__name__)
 

@@ -5,10 +5,10 @@ import argparse
 import msgspec
 
 from loom_mesh.api.http_client import ApiError, fetch_json
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.cli.formatting import format_bytes, format_duration, print_fields
 from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.status import NodeStatus
 
 TIMEOUT_SECONDS = 10.0
 ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.

@@ -156,7 +156,7 @@ class Consensus:
             self._get_aggregation(topic.kind, topic.index).handle_contribution(sender, contribution)
 
     def handle_certificate(self, certificate: Certificate) -> None:
-        if self._is_news(certificate.topic) and self._context.verifier.verify_certificate(
+        if self._is_new_certificate(certificate.topic) and self._context.verifier.verify_certificate(
             certificate, self._parent.registry, self.quorum
         ):
             self._accept_certificate(certificate)
@@ -189,7 +189,7 @@ class Consensus:
                 self._restart_view_timer()
                 self.resume_voting()
 
-    def _is_news(self, topic: Topic) -> bool:
+    def _is_new_certificate(self, topic: Topic) -> bool:
         if self._timers.is_closed or topic.epoch != self.log.epoch or topic.group or topic.kind not in VOTE_KINDS:
             return False
         first_views = {Kind.PREPARE: self.log.lock_view + 1, Kind.COMMIT: 0, Kind.TIMEOUT: self.log.view}
@@ -207,7 +207,7 @@ class Consensus:
 
     def _accept_certificate(self, certificate: Certificate) -> None:
         topic, previous_view, context = certificate.topic, self.log.view, self._context
-        if not self._is_news(topic):
+        if not self._is_new_certificate(topic):
             return
         context.send_message(self._flood_targets, certificate)
         if topic.kind == Kind.COMMIT:

@@ -32,7 +32,7 @@ def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list
     """The fullest attendance and receipts come first, then the operations that the chain needs, then the others."""
     summaries: dict[tuple[int, int], list[Attendance | Receipt]] = {}
     needed: list[Operation] = []
-    needless: list[Operation] = []
+    redundant: list[Operation] = []
     is_eviction_overdue = max(state.missed_heartbeats.values(), default=0) > MAX_MISSED_HEARTBEATS
     for operation in operations:
         match operation:
@@ -46,13 +46,13 @@ def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list
                 and node_id in state.registry
                 and address == state.accounts[node_id].address
             ):
-                needless.append(operation)
+                redundant.append(operation)
             case _:
                 needed.append(operation)
     # Nodes that send a Presence in every epoch must not take every registration, or fill the body.
     needed.sort(key=lambda operation: _get_presence_epoch(state, operation))
     ranked = [sorted(summaries[key], key=_count_covered_nodes, reverse=True) for key in sorted(summaries)]
-    return [*(items[0] for items in ranked), *needed, *(item for items in ranked for item in items[1:]), *needless]
+    return [*(items[0] for items in ranked), *needed, *(item for items in ranked for item in items[1:]), *redundant]
 
 
 class OperationPool:

@@ -8,6 +8,11 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
 
 SECRET_BYTES = 32
+KEY_PREFIX_BYTES = 4  # A datagram names its sender by this prefix of the transport key.
+
+
+def derive_transport_key(secret_key: bytes) -> bytes:
+    return X25519PrivateKey.from_private_bytes(secret_key).public_key().public_bytes_raw()
 
 
 class NodeKey:
@@ -20,7 +25,7 @@ class NodeKey:
         self._signing_secret = hash_values("signing key", secret)
         self.public_key = scheme.derive_public_key(self._signing_secret)
         self.transport_secret = hash_values("transport key", secret)
-        self.transport_key = X25519PrivateKey.from_private_bytes(self.transport_secret).public_key().public_bytes_raw()
+        self.transport_key = derive_transport_key(self.transport_secret)
 
     def sign_message(self, message: bytes) -> bytes:
         return self.scheme.sign_message(self._signing_secret, message)

@@ -32,7 +32,7 @@ class _Pool:
 
 
 class Aggregation:
-    """With `on_certificate`, it hurries to `threshold` and retries. Without, it gathers all it can, slowly.
+    """With `on_certificate`, it minimizes the time to `threshold` and retries. Without, it maximizes the signers.
 
     `secret` is signed along with the digest but never sent, so only nodes that know it can contribute.
     """

@@ -1,8 +1,8 @@
 """The overlay on which short, self-verifying messages are flooded.
 
 Relays form a generalized de Bruijn graph of degree 3, in an order that the beacon draws for each epoch. Every other
-member hangs off three relays. Each node thus sends and receives a constant number of copies, and misses a message only
-if its three sources are silent.
+member is a leaf of three relays. Each node thus sends and receives a constant number of copies, and misses a message
+only if its three sources are silent.
 """
 
 from collections.abc import Sequence

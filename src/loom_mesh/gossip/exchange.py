@@ -20,7 +20,7 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.matching import Matching
 from loom_mesh.gossip.parts import StageResult, get_part_size, verify_part
-from loom_mesh.gossip.timing import Timers
+from loom_mesh.gossip.timing import Timers, compute_deadline_factor
 from loom_mesh.network.messages import Contribution, ItemId, Part, SignedBody
 
 # Shares of the epoch latency. Unsolicited requests start this long after a stage's first output has arrived...
@@ -137,9 +137,8 @@ class Exchange:
         ]
 
     def _get_deadline(self, latency_share: float) -> float:
-        """Deadlines grow while blocks are incomplete, since such blocks give no latency sample."""
         context = self._context
-        return latency_share * context.timing.latency_seconds * 1.2 ** min(context.state.incomplete_streak, 8)
+        return latency_share * context.timing.latency_seconds * compute_deadline_factor(context.state.incomplete_streak)
 
     def _check_vote(self, node_id: int, digest: bytes, signature: bytes) -> None:
         attestation = self._attestations.get(0)

@@ -14,6 +14,13 @@ MIN_LATENCY_SECONDS = 0.5
 MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts only transmission time.
 HOPS_PER_LATENCY = 64  # With up to 64 nodes.
 HOPS_PER_DOUBLING = 6
+INCOMPLETE_GROWTH = 1.2
+MAX_GROWTH_EXPONENT = 8
+
+
+def compute_deadline_factor(incomplete_streak: int) -> float:
+    """Incomplete blocks give no latency sample, so deadlines grow while they last."""
+    return INCOMPLETE_GROWTH ** min(incomplete_streak, MAX_GROWTH_EXPONENT)
 
 
 class LatencyEstimator:

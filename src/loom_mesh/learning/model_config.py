@@ -4,6 +4,8 @@ import math
 
 import msgspec
 
+from loom_mesh.learning.ranges import check_ranges
+
 # 2**17 is the longest reduction of 8-bit products that fits an int32 accumulator.
 _INCLUSIVE_RANGES = {
     "vocabulary_size": (2, 2**17),
@@ -26,9 +28,7 @@ class ModelConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sequence_length: int = 128
 
     def __post_init__(self) -> None:
-        for name, (minimum, maximum) in _INCLUSIVE_RANGES.items():
-            if not minimum <= getattr(self, name) <= maximum:
-                raise ValueError(f"{name}={getattr(self, name)} must be between {minimum} and {maximum}")
+        check_ranges(self, _INCLUSIVE_RANGES)
         if self.width % (2 * self.head_count):
             raise ValueError(f"width={self.width} must be a multiple of twice head_count={self.head_count}")
 

@@ -5,6 +5,7 @@ import math
 import msgspec
 
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.ranges import check_ranges
 
 # Tuned values; see journal/learning-tuning.md.
 BASE_LEARNING_RATE = 0.05
@@ -32,10 +33,7 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     initial_attention_patterns: bool = True  # See initialization.py; false gives purely random weights.
 
     def __post_init__(self) -> None:
-        for name, (minimum, maximum) in _INCLUSIVE_RANGES.items():
-            value = getattr(self, name)
-            if not minimum <= value <= maximum:
-                raise ValueError(f"{name}={value} must be between {minimum} and {maximum}")
+        check_ranges(self, _INCLUSIVE_RANGES)
 
     def get_task_token_count(self, model: ModelConfig) -> int:
         return self.local_step_count * self.sequences_per_step * model.sequence_length

@@ -27,10 +27,6 @@ class Cipher(Protocol):
 CipherFactory: TypeAlias = Callable[[bytes, bytes, bytes], tuple[Cipher, Cipher]]  # See `derive_ciphers`.
 
 
-def derive_transport_key(secret_key: bytes) -> bytes:
-    return X25519PrivateKey.from_private_bytes(secret_key).public_key().public_bytes_raw()
-
-
 def derive_ciphers(secret_key: bytes, peer_key: bytes, run_id: bytes) -> tuple[Cipher, Cipher]:
     """Return the ciphers for sending and for receiving. Raise ValueError if `peer_key` is malformed or of low order."""
     private_key = X25519PrivateKey.from_private_bytes(secret_key)

@@ -8,8 +8,9 @@ import hmac
 from collections import Counter, deque
 from collections.abc import Callable, Hashable, Sequence
 
+from loom_mesh.crypto.keys import derive_transport_key
 from loom_mesh.network import wire
-from loom_mesh.network.cipher import CipherFactory, derive_ciphers, derive_transport_key
+from loom_mesh.network.cipher import CipherFactory, derive_ciphers
 from loom_mesh.network.interface import Address, Clock, Peer, Priority
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Admission, Meter

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from cryptography.exceptions import InvalidTag
 
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network import wire
 from loom_mesh.network.cipher import TAG_BYTES, Cipher
 from loom_mesh.network.interface import Address
@@ -94,7 +95,7 @@ class SessionTable:
         return len(self._known) + len(self._unsolicited)
 
     def is_registered(self, transport_key: bytes) -> bool:
-        return transport_key in self._find_transport_keys(transport_key[: wire.KEY_PREFIX_BYTES])
+        return transport_key in self._find_transport_keys(transport_key[:KEY_PREFIX_BYTES])
 
     def get_session(self, transport_key: bytes) -> Session | None:
         for table in (self._known, self._unsolicited):
@@ -117,10 +118,10 @@ class SessionTable:
         if not data or data[0] >> 4 != wire.VERSION:
             return None
         introduce = data[0] & wire.INTRODUCE_FLAG
-        header_bytes = 1 + (wire.KEY_BYTES if introduce else wire.KEY_PREFIX_BYTES)
+        header_bytes = 1 + (wire.KEY_BYTES if introduce else KEY_PREFIX_BYTES)
         if len(data) < header_bytes + TAG_BYTES + wire.SEQUENCE_BYTES:
             return None
-        header, prefix = data[:header_bytes], data[1 : 1 + wire.KEY_PREFIX_BYTES]
+        header, prefix = data[:header_bytes], data[1 : 1 + KEY_PREFIX_BYTES]
         registered_keys = self._find_transport_keys(prefix)
         candidates = (header[1:],) if introduce else (*registered_keys, *self._keys_by_prefix.get(prefix, ()))
         for transport_key in dict.fromkeys(candidates):
@@ -149,14 +150,14 @@ class SessionTable:
     def _insert_session(self, session: Session, is_known: bool) -> None:
         key = session.transport_key
         if self._unsolicited.pop(key, None) is None:
-            self._keys_by_prefix.setdefault(key[: wire.KEY_PREFIX_BYTES], []).append(key)
+            self._keys_by_prefix.setdefault(key[:KEY_PREFIX_BYTES], []).append(key)
         table, capacity = (
             (self._known, MAX_KNOWN_SESSIONS) if is_known else (self._unsolicited, MAX_UNSOLICITED_SESSIONS)
         )
         table[key] = session
         if len(table) > capacity:
             evicted_key, _ = table.popitem(last=False)
-            prefix = evicted_key[: wire.KEY_PREFIX_BYTES]
+            prefix = evicted_key[:KEY_PREFIX_BYTES]
             self._keys_by_prefix[prefix].remove(evicted_key)
             if not self._keys_by_prefix[prefix]:
                 del self._keys_by_prefix[prefix]

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.cipher import TAG_BYTES
 from loom_mesh.network.interface import Address
 
@@ -16,7 +17,6 @@ VERSION = 1
 INTRODUCE_FLAG = 0x08
 KIND_MASK = 0x07
 KEY_BYTES = 32
-KEY_PREFIX_BYTES = 4
 SEQUENCE_BYTES = 4
 TOKEN_BYTES = 8
 IPV4_UDP_HEADER_BYTES = 28

@@ -11,7 +11,16 @@ from msgspec.structs import replace
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
-from loom_mesh.chain.records import Block, Body, Certificate, LedgerEntry, Manifest, SliceEntry, hash_block
+from loom_mesh.chain.records import (
+    SLICE_ENTRY_BYTES,
+    Block,
+    Body,
+    Certificate,
+    LedgerEntry,
+    Manifest,
+    SliceEntry,
+    hash_block,
+)
 from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.gossip.context import NodeContext
@@ -23,7 +32,6 @@ from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
 
 BLOCK_BYTES = 300
-SLICE_ENTRY_BYTES = 150
 FIRST_LENIENT_VIEW = 2
 # Shares of the epoch latency for which the exchange may still deliver a block's data by itself.
 PROPOSED_GRACE = 0.25
@@ -154,7 +162,7 @@ class BlockAssembler:
             return
         block = msgspec.msgpack.decode(encoded, type=Block)
         mask = decode_mask(block.slices)
-        # In the first views, a leader may leave out only what this node has also waited for in vain.
+        # In the first views, a leader may leave out only slices whose deadline has also expired here.
         is_strict = (
             not target.is_certified and block.view < FIRST_LENIENT_VIEW and mask.bit_count() < len(self._entries)
         )

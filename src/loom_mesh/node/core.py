@@ -1,4 +1,4 @@
-"""The node without I/O: routes messages to the state machines and advances the finalized tip.
+"""The node without I/O: connects the state machines and advances the finalized tip.
 
 The ledger holds verified blocks, and the tip is the latest of them whose weights this node has computed. While the two
 are equal, the node runs consensus for the next epoch and a session for each epoch in the pipeline.
@@ -8,17 +8,10 @@ import contextlib
 import functools
 from collections.abc import Callable, Sequence
 
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
-from loom_mesh.chain.records import (
-    Block,
-    Body,
-    Certificate,
-    Equivocation,
-    Kind,
-    LedgerEntry,
-    Topic,
-)
-from loom_mesh.consensus.hotstuff import VOTE_KINDS, Consensus, VoteLog
+from loom_mesh.chain.records import Block, Body, Certificate, Equivocation, Kind, LedgerEntry, Topic
+from loom_mesh.consensus.hotstuff import Consensus, VoteLog
 from loom_mesh.consensus.operation_pool import OperationPool
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
@@ -44,7 +37,7 @@ from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.resync import Resync
-from loom_mesh.node.status import NodeStatus
+from loom_mesh.node.router import EpochRouter
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.submitter import Submitter
 from loom_mesh.node.trainer import Trainer
@@ -57,11 +50,8 @@ from loom_mesh.sync.poller import Poller
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Recency
 from loom_mesh.sync.server import SyncServer
 
-MAX_EARLY_MESSAGES_PER_PEER = 16
 RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late credit claims are still collected.
 SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
-
-EpochMessage = Certificate | Contribution | Proposal | Offer
 
 
 class NodeCore:
@@ -101,11 +91,10 @@ class NodeCore:
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
         self._sessions: dict[int, EpochSession] = {}
-        self._early_messages: dict[int, list[EpochMessage]] = {}
+        self._router = EpochRouter(context, self._sessions, self._distributor, self)
         self._consensus: Consensus | None = None
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = False
-        self._is_replaying_messages = False
         self._start_time = clock.time()
 
     def start(self) -> None:
@@ -113,7 +102,7 @@ class NodeCore:
         self._start_next_epoch()
         self._poller.start(is_first_start=not self._votes.has_log())
 
-    def leave(self) -> None:
+    def leave_mesh(self) -> None:
         self._trainer.stop()
         self._auditor.stop()
         self._submitter.submit_departure()
@@ -152,9 +141,14 @@ class NodeCore:
             case _ if sender is None:
                 pass
             case Certificate() | Contribution() | Proposal() | Offer():
-                self._route_message(sender, message)
+                self._router.route_message(sender, message)
             case _:
                 self._distributor.handle_message(sender, message)
+
+    def _answer_poll(self, peer: Peer, poll: Poll) -> None:
+        consensus = self._consensus if poll.latest_epoch == self.tip.state.epoch else None
+        messages = consensus.list_missing_messages(poll) if consensus else []
+        self._server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
 
     # ExchangeHost
 
@@ -211,51 +205,16 @@ class NodeCore:
     def handle_commit(self, certificate: Certificate) -> None:
         self.ledger.certified_epoch = certificate.topic.epoch
         self._recency.record_commit_certificate(certificate)
-        self._await_block(certificate, is_live=not self._is_replaying_messages)
+        self._await_block(certificate, is_live=not self._router.is_replaying)
 
-    # Routing
+    # RouterHost
 
-    def _route_message(self, sender: int, message: EpochMessage) -> None:
-        match message:
-            case Proposal():
-                epoch, is_consensus = message.block.epoch, True
-            case Offer():
-                epoch, is_consensus = message.item.epoch, False
-            case _:
-                epoch, is_consensus = message.topic.epoch, message.topic.kind in VOTE_KINDS
-        lead = epoch - self.tip.state.epoch - (1 if is_consensus else self.context.config.pipeline_depth)
-        if lead == 1 and isinstance(message, Proposal) and message.view == 0 and epoch in self._sessions:
-            self._sessions[epoch].relay_early_proposal(message)
-            return
-        if lead > 0:
-            self._defer_message(sender, message, lead)
-            return
-        consensus = self._consensus if is_consensus and lead == 0 else None
-        session = None if is_consensus else self._sessions.get(epoch)
-        match message:
-            case Offer():
-                self._distributor.handle_message(sender, message)
-            case Proposal() if consensus:
-                consensus.handle_proposal(message)
-            case Contribution() if handler := consensus or session:
-                handler.handle_contribution(sender, message)
-            case Certificate() if consensus:
-                consensus.handle_certificate(message)
-            case Certificate() if session and message.topic.kind == Kind.ATTEST:
-                session.exchange.handle_attestation(message)
+    def get_consensus(self) -> Consensus | None:
+        return self._consensus
 
-    def _defer_message(self, sender: int, message: EpochMessage, lead: int) -> None:
-        """Keep a message that needs `lead` more finalized epochs, and ask for them unless they arrive soon."""
-        messages = self._early_messages.setdefault(sender, [])
-        if lead <= 2 and len(messages) < MAX_EARLY_MESSAGES_PER_PEER:
-            messages.append(message)
+    def handle_early_message(self, sender: int, lead: int) -> None:
         if self._consensus and (lead > 1 or not self._is_finalizing):
             self._poller.schedule_poll(self.context.get_peer(sender))
-
-    def _answer_poll(self, peer: Peer, poll: Poll) -> None:
-        consensus = self._consensus if poll.latest_epoch == self.tip.state.epoch else None
-        messages = consensus.list_missing_messages(poll) if consensus else []
-        self._server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
 
     # PollerHost
 
@@ -399,7 +358,7 @@ class NodeCore:
         session = self._sessions.get(state.epoch + 1)
         self._assembler = BlockAssembler(context, self.environment, self.tip, session, self._fetcher)
         if not is_latest:
-            self._early_messages.clear()
+            self._router.clear_early_messages()
             self.apply_stored_entries()
             return
         if session:
@@ -415,15 +374,7 @@ class NodeCore:
         self._timers.schedule("early", 0, self._route_early_messages)
 
     def _route_early_messages(self) -> None:
-        session = self._sessions.get(self.tip.state.epoch + 1)
-        if self._consensus and session and session.early_proposal:
-            self._consensus.handle_proposal(session.early_proposal, is_forwarded=True)
-        early_messages, self._early_messages = self._early_messages, {}
-        self._is_replaying_messages = True
-        for sender, messages in early_messages.items():
-            for message in messages:
-                self._route_message(sender, message)
-        self._is_replaying_messages = False
+        self._router.replay_early_messages()
         self.handle_delta_progress(self.tip.state.epoch + 1)
 
     def _list_pending_operations(self) -> Body:

@@ -156,7 +156,7 @@ class _NodeProcess:
             self._record_event("stopped", {"error": self._failure and repr(self._failure)})
 
     async def _leave_mesh(self) -> None:
-        self._core.leave()
+        self._core.leave_mesh()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_LEAVE_TIMEOUT_SECONDS):
                 while self._endpoint.get_queued_bytes(Priority.URGENT):

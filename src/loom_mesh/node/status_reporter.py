@@ -1,5 +1,6 @@
 """Explains a node's state: its phase, why finalization stalls, and why work earned no credit."""
 
+from loom_mesh.api.status import NodeStatus, Phase
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
 from loom_mesh.chain.state import MergedEpoch
@@ -7,7 +8,6 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.node.environment import NodeSettings
-from loom_mesh.node.status import NodeStatus, Phase
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.sync.ledger import Ledger
 

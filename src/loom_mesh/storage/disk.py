@@ -219,8 +219,8 @@ class DiskStore:
             self._files_directory.mkdir(parents=True, exist_ok=True)
             self._verify_write_version()
         with contextlib.ExitStack() as cleanup:
-            self._writer = cleanup.enter_context(contextlib.closing(self._connect(read_only)))
-            self._reader = cleanup.enter_context(contextlib.closing(self._connect(read_only=True)))
+            self._writer = cleanup.enter_context(contextlib.closing(self._open_connection(read_only)))
+            self._reader = cleanup.enter_context(contextlib.closing(self._open_connection(read_only=True)))
             try:
                 is_new = self._verify_format()
                 if not read_only:
@@ -233,7 +233,7 @@ class DiskStore:
                 raise
             cleanup.pop_all()
 
-    def _connect(self, read_only: bool) -> sqlite3.Connection:
+    def _open_connection(self, read_only: bool) -> sqlite3.Connection:
         uri = (self.directory / DATABASE_NAME).absolute().as_uri() + ("?mode=ro" if read_only else "")
         connection = sqlite3.connect(uri, uri=True, check_same_thread=False)
         connection.text_factory = bytes

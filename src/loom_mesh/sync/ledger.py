@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from loom_mesh.chain.genesis import Ticket
-from loom_mesh.chain.records import LedgerEntry, hash_block
+from loom_mesh.chain.records import SLICE_ENTRY_BYTES, LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
@@ -25,7 +25,6 @@ MAX_URGENT_LAG_EPOCHS = 2
 MAX_REGISTRATION_LAG_EPOCHS = 5
 RELAY_LIFETIME_EPOCHS = 16  # Most relays of a state this recent are still there.
 ENTRY_HEADER_BYTES = 500
-SLICE_ENTRY_BYTES = 150
 
 
 class UntrustedChainError(ValueError):

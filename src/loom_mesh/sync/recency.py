@@ -12,12 +12,11 @@ from typing import NamedTuple
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Topic
 from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.timing import compute_deadline_factor
 
 MAX_BASE_LAG_EPOCHS = 2
 MIN_EPOCH_SHARE = 0.5
 LATENCY_COUNT = 16
-INCOMPLETE_GROWTH = 1.2
-MAX_GROWTH_EXPONENT = 8
 
 
 class Observation(NamedTuple):
@@ -39,8 +38,8 @@ class Recency:
         """Return the earliest local time at which the mesh can have finalized `epoch`."""
         known_epoch, time = observation or self._observation
         context = self._context
-        # Incomplete blocks give no latency sample, so an estimate that is too short must not stop training for good.
-        growth = INCOMPLETE_GROWTH ** min(context.state.incomplete_streak, MAX_GROWTH_EXPONENT)
+        # An estimate that is too short must not stop training permanently.
+        growth = compute_deadline_factor(context.state.incomplete_streak)
         epoch_seconds = (
             growth * min(self._latencies, default=context.timing.latency_seconds) / context.config.pipeline_depth
         )

@@ -7,13 +7,13 @@ from collections.abc import Iterator
 import msgspec
 
 from loom_mesh.api.http_client import ApiError, MissingDataError, fetch_json, stream_response
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.api.views import CheckpointView
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.node.status import NodeStatus
 from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.population import create_random

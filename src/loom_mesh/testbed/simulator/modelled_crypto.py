@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from cryptography.exceptions import InvalidTag
 
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.crypto.keys import derive_transport_key
 from loom_mesh.crypto.signatures import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
-from loom_mesh.network.cipher import TAG_BYTES, Cipher, derive_transport_key
+from loom_mesh.network.cipher import TAG_BYTES, Cipher
 
 MODULUS = 2**61 - 1
 

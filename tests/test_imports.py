@@ -1,0 +1,56 @@
+"""Enforces the import rules of docs/architecture.md."""
+
+import ast
+import graphlib
+import re
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[1]
+IO_MODULES = {"asyncio", "os", "socket", "sqlite3", "subprocess", "time"}
+
+
+def list_imported_names(path):
+    names = set()
+    for node in ast.walk(ast.parse(path.read_bytes())):
+        if isinstance(node, ast.Import):
+            names |= {alias.name for alias in node.names}
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, f"{path} has a relative import"
+            names |= {node.module, *(f"{node.module}.{alias.name}" for alias in node.names)}
+    return names
+
+
+def get_package(module):
+    return module.split(".")[1]
+
+
+@pytest.fixture(scope="module")
+def imports():
+    paths = (ROOT / "src").glob("loom_mesh/*/**/*.py")
+    return {".".join(path.relative_to(ROOT / "src").with_suffix("").parts): list_imported_names(path) for path in paths}
+
+
+def test_packages_import_only_from_lower_rows_of_the_table(imports):
+    section = (ROOT / "docs/architecture.md").read_text(encoding="utf-8").split("## Packages")[1].split("## ")[0]
+    cells = re.findall(r"^\| (`.*?) \|", section, re.MULTILINE)
+    rows = {package: index for index, cell in enumerate(cells) for package in re.findall(r"\w+", cell)}
+    assert set(rows) == set(map(get_package, imports))
+    violations = [
+        (module, name)
+        for module, names in imports.items()
+        for name in names
+        if name.startswith("loom_mesh.") and get_package(name) != get_package(module)
+        if rows[get_package(name)] <= rows[get_package(module)]
+    ]
+    assert violations == []
+
+
+def test_modules_have_no_import_cycle(imports):
+    assert set(graphlib.TopologicalSorter(imports).static_order()) >= set(imports)  # A cycle raises CycleError.
+
+
+@pytest.mark.parametrize("package", ["chain", "consensus", "gossip", "sync"])
+def test_protocol_package_imports_no_io_module(imports, package):
+    assert [module for module, names in imports.items() if get_package(module) == package and names & IO_MODULES] == []
