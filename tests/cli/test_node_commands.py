@@ -59,7 +59,7 @@ def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start
     assert (result.exit_status, "1 of 1 answered" in result.stdout) == (0, True), result.stdout
     for options in (join_options, ""):
         volunteer = start_node("cyd", options)
-        wait_for_log(volunteer, "cyd", "credited updates: [1-9]")
+        wait_for_log(volunteer, "cyd", "in group 0; 3 nodes; credited updates: [1-9]")
         assert "cyd (node 2, registered)" in run_loom("status --data-directory cyd").stdout
         volunteer.terminate()
         assert volunteer.wait(TIMEOUT_SECONDS) == 0
