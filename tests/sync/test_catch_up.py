@@ -1,11 +1,13 @@
 import dataclasses
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning.model_config import ModelConfig
-from loom_mesh.network.messages import BlobRequest
+from loom_mesh.network.messages import BlobRequest, PollReply, decode_message
+from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.sync.ledger import UntrustedChainError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.campaign import run_seed
@@ -146,6 +148,28 @@ def test_node_that_requests_old_slices_without_end_cannot_block_a_joiner(monkeyp
     send_requests()
     joiner = simulation.admit_host()
     assert simulation.run_until(lambda: joiner.index not in simulation.list_lagging_hosts(20))
+
+
+def test_one_false_poll_reply_does_not_replace_the_lost_vote_log_of_a_joiner():
+    simulation = Simulation(create_small_config(node_count=5))
+    joiner = simulation.admit_host()
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    simulation.stop_process(joiner)
+    joiner.disk.restore_backup(MemoryStore())
+    simulation.monitor.record_disk_loss(joiner)
+    simulation.start_process(joiner)
+    core, false_epochs = joiner.process.core, [1]
+    handle_message = core.handle_message
+
+    def delay_honest_replies(peer, payload):
+        if not isinstance(message := decode_message(payload), PollReply):
+            handle_message(peer, payload)
+        elif false_epochs:
+            handle_message(peer, msgspec.msgpack.encode(replace(message, latest_epoch=false_epochs.pop())))
+
+    core.handle_message = delay_honest_replies
+    assert simulation.run_until(lambda: core.tip.state.epoch == 1)
+    assert "vote_log" not in joiner.disk.records
 
 
 def test_finished_run_stays_fetchable():

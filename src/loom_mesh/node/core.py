@@ -244,7 +244,8 @@ class NodeCore:
         self._close_consensus()
         if state.epoch > self.tip.state.epoch + 1:
             self.context.transport.start_window()  # The download counts against the epochs that it covers.
-        if self.ledger.reported_epoch <= state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
+        is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
+        if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
             if not self._is_voter():
                 self._enable_signing()  # Once it is registered, a missing vote log would count as lost.
             self._submitter.submit_registration(state)

@@ -58,6 +58,10 @@ class Poller:
         if self._needs_observation():
             self._poll_peers(CONFIRMATION_COUNT + 1)
 
+    def has_majority_claim(self) -> bool:
+        """Return whether enough replies have arrived that no single one decides the ledger's `reported_epoch`."""
+        return len(self._claims) == CLAIM_COUNT
+
     def schedule_poll(self, peer: Peer) -> None:
         """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
         delay = BEHIND_POLL_HOPS * self._context.timing.hop_seconds
