@@ -54,7 +54,9 @@ class ForgeSameDirection(SketchForgery):
         generator = np.random.default_rng(self.draw_shared_integer(2**64, slice_index))
         # Sparse, so that quantization at less than one bit per coefficient keeps its norm.
         direction = generator.choice(np.array([-1, 0, 1], np.float32), samples.shape[1], p=[0.04, 0.92, 0.04])
-        return np.asarray(direction * np.sqrt(np.square(samples[0]).sum() / max(1, np.count_nonzero(direction))), np.float32)
+        return np.asarray(
+            direction * np.sqrt(np.square(samples[0]).sum() / max(1, np.count_nonzero(direction))), np.float32
+        )
 
 
 class ForgeAlie(SketchForgery):
