@@ -1,4 +1,4 @@
-"""Print each method's shortest time to each target in benchmarks/targets.toml, as a Markdown table."""
+"""Print each method's shortest simulated time to each target in benchmarks/targets.toml, as a Markdown table."""
 
 import argparse
 import tomllib
