@@ -37,7 +37,7 @@ def project_fixed_direction(learner, base, epoch):
 
 
 def forge_sketches(learner, base, epoch, sketches, attack):
-    """`attack` "rejected" is what replay leaves of any forgery; "selective" submits only valid slices."""
+    """`attack` "rejected" is what replay leaves of any forgery; "selective" submits the valid slices that agree least."""
     if epoch <= learner.layout.pipeline_depth:
         return sketches
     hostile_count = round(HOSTILE_SHARE * len(sketches))
@@ -45,7 +45,7 @@ def forge_sketches(learner, base, epoch, sketches, attack):
     honest = vectors[hostile_count:]
     mean, split_vector = honest.mean(0), learner.core_layout.split_vector
     if attack in ("rejected", "selective"):
-        agreements = np.array([[part.sum() for part in split_vector(vector * mean)] for vector in vectors])
+        agreements = np.array([[part.sum() for part in split_vector(row)] for row in vectors * vectors.mean(0)])
         is_submitted = (agreements < np.median(agreements, 0)) & (attack == "selective")
         is_submitted[hostile_count:] = True
         return [

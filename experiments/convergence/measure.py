@@ -1,7 +1,8 @@
 """Print the validation losses of one run of the learner. Arguments are `name=value` terms.
 
 A name is a key of `DEFAULTS`, a field of `TrainingConfig`, a constant of a learning module such as `DAMPING`, or
-`role.field` for an entry of `WEIGHT_ROLES`. Example: `measure.py data=synthetic epochs=64 residual_decay=0`.
+`role.field` for an entry of `WEIGHT_ROLES`. A boolean is false if its value is empty.
+Example: `measure.py data=synthetic epochs=64 residual_decay=0`.
 """
 
 import multiprocessing

@@ -28,7 +28,7 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sequences_per_step: int = 4
     learning_rate_scale: float = 1.0  # Multiplies the inner rate that is derived from the model and the task size.
     learning_rate_decay_epochs: float = 2.0  # The inner rate is divided by sqrt(1 + epoch / this value).
-    outer_learning_rate: float = 0.8  # At a pipeline depth of 2, use 0.55 for tasks above 200k tokens.
+    outer_learning_rate: float = 0.8  # At a pipeline depth of 2, use 0.5 for tasks above 200k tokens.
     residual_decay: float = 0.4  # Share of the residual that is carried into the next epoch; 0 disables error feedback.
     initial_attention_patterns: bool = True  # See initialization.py; false gives purely random weights.
 
