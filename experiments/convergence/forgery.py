@@ -37,7 +37,7 @@ def project_fixed_direction(learner, base, epoch):
 
 
 def forge_sketches(learner, base, epoch, sketches, attack):
-    """`attack` "rejected" is what replay leaves of any forgery; "selective" submits the valid slices that agree least."""
+    """`attack` "rejected" is a forgery after replay; "selective" submits the valid slices that differ most."""
     if epoch <= learner.layout.pipeline_depth:
         return sketches
     hostile_count = round(HOSTILE_SHARE * len(sketches))
