@@ -1,11 +1,17 @@
 """No bytes from a peer may raise an exception or grow a node's memory without bound."""
 
+import collections
+import functools
 import gc
 import random
 import types
+import typing
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
+from loom_mesh.chain.records import Record
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import decode_message
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -13,6 +19,8 @@ from loom_mesh.testbed.adversaries.mutation import mutate_message
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+
+list_fields = functools.cache(msgspec.structs.fields)
 
 
 @pytest.mark.parametrize(
@@ -32,9 +40,23 @@ def test_decoder_rejects_degenerate_payloads(payload):
     assert decode_message(payload) is None
 
 
+def splice_records(record, donors, generator):
+    """Replace one field with a value of its type from `donors`, so that valid signatures appear in a wrong context."""
+    field = generator.choice(list_fields(type(record)) or [None])
+    if field is None:
+        return record
+    value = getattr(record, field.name)
+    if isinstance(value, Record) and generator.random() < 0.5:
+        return replace(record, **{field.name: splice_records(value, donors, generator)})
+    field_types = (field.type, *typing.get_args(field.type))
+    values = [donor for donor in donors if type(donor) in field_types]
+    values += [getattr(donor, field.name) for donor in donors if hasattr(donor, field.name)]
+    return replace(record, **{field.name: generator.choice(values or [value])})
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_handlers_survive_mutations_of_all_traffic(seed):
-    generator, fuzzed_types = random.Random(seed), set()
+    generator, fuzzed_types, donors = random.Random(seed), set(), collections.deque(maxlen=30)
     config = create_small_config(
         {"audit_fraction": 1.0},
         seed=seed,
@@ -48,9 +70,11 @@ def test_handlers_survive_mutations_of_all_traffic(seed):
 
     def deliver_mutations(message):
         fuzzed_types.add(type(message).__name__)
-        for _ in range(4):
+        donors.append(message)
+        splices = [splice_records(generator.choice(donors), donors, generator) for _ in range(3)]
+        for payload in [*map(msgspec.msgpack.encode, splices), *(mutate_message(message, generator) for _ in range(3))]:
             core = generator.choice(simulation.hosts).process.core
-            core.handle_message(senders[generator.random() < 0.1], mutate_message(message, generator))
+            core.handle_message(senders[generator.random() < 0.1], payload)
 
     def schedule_mutations(message_type, message, byte_count):
         if message:
@@ -58,7 +82,7 @@ def test_handlers_survive_mutations_of_all_traffic(seed):
 
     for host in generator.sample(simulation.hosts, 8):
         host.process.endpoint.on_datagram_sent = schedule_mutations
-    assert simulation.run_to_epoch(8)
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(8))
     assert {"Certificate", "Contribution", "Proposal", "Part", "Submission", "PollReply"} <= fuzzed_types
     assert simulation.monitor.records.violations == []
 

@@ -134,7 +134,7 @@ def test_joiner_uses_deltas_if_no_peer_holds_the_last_snapshot():
 
 
 def test_node_that_requests_old_slices_without_end_cannot_block_a_joiner(monkeypatch):
-    monkeypatch.setattr("loom_mesh.sync.server.MAX_PREFERRED_WINDOWS", 32)
+    monkeypatch.setattr("loom_mesh.sync.requesters.MAX_PREFERRED_WINDOWS", 32)
     simulation = Simulation(create_small_config(node_count=8))
     simulation.run_to_epoch(20)
     context = simulation.hosts[0].process.core.context
@@ -155,6 +155,7 @@ def test_one_false_poll_reply_does_not_replace_the_lost_vote_log_of_a_joiner():
     joiner = simulation.admit_host()
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
     simulation.stop_process(joiner)
+    simulation.advance_time(3)  # Replies to the old process's polls would be ignored, false or not.
     joiner.disk.restore_backup(MemoryStore())
     simulation.monitor.record_disk_loss(joiner)
     simulation.start_process(joiner)

@@ -22,6 +22,7 @@ from loom_mesh.chain.records import (
 )
 
 BODY_STAGE = 127
+MAX_RANK = 6
 
 BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger entry.
 
@@ -116,7 +117,7 @@ class BlobRequest(Record, frozen=True, tag=11):
 class BlobReply(Record, frozen=True, tag=12):
     key: BlobKey
     blob: bytes | None  # None if the sender lacks the blob or the traffic budget.
-    is_deferred: bool = False  # The sender is serving another node first.
+    rank: Annotated[int, Meta(ge=0, le=MAX_RANK)] = 0  # Positive if the sender serves other nodes first.
 
 
 class Keepalive(Record, frozen=True, tag=13):

@@ -13,7 +13,8 @@ from loom_mesh.sync.downloads import SliceDownload, SnapshotDownload
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.ledger import Ledger
 
-MAX_PARALLEL_FETCHES = 64
+MAX_PARALLEL_FETCHES = 96
+FETCHES_PER_PEER = 2  # A peer serves only while its uplink is idle, so requests must already be queued there.
 BACKFILL_SCAN_EPOCHS = 3  # Per finalization.
 SNAPSHOT_TIMEOUT_WINDOWS = 8  # Without a chunk or an entry for this long, deltas are used until the next entry.
 
@@ -44,7 +45,7 @@ class Resync:
         """Request more of what the ledger is ahead by. Return whether deltas should be applied meanwhile."""
         interval = self._context.config.snapshot_interval_epochs
         tip_epoch, latest_epoch = self._context.state.epoch, self._ledger.state.epoch
-        fetch_count = min(MAX_PARALLEL_FETCHES, len(self._ledger.state.registry))
+        fetch_count = min(MAX_PARALLEL_FETCHES, FETCHES_PER_PEER * len(self._ledger.state.assignments[-1].relays))
         if self._is_loading_snapshot:
             return False
         if self._snapshot and latest_epoch >= self._snapshot.epoch + self._archive.served_snapshot_count * interval:

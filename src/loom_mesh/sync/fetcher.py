@@ -15,7 +15,6 @@ from loom_mesh.storage.interface import StorageError, Store
 REPLY_HEADER_BYTES = 48
 MAX_CHECK_COUNT = 5
 MAX_BACKOFF_HOPS = 16
-MAX_DEFERRAL_FACTOR = 32
 CANDIDATE_COUNT = 8
 FAILED_PEER_COUNT = 32
 
@@ -70,8 +69,8 @@ class Fetcher:
             self._failed_peers.append(source)
             hop_count = fetch.failure_count if self._is_urgent() else MAX_BACKOFF_HOPS * fetch.failure_count
             delay = min(MAX_BACKOFF_HOPS, hop_count) * self._context.timing.hop_seconds
-            if reply.is_deferred:
-                delay *= min(MAX_DEFERRAL_FACTOR, 2**fetch.deferral_count) * self._context.random.uniform(0.5, 1.5)
+            if reply.rank:
+                delay *= 2 ** min(reply.rank, 2 * fetch.deferral_count) * self._context.random.uniform(0.5, 1.5)
                 fetch.deferral_count += 1
             fetch.failure_count += 1
             self._timers.schedule(reply.key, delay, functools.partial(self._send_request, reply.key))

@@ -20,7 +20,8 @@ from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
 
-MAX_PARALLEL_ENTRY_COUNT = 8
+MIN_PARALLEL_ENTRY_COUNT = 8
+MAX_PARALLEL_ENTRY_COUNT = 64
 MAX_URGENT_LAG_EPOCHS = 2
 MAX_REGISTRATION_LAG_EPOCHS = 5
 RELAY_LIFETIME_EPOCHS = 16  # Most relays of a state this recent are still there.
@@ -121,7 +122,9 @@ class Ledger:
         # One peer's claim is worth one request at a time. The block assembler fetches an epoch that is certified.
         claimed_epoch = max(self.reported_epoch, min(self._highest_claim, self.certified_epoch + 1))
         last_epoch = claimed_epoch if claimed_epoch > self.certified_epoch else 0
-        epochs = range(first_epoch, last_epoch + 1)[:MAX_PARALLEL_ENTRY_COUNT]
+        # The window grows with each verified entry, so that false claims cause few requests.
+        window = min(MAX_PARALLEL_ENTRY_COUNT, MIN_PARALLEL_ENTRY_COUNT + self.state.epoch - self._context.state.epoch)
+        epochs = range(first_epoch, last_epoch + 1)[:window]
         for epoch in [epoch for epoch in self._downloads if not first_epoch <= epoch <= self._highest_claim]:
             del self._downloads[epoch]
             self.fetcher.cancel_fetch(epoch)

@@ -11,29 +11,25 @@ from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest, Message, Poll, PollReply, Urgency
+from loom_mesh.network.messages import MAX_RANK, BlobKey, BlobReply, BlobRequest, Message, Poll, PollReply, Urgency
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.fetcher import get_urgent_timeout
 from loom_mesh.sync.recency import Recency
+from loom_mesh.sync.requesters import RequesterRanking
 
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
 DATA_SHARE = 0.06
 IDLE_DATA_SHARE = 0.5  # When the run is finished or paused.
 SHORT_REPLY_SHARE = 0.1
 SHORT_REPLY_SHARE_PER_PEER = 0.01
-REQUESTER_MEMORY_EPOCHS = 4
-# A requester that has been preferred for this many windows is ranked last, so that a hostile one cannot block the rest.
-MAX_PREFERRED_WINDOWS = 128
+CATCH_UP_FACTOR = 3  # Nodes that are catching up get this many times `DATA_SHARE`.
 
 
 class SyncServer:
     def __init__(self, context: NodeContext, archive: Archive, recency: Recency) -> None:
         self._context, self._archive, self._recency = context, archive, recency
-        self._request_epochs: dict[bytes, int] = {}  # By key, the tip at its last request that was not urgent.
-        # Both by node id. All keys without an account count as one requester, None.
-        self._preferred_window_counts: Counter[int | None] = Counter()
-        self._demotion_times: dict[int | None, float] = {}
+        self._ranking = RequesterRanking(context)
         self.start_window()
 
     def start_window(self, is_paused: bool = False) -> None:
@@ -45,13 +41,7 @@ class SyncServer:
             IDLE_DATA_SHARE * cap_bytes if is_idle else DATA_SHARE * cap_bytes + unplanned_bytes / 2
         )
         self._served_bytes: Counter[Urgency] = Counter()
-        if self._request_epochs:
-            self._charge_preferred_requester()
-        self._request_epochs = {
-            key: epoch
-            for key, epoch in self._request_epochs.items()
-            if not is_paused and context.state.epoch - epoch < REQUESTER_MEMORY_EPOCHS
-        }
+        self._ranking.start_window(is_paused)
         self._short_reply_bytes: Counter[bytes] = Counter()
         self._window_end = context.clock.time() + context.plan.nominal_epoch_seconds
 
@@ -76,51 +66,39 @@ class SyncServer:
             self._context.transport.cancel_messages((peer.transport_key, key))
             return
         self._renew_window()
-        urgency = self._grant_urgency(peer, request.urgency)
-        blob = self._read_blob(key) if self._has_capacity(urgency) else None
+        urgency, rank = self._classify_request(peer, request.urgency)
+        blob = self._read_blob(key) if self._has_capacity(urgency, rank) else None
         if blob and self._fits_window(len(blob)):
             self._served_bytes[urgency] += len(blob)
-            priority = Priority.BULK if urgency == Urgency.LIVE else Priority.PREFETCH
+            # A registered node counts towards the quorum, so it does not wait for idle time.
+            state = self._context.state
+            is_needed = rank == 0 and state.find_node_id(peer.transport_key) in state.registry
+            priority = Priority.BULK if is_needed else Priority.PREFETCH
             self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
         elif self._can_reply(peer):
-            self._send_short_reply(peer, BlobReply(key, None, is_deferred=urgency == Urgency.BACKFILL))
+            self._send_short_reply(peer, BlobReply(key, None, rank))
 
-    def _grant_urgency(self, peer: Peer, requested: Urgency) -> Urgency:
-        """All servers prefer the same node. Shared equally among many, their spare capacity lets none catch up."""
-        state = self._context.state
-        if requested == Urgency.BACKFILL or (
-            requested == Urgency.LIVE and state.find_node_id(peer.transport_key) is not None
-        ):
-            return requested
-        self._request_epochs[peer.transport_key] = state.epoch
-        return Urgency.CATCH_UP if peer.transport_key == self._select_preferred_key() else Urgency.BACKFILL
+    def _classify_request(self, peer: Peer, requested: Urgency) -> tuple[Urgency, int]:
+        """Return the budget that a request is charged to, and the rank of its sender."""
+        node_id = self._context.state.find_node_id(peer.transport_key)
+        if requested == Urgency.BACKFILL:
+            return requested, MAX_RANK
+        if (requested == Urgency.LIVE and node_id is not None) or self._ranking.is_current(node_id):
+            return Urgency.LIVE, 0
+        return Urgency.CATCH_UP, min(MAX_RANK, self._ranking.rank_requester(peer.transport_key))
 
-    def _select_preferred_key(self) -> bytes:
-        def rank_requester(key: bytes) -> tuple[float, bool, bytes]:
-            node_id = self._context.state.find_node_id(key)
-            return self._demotion_times.get(node_id, -math.inf), node_id is None, key
-
-        return min(self._request_epochs, key=rank_requester)
-
-    def _charge_preferred_requester(self) -> None:
-        node_id = self._context.state.find_node_id(self._select_preferred_key())
-        self._preferred_window_counts[node_id] += 1
-        if self._preferred_window_counts[node_id] >= MAX_PREFERRED_WINDOWS:
-            del self._preferred_window_counts[node_id]
-            self._demotion_times[node_id] = self._context.clock.time()
-
-    def _has_capacity(self, urgency: Urgency) -> bool:
-        transport = self._context.transport
+    def _has_capacity(self, urgency: Urgency, rank: int) -> bool:
+        transport, limit = self._context.transport, self._data_limit_bytes
         exchange_bytes = transport.get_queued_bytes(Priority.BULK)
+        waiting_bytes = transport.get_queued_bytes(Priority.BACKGROUND) - exchange_bytes
         if not self._fits_window(0):
             return False
-        if urgency == Urgency.CATCH_UP:
-            return self._served_bytes[urgency] < 2 * self._data_limit_bytes
         if urgency == Urgency.LIVE:
             is_prompt = exchange_bytes / transport.uplink_bytes_per_second <= get_urgent_timeout(self._context) / 2
-            return is_prompt and self._served_bytes[urgency] < self._data_limit_bytes
-        is_idle = transport.get_queued_bytes(Priority.BACKGROUND) == exchange_bytes
-        return is_idle and self._served_bytes.total() < self._data_limit_bytes
+            return is_prompt and self._served_bytes[urgency] < limit
+        if urgency == Urgency.CATCH_UP:
+            return not (rank and waiting_bytes) and self._served_bytes[urgency] < CATCH_UP_FACTOR * limit
+        return not waiting_bytes and self._served_bytes.total() < limit
 
     def _read_blob(self, key: BlobKey) -> bytes | None:
         if isinstance(key, bytes):

@@ -37,6 +37,7 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "malformed": traffic.SendMalformed,
     "oversized": traffic.SendOversized,
     "flood": traffic.Flood,
+    "drain_servers": traffic.DrainServers,
     "fill_block_bodies": traffic.FillBlockBodies,
 }
 BEHAVIOR_NAMES = tuple(BEHAVIORS)

@@ -14,6 +14,7 @@ from loom_mesh.testbed.adversaries.mutation import mutate_message
 
 FLOOD_VICTIM_COUNT = 4
 MAX_FLOOD_MESSAGES_PER_TICK = 256
+DRAINED_SERVERS_PER_TICK = 8
 PADDING_HEADER_BYTES = 8
 
 
@@ -88,6 +89,17 @@ class Flood(Behavior):
             ]
             victim = context.random.choice(state.assignments[0].relays[:FLOOD_VICTIM_COUNT])
             context.send_message([victim], context.random.choice(messages), Priority.BULK)
+
+
+class DrainServers(Behavior):
+    """Keeps requesting a slice that it holds, to use up the budget with which peers serve nodes that are behind."""
+
+    def handle_tick(self) -> None:
+        context, state = self.context, self.context.state
+        if state.epoch and (item := next(filter(None, self.core.archive.read_entry(state.epoch).manifest), None)):
+            servers = context.random.choices(state.assignments[0].relays, k=DRAINED_SERVERS_PER_TICK)
+            context.send_message(servers, BlobRequest(item.digest))
+            context.transport.start_window()  # It ignores its own traffic cap.
 
 
 class FillBlockBodies(OperationSender):
