@@ -54,3 +54,17 @@ takes about ten times as long.
 
 Damaging each byte of the database header found one case that SQLite does not report: a write version above 2 opens the
 file read-only, so the node would never have voted again. The store now checks that byte.
+
+## Long runs with churn
+
+`benchmarks/node_resources.toml`: 16 nodes, a quarter outbound-only; four in seven returns have no usable store.
+
+| Churn per hour | Code | Result (one run each) |
+|---|---|---|
+| 60% | Before catch-up requests were ranked | Stalled at epoch 390 of 500 with seven nodes resyncing; the checker reported P6 |
+| 30% | The same serving rules | 500 epochs, P1-P6 kept; two nodes were still resyncing at the end |
+| 60% | Ranked requests, on an overloaded machine | 500 epochs, but the registry shrank to 8; stopped before the final check |
+
+The limit appears to be the serving budget. By arithmetic, resyncs of 5 MB at 60% churn need about 60 kB/s, and twelve
+servers that each give one slice per epoch supply about 50. Even at 30%, a resync from an empty store took 63 to 97
+epochs, and one was unfinished after 117. That is longer than peers keep a snapshot, so long gaps are filled from deltas.
