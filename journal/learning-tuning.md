@@ -42,6 +42,9 @@ without an entropy model per state. It was not adopted.
   two groups match three on long tasks. The best split of the bytes still depends on the group count for this reason.
 - **The stable outer rate depended on the byte limits**, because the two quantizers shrink a delta by about half at
   1.2 bits and not at all at 8. The outer rate is now divided by their estimated gain.
+- **Wide models diverged.** At width 768, inverse roots from 15-bit products gave maps between subspaces with norms above
+  100, and the staleness correction grew in every epoch. Models wider than 128 now use up to 22 bits, and a projection's
+  gain is bounded. On two layers of width 768, the norms fell to 3 and the loss at epoch 4 from 2.99 to 2.22.
 
 ## Method
 

@@ -159,6 +159,14 @@ def test_lost_sketch_is_sent_again(depth, residual_decay, is_merged, expected_sh
     assert np.vdot(actual, expected) / np.vdot(expected, expected) == pytest.approx(expected_share, abs=0.2)
 
 
+def test_transfers_of_a_wide_model_do_not_amplify():
+    model = msgspec.structs.replace(MODEL, width=512, head_count=8)
+    dataset = open_dataset(DataConfig(), model.vocabulary_size)
+    learner = SketchLearner(model, TrainingConfig(), SketchLayout(1, 2, 20_000, 20_000), dataset, select_backend("cpu"))
+    transfers = learner._get_next_subspace(learner.create_initial_checkpoint()).transfers
+    assert max(np.linalg.norm(transfer, 2) for transfer in transfers.values()) < 2.5
+
+
 def test_cancelled_task_raises():
     learner = create_learner()
     with pytest.raises(TaskCancelledError):

@@ -17,7 +17,8 @@ from numpy.typing import NDArray
 from loom_mesh.exact.formulas import OPERAND_BITS, ROUNDING_OFFSET, compute_step
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
-from loom_mesh.learning.core_layout import CoreLayout
+from loom_mesh.exact.reductions import sum_axis
+from loom_mesh.learning.core_layout import REFERENCE_WIDTH, CoreLayout
 from loom_mesh.learning.matrix_functions import (
     PRECISE_BITS,
     compute_inverse_root,
@@ -30,6 +31,7 @@ DAMPING = 0.1  # Added to the eigenvalues of each covariance, whose mean is 1.
 # Weight of isotropic noise in the sampled directions. It starts at 0, because early progress is in dominant directions.
 EXPLORATION = 4.0
 EXPLORATION_WARMUP_EPOCHS = 32
+MAX_TRANSFER_GAIN = 1.5  # A projection rarely lengthens a vector. The bound stops rounding errors from compounding.
 
 
 class Basis(NamedTuple):
@@ -50,11 +52,9 @@ class Subspace(NamedTuple):
     transfers: dict[str, FloatArray]
 
 
-def _multiply_chain(backend: Backend, *factors: Tensor) -> Tensor:
+def _multiply_chain(backend: Backend, *factors: Tensor, bits: int = PRECISE_BITS) -> Tensor:
     """Return the product of `factors`, evaluated from the right."""
-    return functools.reduce(
-        lambda right, left: backend.multiply_matrices(left, right, PRECISE_BITS, PRECISE_BITS), reversed(factors)
-    )
+    return functools.reduce(lambda right, left: backend.multiply_matrices(left, right, bits, bits), reversed(factors))
 
 
 class _CovarianceRoot(NamedTuple):
@@ -80,8 +80,13 @@ def _create_token_root(backend: Backend, tokens: IntegerArray, vocabulary_size: 
     return _CovarianceRoot(vocabulary_size, diagonal.__mul__, diagonal.__mul__)
 
 
+def _select_root_bits(width: int, rank: int) -> int:
+    """The condition of a covariance grows with the width, so wider models get the widest exact product."""
+    return PRECISE_BITS if width <= REFERENCE_WIDTH else min(22, (55 - (rank - 1).bit_length()) // 2)
+
+
 def _compute_basis(
-    backend: Backend, root: _CovarianceRoot, directions: Tensor, previous: Basis | None
+    backend: Backend, root: _CovarianceRoot, directions: Tensor, previous: Basis | None, bits: int
 ) -> tuple[Basis, FloatArray]:
     span = orthogonalize_matrices(backend, directions, 4, 1, OPERAND_BITS)
     mapped_span = root.multiply_matrix(span)
@@ -91,14 +96,14 @@ def _compute_basis(
         return product + backend.multiply_matrices(span.T, matrix) * DAMPING
 
     covariance = project_covariance(span, mapped_span)
-    inverse_root = compute_inverse_root(backend, covariance, 3)
-    scaling = compute_inverse_root(backend, _multiply_chain(backend, covariance, inverse_root), 2)
+    inverse_root = compute_inverse_root(backend, covariance, 3, bits)
+    scaling = compute_inverse_root(backend, _multiply_chain(backend, covariance, inverse_root, bits=bits), 2, bits)
     matrix = backend.multiply_matrices(span, scaling, OPERAND_BITS, PRECISE_BITS)
     step = float(compute_step(np.float32(float(abs(matrix).max())), OPERAND_BITS))
     levels = backend.download_array(matrix * (1 / step) + ROUNDING_OFFSET - ROUNDING_OFFSET).astype(np.int8, order="C")
     previous_matrix = matrix if previous is None else previous.upload_matrix(backend)
     cross_covariance = project_covariance(previous_matrix, root.multiply_matrix(previous_matrix))
-    transfer = _multiply_chain(backend, inverse_root, scaling.T, cross_covariance)
+    transfer = _multiply_chain(backend, inverse_root, scaling.T, cross_covariance, bits=bits)
     return Basis(levels, step), backend.download_array(transfer)
 
 
@@ -123,7 +128,7 @@ def compute_subspace(
         directions = root.multiply_transposed(get_noise("mixture", root.row_count, rank))
         directions += get_noise("isotropic", dimension, rank) * exploration
         subspace.bases[key], subspace.transfers[key] = _compute_basis(
-            backend, root, directions, previous_bases.get(key)
+            backend, root, directions, previous_bases.get(key), _select_root_bits(decoder.config.width, rank)
         )
 
     def observe_linear(name: str, inputs: Tensor, output_gradient: Tensor) -> None:
@@ -151,4 +156,8 @@ def transfer_coefficients(
             left, right = (backend.upload_array(transfers[key]) for key in (core.output_basis, core.input_basis))
             product = _multiply_chain(backend, left, backend.upload_array(core.select_coefficients(vector)), right.T)
             core.select_coefficients(result)[:] = backend.download_array(product)
+    stride = 1 + len(vector) // 2**20
+    before, after = (math.sqrt(sum_axis(np.square(values[::stride]), 0).item()) for values in (vector, result))
+    if after > MAX_TRANSFER_GAIN * before:
+        result *= MAX_TRANSFER_GAIN * before / after
     return result

@@ -40,11 +40,11 @@ def orthogonalize_matrices(backend: Backend, values: Tensor, growth_count: int, 
     return values
 
 
-def compute_inverse_root(backend: Backend, matrix: Tensor, growth_count: int) -> Tensor:
+def compute_inverse_root(backend: Backend, matrix: Tensor, growth_count: int, bits: int = PRECISE_BITS) -> Tensor:
     """Return about `matrix**-0.5` for a positive semidefinite `matrix` with a condition below `12**growth_count`."""
 
     def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
-        return backend.multiply_matrices(left, right, PRECISE_BITS, PRECISE_BITS)
+        return backend.multiply_matrices(left, right, bits, bits)
 
     norm = compute_norms(backend, matrix).item()
     identity = backend.create_zeros(tuple(matrix.shape))
