@@ -30,6 +30,13 @@ The first guess, ten times the model size plus 300 MB, gave 4.3 GB for the 100M 
 mostly activations. The learner's own estimate with one task gave 6.7 GB against 7.6 GB, and 0.88 GB against 0.96 GB at
 10M. A node also derives bases or audits while it trains, so `loom plan` counts two tasks on the CPU.
 
+## Successor runs
+
+The initial weights are an exported model stored beside the training data, so mirrors, `--training-data` and every command
+find them without a new option. The first successor run began at its predecessor's loss, 1.645, and rose to 1.887 in three
+epochs, because the learning rate schedule restarted. With the schedule continued through the existing settings, the loss
+was 1.638 after three epochs.
+
 ## Found by following the guides
 
 The guides were followed with a wheel and a git URL, on five network namespaces. Meshes of two to four nodes with one group

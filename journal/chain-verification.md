@@ -1,0 +1,33 @@
+# Verifying a chain on many cores
+
+## Problem
+
+`loom verify` must replay every update, and a group's residual passes through every epoch of its era. The figures are
+from real processes and the default model, on a 32-core machine that other jobs kept fully loaded.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One job per era and group | Not built. A 20-epoch run with two groups would use two cores, and every job would apply the same deltas again |
+| Train in a process pool, sketch in order | Chosen. A weight change depends only on its base and batch. Training took 0.78 s and the sketch 0.013 s, so only the cheap half is chained. 40 updates: 12.8 s wall for 61 s of CPU with 8 workers, 12.0 s with 32 |
+| Split the chain at snapshots | Not built. A node keeps only its last two snapshots |
+
+## A wrong guess
+
+The design assumed that applying a delta costs milliseconds. The learner derives each checkpoint's bases from its
+activations and the previous bases, which took 0.21 to 0.28 s per epoch and is sequential. That, not the pool, sets the
+wall time: 100 epochs of one group took 24 s for 126 s of CPU. More groups use more cores in the same time.
+
+## Changes, each measured alone
+
+| Change | Gain |
+|---|---|
+| `loom replay URL` downloads the base and checks its root, instead of applying every delta | At epoch 100, 19.3 s became 6.2 s |
+| Take finished epochs while the pool's queue is still filling | With 32 workers, the first progress used to appear after 9.7 s of 11.2 s. Not a speed change |
+
+`loom replay` checks only the weight change by default, which is one task. `--sketch` costs up to one task per epoch of
+the era, and is for checking the bytes that a group sent.
+
+A group can contribute to other groups' slices while its own slice, which carries its commitment, is missing from the
+block. Comparing commitments alone would pass a forged update there; recomputing the merges catches it.
