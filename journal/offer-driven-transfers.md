@@ -26,8 +26,9 @@ bytes / uplink. The attack is 10% that offer but never deliver, attest, vote or 
 
 **Payload against the cap.** The planner first allowed a node 2.4 times its received payload. Runs with uneven links
 (log-normal, sigma 0.5) then exceeded the cap by 1 to 6% even at 2.7: after sending stops, an aggregator still receives
-up to 8 kB of votes. The factor is now 3.0, transfers stop at 76 to 88% of the cap and all sending at 90%. This gives up
-payload share for P5.
+up to 8 kB of votes. With a factor of 3.0, transfers stopping at 76 to 88% of the cap and all sending at 90%, 2 of
+17,000 windows of a real 128-node run still reached 83 and 84 kB. The values are now 3.15, 70 to 83% and 86%. That costs
+5% of the payload and, simulated, about 5% of the epoch time under attack.
 
 **Left.** With those uneven links and a quarter outbound-only, the ratio is 1.9. Fast nodes could carry more, but the
 cap limits each to about one and a half shares.

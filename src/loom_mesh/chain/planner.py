@@ -23,7 +23,7 @@ DATAGRAM_OVERHEAD_BYTES = 56
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
-PAYLOAD_HEADROOM = 3.0
+PAYLOAD_HEADROOM = 3.15
 MIN_SLICE_BYTES = 256
 MAX_SLICE_CAP_SHARE = 0.08  # Leaves room to transfer a slice again.
 
@@ -108,7 +108,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
 
     # Short datagrams cost more headers, but a vote waits for one datagram at every hop.
     datagram_bytes = min(1280, max(1000, cap_bytes // 100))
-    body_bytes = min(2**18, max(cap_bytes // 400, 700 + 160 * group_count + node_count // 3))
+    body_bytes = min(2**18, max(cap_bytes // 400, 700 + 160 * group_count + node_count // 2))
     chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
     stage_count = len(fan_ins) + 1
     part_count = sum(fan_in - 1 for fan_in in fan_ins) + group_count - 1

@@ -16,9 +16,9 @@ from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
 
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
-DOWNLOAD_CAP_SHARE = 0.88
-BULK_CAP_SHARE = 0.82
-PREFETCH_CAP_SHARE = 0.76  # For an epoch whose predecessor is not final yet.
+DOWNLOAD_CAP_SHARE = 0.83
+BULK_CAP_SHARE = 0.78
+PREFETCH_CAP_SHARE = 0.7  # For an epoch whose predecessor is not final yet.
 FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.25  # An offer leaves this long before the uplink runs idle.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
