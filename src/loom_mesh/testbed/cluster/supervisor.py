@@ -78,7 +78,8 @@ class Supervisor:
         node.has_corrupt_disk = disk == "corrupt" or (node.has_corrupt_disk and disk in ("intact", "old"))
         node.generation += disk == "new_identity"
         node.name = population.get_name(slot, node.generation)
-        node.next_disk, node.finalized_epoch, node.start_epoch = "intact", -1, state.epoch
+        node.next_disk, node.finalized_epoch = "intact", -1
+        node.start_epoch = max(state.epoch, *self._network.progress.epochs)  # On a new machine, `state` is the genesis.
         self._create_directory(node, state)
         accounts = [state.accounts[node_id] for node_id in state.registry] if state.epoch else []
         peers = [Peer(account.identity.transport_key, account.address) for account in accounts if account.address]
