@@ -50,7 +50,7 @@ def train_diloco(arguments, decoder, dataset, training):
     initial_weights = create_initial_weights(model, training)
     shared, *peers = (decoder.upload_weights(initial_weights) for _ in range(arguments.group_count + 1))
     optimizers, momentum = [AdamW(decoder.backend, weights) for weights in peers], dict.fromkeys(shared, 0.0)
-    peak_rate = training.learning_rate_scale * 0.002 * math.sqrt(128 / model.width)
+    peak_rate = training.learning_rate_scale * 0.004 * math.sqrt(128 / model.width)
     for epoch in range(arguments.epoch_count):
         for peer, (weights, optimizer) in enumerate(zip(peers, optimizers, strict=True)):
             for step in range(epoch * step_count, (epoch + 1) * step_count):

@@ -26,7 +26,8 @@ BLOCK = tl.constexpr(ATTENTION_BLOCK_LENGTH)
 TILE = tl.constexpr(64)
 MIN_HEAD_WIDTH = 32  # The shortest reduction of an int8 tensor core instruction.
 MASKED_SCORE = tl.constexpr(-3e38)
-LAUNCH_OPTIONS = {"num_warps": 4, "num_stages": 2}
+# With two stages, the shared memory of the backward kernels admits only one program per Hopper multiprocessor.
+LAUNCH_OPTIONS = {"num_warps": 4, "num_stages": 1}
 
 
 class Geometry(NamedTuple):

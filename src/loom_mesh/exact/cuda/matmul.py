@@ -5,7 +5,6 @@ from typing import NamedTuple
 import torch
 import triton
 import triton.language as tl
-from triton.tools.tensor_descriptor import TensorDescriptor
 
 from loom_mesh.exact.cuda.arithmetic import (
     compute_indices,
@@ -21,6 +20,7 @@ from loom_mesh.exact.cuda.arithmetic import (
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS
 
 PADDING = 128
+TILE_DEPTH = tl.constexpr(PADDING)
 GROUP_ROW_TILES = tl.constexpr(16)  # Row tiles that run together and share the right operand in the L2 cache.
 
 
@@ -44,7 +44,6 @@ QUANTIZE_TILING = Tiling(64, 64, 4)
 STRIDED_TILING = Tiling(16, 128, 8)
 PRODUCT_TILING = Tiling(128, 128, 4)
 WIDE_PRODUCT_TILING = Tiling(128, 128, 8)
-USE_TMA = False
 
 
 def count_limbs(bits: int) -> int:
@@ -170,22 +169,17 @@ def quantize_rows(matrices: torch.Tensor, bits: int) -> Operand:
 
 
 @triton.jit
-def load_codes(codes, row_start, start, length, row_count: tl.constexpr, use_tma: tl.constexpr):
-    if use_tma:
-        return codes.load([row_start, start])
-    else:
-        offsets = tl.arange(0, row_count)[:, None] * length + tl.arange(0, 128)[None, :]
-        return tl.load(codes + (row_start.to(tl.int64) * length + start) + offsets)
+def load_codes(codes, row_start, start, length, row_count: tl.constexpr):
+    offsets = tl.arange(0, row_count)[:, None] * length + tl.arange(0, TILE_DEPTH)[None, :]
+    return tl.load(codes + (row_start.to(tl.int64) * length + start) + offsets)
 
 
 @triton.jit
-def accumulate_products(
-    left, right, left_start, right_start, length, height: tl.constexpr, width: tl.constexpr, use_tma: tl.constexpr
-):
+def accumulate_products(left, right, left_start, right_start, length, height: tl.constexpr, width: tl.constexpr):
     total = tl.zeros((height, width), tl.int32)
-    for start in range(0, length, 128):
-        left_codes = load_codes(left, left_start, start, length, height, use_tma)
-        right_codes = load_codes(right, right_start, start, length, width, use_tma)
+    for start in range(0, length, TILE_DEPTH):
+        left_codes = load_codes(left, left_start, start, length, height)
+        right_codes = load_codes(right, right_start, start, length, width)
         total = tl.dot(left_codes, right_codes.T, total, out_dtype=tl.int32)
     return total
 
@@ -193,7 +187,7 @@ def accumulate_products(
 @triton.jit(do_not_specialize=["row_count", "left_limbs", "right_limbs"])
 def multiply_tile(
     left, left_steps, right, right_steps, addend, product, row_count, column_count, length, left_rows, right_rows,
-    left_limbs, right_limbs, is_wide: tl.constexpr, height: tl.constexpr, width: tl.constexpr, use_tma: tl.constexpr,
+    left_limbs, right_limbs, is_wide: tl.constexpr, height: tl.constexpr, width: tl.constexpr,
 ):  # fmt: skip
     row_tiles, column_tiles = tl.cdiv(row_count, height), tl.cdiv(column_count, width)
     row_tile, column_tile = tl.program_id(0) // column_tiles, tl.program_id(0) % column_tiles
@@ -209,10 +203,10 @@ def multiply_tile(
         for pair in range(left_limbs * right_limbs):
             left_limb, right_limb = pair // right_limbs, pair % right_limbs
             left_row, right_row = left_limb * left_rows + left_start, right_limb * right_rows + right_start
-            term = accumulate_products(left, right, left_row, right_row, length, height, width, use_tma)
+            term = accumulate_products(left, right, left_row, right_row, length, height, width)
             total += term.to(tl.int64) << 8 * (left_limb + right_limb)
     else:
-        total = accumulate_products(left, right, left_start, right_start, length, height, width, use_tma)
+        total = accumulate_products(left, right, left_start, right_start, length, height, width)
     rows = row_start + tl.arange(0, height)
     scaled = total.to(tl.float32) * tl.load(left_steps + batch * left_rows + rows, rows < row_count, 0.0)[:, None]
     right_steps += batch * right_rows
@@ -227,13 +221,6 @@ def multiply_tile(
         store_tile(product, rows, columns, row_count, column_count, values)
 
 
-def describe_codes(operand: Operand, tile_rows: int) -> object:
-    if not USE_TMA:
-        return operand.codes
-    length = operand.codes.shape[-1]
-    return TensorDescriptor(operand.codes, [operand.codes.numel() // length, length], [length, 1], [tile_rows, PADDING])
-
-
 def multiply_operands(left: Operand, right: Operand, addend: torch.Tensor | None = None) -> torch.Tensor:
     """Return `left @ right.T`, rounded once to float32, plus `addend`."""
     (left_limbs, left_rows, length), (right_limbs, right_rows, _) = left.codes.shape[-3:], right.codes.shape[-3:]
@@ -246,8 +233,8 @@ def multiply_operands(left: Operand, right: Operand, addend: torch.Tensor | None
     product = left.steps.new_empty((*batch, left.slice_count, right.slice_count))
     tile_count = -(-left.slice_count // height) * -(-right.slice_count // width)
     launch_kernel(
-        multiply_tile, (tile_count, *batch), describe_codes(left, height), left.steps, describe_codes(right, width),
+        multiply_tile, (tile_count, *batch), left.codes, left.steps, right.codes,
         right.steps, addend, product, *product.shape[-2:], length, left_rows, right_rows, left_limbs, right_limbs,
-        is_wide, height, width, USE_TMA, num_warps=warp_count, num_stages=stage_count,
+        is_wide, height, width, num_warps=warp_count, num_stages=stage_count,
     )  # fmt: skip
     return product
