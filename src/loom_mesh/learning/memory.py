@@ -13,7 +13,7 @@ _CONCURRENT_JOB_COUNT = 3  # A task, an audit and the bases. With `recompute_act
 
 
 class MemoryEstimate(NamedTuple):
-    checkpoint_bytes: int  # One checkpoint on the host, with the bases that are derived from it.
+    checkpoint_bytes: int  # One checkpoint on the host, with its bases.
     task_bytes: int  # One task on the training device.
     recomputing_task_bytes: int  # The same with `recompute_activations`.
 
@@ -22,9 +22,10 @@ class MemoryEstimate(NamedTuple):
 
 
 def estimate_memory(model: ModelConfig, training: TrainingConfig, layout: SketchLayout) -> MemoryEstimate:
-    cores, token_count = CoreLayout(model, layout), training.sequences_per_step * model.sequence_length
+    cores = CoreLayout(model, layout)
+    # Deriving the bases takes about as much memory as a step of 4 * width tokens.
+    token_count = max(training.sequences_per_step * model.sequence_length, 4 * model.width)
     basis_size = sum(map(math.prod, cores.basis_shapes.values()))
-    transfer_size = sum(rank * rank for _, rank in cores.basis_shapes.values())
     resident_bytes = 4 * (model.parameter_count + basis_size + 3 * cores.vector_length)
     # A layer keeps two float32 inputs, the float32 gate and up projections, and int8 copies of all other operands.
     layer_bytes = token_count * (17 * model.width + 9 * model.hidden_width)
@@ -34,7 +35,7 @@ def estimate_memory(model: ModelConfig, training: TrainingConfig, layout: Sketch
     kept_bytes = model.layer_count * layer_bytes + model.parameter_count
     input_bytes = model.layer_count * token_count * 4 * model.width
     return MemoryEstimate(
-        4 * (model.parameter_count + cores.vector_length + transfer_size) + basis_size,
+        4 * (model.parameter_count + cores.vector_length) + basis_size,
         int(_FRAGMENTATION_FACTOR * (shared_bytes + kept_bytes)),
         int(_FRAGMENTATION_FACTOR * (shared_bytes + input_bytes)),
     )
