@@ -48,9 +48,15 @@ A newcomer needs 13 kB per epoch of the chain, up to the 5 MB of a snapshot. At 
 on empty disks, a long chain needs 4.3 kB per node in a 17 s epoch, and 9 kB in a 35 s epoch. The first is at the supply
 and the second is above it.
 
-@SOAK
+Registered nodes after about three hours of 30% churn, with 5 MB checkpoints:
 
-The promises hold meanwhile, but the registry shrinks. A smaller `payload_bytes` leaves more of the cap for serving; we did
+| Mesh | One preferred node | Ranks, two requests per peer and a growing entry window (measured together) |
+|---|---|---|
+| 32 even nodes, 600 epochs | 26, with 6 still syncing | 30, with 2 |
+| 48 uneven nodes, a quarter behind NAT, 330 epochs | 35, with 15 still syncing | 44, with 4; the mean epoch grew from 35 to 39 s |
+
+The median catch-up takes 4 to 6 minutes and the longest took an hour. Above the supply the registry shrinks: at 90%
+churn an hour, earlier versions fell from 32 nodes to 13 and 14, and one of them lost its quorum. A smaller `payload_bytes` leaves more of the cap for serving; we did
 not measure that. Smaller snapshots would remove the cause.
 
 ## Evidence that a base is current
