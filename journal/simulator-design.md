@@ -19,7 +19,8 @@ datagrams per epoch, so 10,000 nodes for 30 epochs would take hours in one proce
 | Shards that advance in steps of the shortest datagram's sending time | Chosen. 4,000 nodes, 30 epochs: 65 CPU minutes in 15 minutes on 8 cores |
 
 We guessed 20 minutes for 10,000 nodes. It takes 85 to 115 s per epoch, and memory grew by 1 GB per epoch. We attribute
-most of that to transport sessions with former peers, so workers keep 512 per node.
+most of that to transport sessions with former peers, so workers keep 512 per node. A 30-epoch run was stopped after 23
+epochs and 45 minutes, without a report.
 
 ## Checks that can fail
 
@@ -38,9 +39,11 @@ No unmodified version showed a fork, a rollback or a double vote. Everything els
 | Catch-up rewritten ([catch-up](catch-up.md)) | 200 | 1 | 6 | 1 | 1 |
 | Serving in idle time | 2,000 | 1 | 2 | 5 | 0 |
 | Ranked requesters; lowest recent latency estimate | 2,000 | 0 | 1 | 0 | 1 |
+| Serving in all idle time; lower transfer budgets (a8ab10f) | 2,000 | 0 | 0 | 0 | 2 |
 
 The stall in the fourth row was the harness's fault: a twinned node that was turned honest stayed half unreachable and
-without its vote log. The last excess over the cap came from heartbeats that were retried for ever.
+without its vote log. The excess in the fifth row came from heartbeats that were retried for ever. The two in the last
+row are not diagnosed.
 
 Three faults escaped the seeds and were found by directed tests or real runs: a joiner that registered before writing a
 vote log abstained for ever; a node that led twice in a row never emptied its pool, so credit stopped; and one registered

@@ -99,9 +99,10 @@ def count_reachable_objects(root, boundary):
 
 def test_memory_of_the_core_levels_off():
     simulation = Simulation(create_small_config({"audit_fraction": 0.2}, node_count=5, loss_fraction=0.02))
-    core, object_counts = simulation.hosts[0].process.core, []
+    cores, object_counts = [host.process.core for host in simulation.hosts], []
     for epoch in range(24, 121, 8):
         assert simulation.run_to_epoch(epoch)
-        boundary = [*vars(core.environment).values(), simulation.rules.scheme]
-        object_counts.append(count_reachable_objects(core, boundary))
+        boundary = [*(value for core in cores for value in vars(core.environment).values()), simulation.rules.scheme]
+        # A node's count depends on its current roles, so the largest one is compared.
+        object_counts.append(max(count_reachable_objects(core, boundary) for core in cores))
     assert min(object_counts[-4:]) < 1.1 * max(object_counts[:4])
