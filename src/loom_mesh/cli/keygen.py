@@ -12,6 +12,7 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file, read_key_file
+from loom_mesh.node.vote_store import create_initial_log
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,6 +37,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             create_key_file(directory.key_path, secret)
         except FileExistsError as error:
             raise FileExistsError(f"{error}. Pass --reuse-key or another --data-directory") from None
+        with directory.hold_lock(), directory.open_store() as store:
+            create_initial_log(store)
     write_json(get_member_path(directory), member)
     print_fields(
         [

@@ -3,13 +3,21 @@
 Such a node may already have voted in the epoch in progress, so it signs nothing until that epoch is finalized.
 """
 
+import msgspec
+
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.hotstuff import VoteLog
 from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.interface import Store
 
 LOG_KEY = "vote_log"
+
+
+def create_initial_log(store: Store) -> None:
+    """Record that a key that was just generated has never voted, so that a late first start need not abstain."""
+    store.write_batch({LOG_KEY: msgspec.msgpack.encode(VoteLog(1))})
 
 
 class VoteStore:

@@ -18,6 +18,8 @@ from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.recency import Observation, Recency
 
 CONFIRMATION_COUNT = 3
+# Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry, or this many.
+MAX_GENESIS_CONFIRMATION_COUNT = 12
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
 # Shares of the epoch latency.
@@ -87,18 +89,25 @@ class Poller:
             self._confirmations[peer.transport_key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._count_confirmations()
 
+    def _get_confirmation_count(self) -> int:
+        state = self._ledger.state
+        if state.epoch or self._ledger.is_caught_up:
+            return CONFIRMATION_COUNT
+        return max(CONFIRMATION_COUNT, min(MAX_GENESIS_CONFIRMATION_COUNT, (len(state.registry) + 2) // 3))
+
     def _count_confirmations(self) -> None:
         context, ledger, state = self._context, self._ledger, self._ledger.state
-        peer_count = len(set(state.assignments[-1].relays[: 2 * CONFIRMATION_COUNT]) - {context.node_id})
-        needed = min(CONFIRMATION_COUNT, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
+        count = self._get_confirmation_count()
+        peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {context.node_id})
+        needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
         recent = [item for item in self._confirmations.items() if item[1].epoch >= state.epoch - 1]
         recent.sort(key=lambda item: self._recency.estimate_time(state.epoch, item[1]), reverse=True)
         self._confirmations = dict(recent[:needed])
         if len(recent) < needed or not ledger.has_trusted_epoch():
             return
-        # The least recent observation counts, so one honest peer among them suffices.
+        # The third most recent observation counts, so one honest peer among three suffices.
         self._recency.add_observation(
-            recent[needed - 1][1] if needed else Observation(state.epoch, context.clock.time())
+            recent[min(needed, CONFIRMATION_COUNT) - 1][1] if needed else Observation(state.epoch, context.clock.time())
         )
         if not ledger.is_caught_up:
             ledger.is_caught_up = True
@@ -124,7 +133,9 @@ class Poller:
             if now - self._poll_time >= latency:
                 self._poll_peers(1)
         elif not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
-            self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else CONFIRMATION_COUNT + 1)
+            self._poll_peers(
+                1 if ledger.reported_epoch > ledger.certified_epoch else self._get_confirmation_count() * 4 // 3
+            )
         elif state.epoch != context.config.final_epoch and (
             (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
             or max(self._claims, default=0) > ledger.certified_epoch
