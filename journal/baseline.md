@@ -1,0 +1,23 @@
+# The baseline commit
+
+Commit `3b6a684`, tagged `baseline`, is the first that trains on real processes, finalizes a chain and replays it.
+
+```sh
+loom cluster run ATTACK.toml --seed 11 --duration-epochs 120 --set time_compression=1 \
+    --set 'data={source="directory",location=".corpus/report"}' --set 'target_losses=[1.688,1.44,1.222]' \
+    --output-directory runs/baseline
+```
+
+`ATTACK.toml` is today's `scenarios/attack.toml`: 64 nodes, 6 hostile, 30% churn an hour. Real processes, 16 cores a run.
+
+| Seed | Seconds for 120 epochs | Median epoch | Final loss | First target (1.688) | Promises |
+|---|---|---|---|---|---|
+| 11 | 3,068 | 25.3 s | 1.776 | not reached | kept |
+| 12 | 3,288 | 27.0 s | 1.785 | not reached | kept |
+| 13 | 3,271 | 27.0 s | 1.762 | not reached | kept |
+
+It had only the NumPy backend, so it was compute-bound. Nodes more than two epochs behind never caught up, and the
+registry shrank to about 50.
+
+Commit `bd77a0c` reaches that target in 463 s in the same scenario with half the cores and the same task size (one run,
+seed 1): at least 6.6 times as fast. These runs did not alternate, and the baseline was not run on synthetic data.
