@@ -43,3 +43,37 @@ Forking after preloading gave 110 MB a node with the 1M model (134 nodes in 15.0
 - A history checked by a later release, whose settings had a new field, got another run id and so "broke" P1 and P2.
   That is now an error.
 - No promise covers a node that never catches up, and the first fault run had one. The report now lists such nodes.
+- On a replacement machine, the observer asked the new, empty nodes for deltas that their destroyed predecessors had
+  signed, and reported P1 as broken. It now takes a node's start epoch from the other machines' progress.
+- A node that stopped in mid-resync was charged only for the epochs that it had applied, although it downloads far
+  ahead. One had 1.21 MB for a gap of 180 epochs with 2 applied, and was reported at 2.12%; another that finished the
+  same gap with 2.36 MB passed. Such a window now gets one cap per epoch of the gap, the least that finishing would
+  have given it. This accepts histories that the earlier rule rejected, and `lagging_nodes` still lists the node.
+
+## What the runs found
+
+All on real processes, with seed 1. The commit is the head of the working tree that was run.
+
+| Commit | Run | Finding | Outcome |
+|---|---|---|---|
+| `e0c4fa4` | `faults` | A node paused for 20 s never caught up | Gone after catch-up was rewritten |
+| `e0c4fa4` | `faults` | 72 s to recover from a kill of all nodes, because each re-applied 29 deltas | 12 s with more frequent local snapshots |
+| `597a0ae` | `churn` at 90% an hour | P5 reported as broken (2.97%) under the earlier rule for interrupted resyncs. A newcomer on a slow uplink received 2.06 MB for a 0.7 MB chain; late replies were discarded | Late replies are accepted; not rerun at this rate |
+| `843a040` | `churn`, 370 epochs | P5 broken twice (2.07%) in one epoch with a late commit certificate | Transfers stop earlier; 1.82% over 180 epochs |
+| `843a040` | `churn`, 370 epochs | 22 of 110 newcomers finished syncing; the registry fell to 71, with 59 genesis identities | Open |
+| `843a040` | `machine-faults`, with a destroyed and replaced machine | P4 broken: six of ten empty nodes trained on checkpoint 0 at epoch 71 | Changed in `e286638`; not rerun on separate machines |
+
+The churn limit looks like one of capacity: 0.25 newcomers an epoch each need 13 kB per epoch of history, which at 150
+epochs is about 5 kB an epoch from every reachable node. The loss did not suffer: over epochs 335 to 339 it was 0.8127,
+against 0.8122 without faults on the same batches.
+
+In the P4 failure, the 21 other nodes had been a bare quorum for 80 s. Three confirmations of epoch 0 let a node with
+an empty disk count as caught up, and the empty nodes could supply those to each other. `empty-disks` did not
+reproduce it on one machine, with outages of 1 s and 45 s.
+
+Under attack on 32 nodes (`8d48739`), 96.6% of in-time honest work was credited with `flood`, `malformed`, `oversized`,
+`corrupt_data` and duplicated keys, and 99.0% with `censor`, `evict_honest`, `withhold_data` and `attest_selectively`.
+Both losses were within 0.9% of the fault-free reference.
+
+A first run of `slow-auditors` went from 7.7 s to 9.9 s an epoch, while other jobs raised its machine's load average to
+147 on 32 cores. It was repeated on machines that ran nothing else.

@@ -18,6 +18,7 @@ from loom_mesh.cli.main import main
 from loom_mesh.node.core import NodeCore
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
+    Counters,
     EntryFetched,
     FaultChanged,
     Finalized,
@@ -26,6 +27,8 @@ from loom_mesh.testbed.checker.history import (
     HistoryFile,
     HoldingsProbed,
     MachineStarted,
+    NodeLoaded,
+    NodeStarted,
     NodeStopped,
     SignerProbed,
     TaskStarted,
@@ -136,6 +139,20 @@ def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expect
     received_bytes = start.counters.received_bytes + history.genesis.plan.traffic_cap_bytes + excess_bytes
     counters = replace(start.counters, received_bytes=received_bytes, flood_bytes=flood_bytes)
     assert list_broken_promises(replace_observation(history, stop, time=start.time, counters=counters)) == expected
+
+
+@pytest.mark.parametrize(("excess_bytes", "expected"), [(-1, []), (0, ["P5"])])
+@pytest.mark.parametrize(("stored_epoch", "allowed_epoch_count"), [(0, 8), (5, 3), (7, 1), (8, 1)])
+def test_interrupted_resync_gets_one_cap_per_missing_epoch(
+    history, stored_epoch, allowed_epoch_count, excess_bytes, expected
+):
+    now, cap_bytes = history.observations[-1].time, history.genesis.plan.traffic_cap_bytes
+    resync = [
+        NodeStarted(now, "joiner", 0, 1, False, "old", Counters(0, 0)),
+        NodeLoaded(now, "joiner", stored_epoch),
+        NodeStopped(now, "joiner", "killed", Counters(0, allowed_epoch_count * cap_bytes + excess_bytes)),
+    ]
+    assert list_broken_promises(History([*history.observations, *resync])) == expected
 
 
 def test_record_of_progress_during_a_partition_breaks_p6(history):

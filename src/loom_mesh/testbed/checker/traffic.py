@@ -44,10 +44,12 @@ class _OpenWindow:
 def list_traffic_windows(history: History) -> list[TrafficWindow]:
     windows: list[TrafficWindow] = []
     open_windows: dict[str, _OpenWindow] = {}
+    mesh_epoch = 0
 
     def close_window(end: Finalized | NodeStopped, counters: Counters) -> None:
         start = open_windows.pop(end.node)
-        epoch = start.last_epoch + isinstance(end, NodeStopped)
+        # A node downloads ahead of what it applies, so one that stops in mid-resync covers its whole gap.
+        epoch = max(start.last_epoch + 1, mesh_epoch) if isinstance(end, NodeStopped) else start.last_epoch
         epoch_count, seconds = max(1, epoch - start.first_epoch), end.time - start.time
         window = TrafficWindow(
             node=end.node,
@@ -71,6 +73,7 @@ def list_traffic_windows(history: History) -> list[TrafficWindow]:
                 open_windows[event.node].first_epoch = open_windows[event.node].last_epoch = event.epoch
             case Finalized() if event.node in open_windows:
                 open_windows[event.node].last_epoch = event.epoch
+                mesh_epoch = max(mesh_epoch, event.epoch)
                 if event.is_live:
                     close_window(event, event.counters)
                     open_windows[event.node] = _OpenWindow(
