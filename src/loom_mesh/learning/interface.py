@@ -19,12 +19,18 @@ class TaskCancelledError(Exception):
 
 @dataclass(frozen=True)
 class SketchLayout:
-    """What the planner grants the compressor. Sketches and deltas have `group_count` slices each."""
+    """What the planner grants the compressor. A delta has `group_count` slices."""
 
     group_count: int
     pipeline_depth: int
     sketch_slice_bytes: int  # Upper bound on one encoded slice of a sketch.
-    delta_slice_bytes: int  # Upper bound on one encoded slice returned by `merge_slices`.
+    delta_slice_bytes: int  # Upper bound on one encoded slice of a delta.
+    # In a direct exchange nothing is merged en route: a sketch is one slice, and slice `g` of the delta is group `g`'s.
+    is_direct: bool = False
+
+    @property
+    def sketch_slice_count(self) -> int:
+        return 1 if self.is_direct else self.group_count
 
 
 class WeightedSlice(NamedTuple):
@@ -36,15 +42,16 @@ class WeightedSlice(NamedTuple):
 class Task:
     epoch: int
     batch_seed: bytes
-    # Per slice: whether the base epoch's block merged this group's sketch of the base epoch. It is ignored if the
+    # Per slice of the base epoch's delta: whether this group's sketch contributed to it. It is ignored if the
     # residual holds no sketch of that epoch.
     merged_slices: tuple[bool, ...]
     is_cancelled: Callable[[], bool] = lambda: False
+    group: int = 0
 
 
 @dataclass(frozen=True)
 class Update:
-    change_hash: bytes  # Hash of the uncompressed weight change: a function of the base and the task's batch alone.
+    change_hash: bytes  # Hash of the uncompressed weight change: a function of the base, epoch, group and batch.
     slices: tuple[bytes, ...]
     residual: Residual
     residual_hash: bytes
