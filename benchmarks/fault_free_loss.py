@@ -25,14 +25,12 @@ def iterate_fault_free_checkpoints(genesis, learner, states):
     for state in states[:-1]:
         epoch, assignment = state.epoch + 1, state.assignments[0]
         for group in groups:
-            task = Task(epoch, assignment.derive_batch_seed(group), (True,) * len(groups))
+            task = Task(epoch, assignment.derive_batch_seed(group), (True,) * len(groups), group=group)
             residual = updates[group].residual if state.epoch % mesh.era_epochs else None
             updates[group] = learner.compute_update(checkpoints[0], task, residual)
-        sketch_slices = [{group: updates[group].slices[index] for group in groups} for index in groups]
-        merged = [
-            recompute_slice(learner, genesis.plan.fan_ins, epoch, index, sketch_slices[index]) for index in groups
-        ]
-        delta = [WeightedSlice(payload, len(groups)) for payload in merged]
+        sketches = {group: update.slices for group, update in updates.items()}
+        merged = [recompute_slice(learner, genesis.plan.fan_ins, epoch, index, sketches) for index in groups]
+        delta = [WeightedSlice(payload, learner.layout.sketch_slice_count) for payload in merged]
         checkpoints.append(learner.apply_delta(checkpoints[-1], epoch, delta))
         yield epoch, checkpoints[-1]
 

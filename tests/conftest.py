@@ -36,7 +36,13 @@ class StoredChain:
     def __init__(self, path, names=("ada", "bob", "cyd", "dee"), **mesh_settings):
         self.keys = [NodeKey(hash_values("stored chain", index)) for index in range(len(names))]
         members = [create_member(key, names[i], ("127.0.0.1", 1 + i)) for i, key in enumerate(self.keys)]
-        defaults = {"traffic_fraction": 0.4, "payload_bytes": 2000, "era_epochs": 4, "snapshot_interval_epochs": 4}
+        defaults = {
+            "traffic_fraction": 0.4,
+            "payload_bytes": 2000,
+            "max_direct_group_count": 0,
+            "era_epochs": 4,
+            "snapshot_interval_epochs": 4,
+        }
         config = RunConfig(
             model=MODEL_PRESETS["tiny"],
             training=TrainingConfig(local_step_count=4, sequences_per_step=2),
@@ -95,7 +101,7 @@ class StoredChain:
                 payload = (merge_slices or self.learner.merge_slices)(epoch, index, inputs)
                 payloads[hash_bytes(payload)] = payload
                 commitment = create_commitment(updates[index]) if index in groups else None
-                manifest[index] = SliceEntry(hash_bytes(payload), encode_mask(build_mask(groups)), commitment)
+                manifest[index] = SliceEntry((hash_bytes(payload),), encode_mask(build_mask(groups)), commitment)
         checkpoint = apply_manifest(self.learner, self.tip.checkpoint, epoch, manifest, payloads)
         weights_root = weights_root or compute_weights_root(self.learner, checkpoint, self.genesis.plan.chunk_bytes)
         entry = self._certify_block(tuple(manifest), weights_root)

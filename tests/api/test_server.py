@@ -56,7 +56,7 @@ def test_stored_entry_after_the_tip_is_not_served(stored_chain, start_api):
 
 
 def test_missing_delta_is_reported_with_its_epoch(stored_chain, start_api):
-    stored_chain.archive.store.delete_blobs([stored_chain.archive.read_entry(2).manifest[0].digest])
+    stored_chain.archive.store.delete_blobs([stored_chain.archive.read_entry(2).manifest[0].digests[0]])
     status, body = send_request(start_api(stored_chain), "/v1/checkpoints/3/weights")
     assert (status, json.loads(body)["error"][:8]) == (503, "epoch 2:")
 

@@ -21,5 +21,5 @@ class TracingLearner:
     ],
 )
 def test_merges_follow_the_butterfly(fan_ins, groups, expected):
-    sketch_slices = {group: bytes([ord("a") + group]) for group in groups}
-    assert recompute_slice(TracingLearner(), fan_ins, 7, 1, sketch_slices) == expected
+    sketches = {group: (b"", bytes([ord("a") + group])) for group in groups}
+    assert recompute_slice(TracingLearner(), fan_ins, 7, 1, sketches) == expected

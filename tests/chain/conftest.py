@@ -60,7 +60,7 @@ class ChainBuilder:
     def create_entry(self, body=(), signer_count=None):
         state, epoch, groups = self.state, self.state.epoch + 1, range(self.genesis.plan.group_count)
         bitmap = encode_mask(build_mask(groups))
-        manifest = tuple(SliceEntry(bytes(32), bitmap, self.create_commitment(epoch, group)) for group in groups)
+        manifest = tuple(SliceEntry((bytes(32),), bitmap, self.create_commitment(epoch, group)) for group in groups)
         beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(self.genesis.run_id, epoch))
         block = Block(epoch, 0, state.block_hash, beacon, hash_body(body), bitmap, hash_manifest(manifest), bytes(32))
         topic, signers = Topic(Kind.COMMIT, epoch), state.registry[:signer_count]

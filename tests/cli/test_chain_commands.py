@@ -38,7 +38,7 @@ def test_intact_chain_verifies_replays_and_exports(run_loom, stored_chain, sourc
 
 def test_verify_names_the_epoch_of_a_changed_byte(run_loom, stored_chain, source):
     for epoch, table, content in [
-        (5, "blobs", stored_chain.archive.read_blob(5, stored_chain.archive.read_entry(5).manifest[1].digest)),
+        (5, "blobs", stored_chain.archive.read_blob(5, stored_chain.archive.read_entry(5).manifest[1].digests[0])),
         (3, "records", stored_chain.archive.read_entry(3).certificate.aggregate.signature),
     ]:
         flip_stored_bit(stored_chain, table, content)

@@ -6,6 +6,7 @@ from loom_mesh.chain.state import Assignment, Era
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import list_neighbors
 from loom_mesh.gossip.matching import Matching
+from loom_mesh.network.messages import ItemId
 
 
 def find_reached_nodes(targets, origin, silent_node=None):
@@ -63,12 +64,12 @@ def test_a_range_has_two_distinct_aggregators_and_more_on_retries():
 @pytest.mark.parametrize("seed", range(3))
 def test_every_node_has_one_primary_source_in_each_other_group(seed):
     groups, registry = ((0, 1, 2, 3, 4), (5, 6, 7, 8, 9, 10), (11, 12, 13, 14, 15)), tuple(range(20))
-    matching = Matching(Assignment(1, 0, b"", bytes([seed]), Era(1, groups, 3), registry, registry, 0))
+    matching = Matching(Assignment(1, 0, b"", bytes([seed]), Era(1, groups, 3), registry, registry, 0), 4)
     for group, members in enumerate(groups):
         pairs = [
             (source, receiver)
             for source, target in itertools.product(members, range(len(groups)))
-            for receiver in matching.list_receivers(source, group, target, True)[0]
+            for receiver in matching.list_receivers(source, ItemId(1, 0, group, seed), target, True)[0]
         ]
         assert sorted(receiver for _, receiver in pairs) == sorted(set(registry) - set(members))
         era = Era(1, groups, 3)

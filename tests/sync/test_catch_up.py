@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.messages import BlobRequest, PollReply, decode_message
 from loom_mesh.storage.memory import MemoryStore
@@ -27,7 +28,7 @@ def wait_for_credit(simulation, host):
 
 def has_all_slices(simulation, host, last_epoch):
     manifests = (simulation.monitor.chain[epoch].entry.manifest for epoch in range(1, last_epoch + 1))
-    return all(item.digest in host.disk.blobs for manifest in manifests for item in manifest if item)
+    return all(digest in host.disk.blobs for manifest in manifests for digest in list_part_digests(manifest))
 
 
 @pytest.mark.parametrize(
@@ -138,7 +139,9 @@ def test_node_that_requests_old_slices_without_end_cannot_block_a_joiner(monkeyp
     simulation = Simulation(create_small_config(node_count=8))
     simulation.run_to_epoch(20)
     context = simulation.hosts[0].process.core.context
-    digests = [item.digest for epoch in range(1, 9) for item in simulation.monitor.chain[epoch].entry.manifest if item]
+    digests = [
+        digest for epoch in range(1, 9) for digest in list_part_digests(simulation.monitor.chain[epoch].entry.manifest)
+    ]
 
     def send_requests():
         for digest in context.random.sample(digests, 4):

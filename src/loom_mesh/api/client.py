@@ -47,7 +47,7 @@ class RemoteArchive:
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         plan = self.rules.genesis.plan
-        max_bytes = max(plan.delta_slice_bytes, plan.chunk_bytes)
+        max_bytes = max(plan.delta_part_bytes, plan.chunk_bytes)
         try:
             blob = b"".join(stream_response(self.url, f"/v1/blobs/{digest.hex()}", max_bytes, DEFAULT_TIMEOUT_SECONDS))
         except MissingDataError as error:

@@ -8,7 +8,7 @@ from msgspec import Struct
 from loom_mesh.audit.merges import list_merged_groups
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import LedgerEntry, hash_block
+from loom_mesh.chain.records import LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 
@@ -30,7 +30,7 @@ class CheckpointView(Struct, frozen=True):
     parent: str | None = None
     weights_root: str | None = None
     merged_groups: tuple[int, ...] = ()
-    slice_digests: tuple[str | None, ...] = ()
+    part_digests: tuple[str, ...] = ()
     certificate: CertificateView | None = None
     entry: bytes | None = None  # The LedgerEntry in MessagePack. A verifying client uses only this field.
 
@@ -57,7 +57,7 @@ def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
         parent=block.parent_hash.hex(),
         weights_root=block.weights_root.hex(),
         merged_groups=list_merged_groups(entry.manifest),
-        slice_digests=tuple(item.digest.hex() if item else None for item in entry.manifest),
+        part_digests=tuple(digest.hex() for digest in list_part_digests(entry.manifest)),
         certificate=CertificateView(
             entry.certificate.topic.index, signer_count, aggregate.signers.hex(), aggregate.signature.hex()
         ),

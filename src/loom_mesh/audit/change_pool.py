@@ -44,7 +44,7 @@ def open_change_pool(learner: StagedLearner, create_learner: LearnerFactory, wor
     executor = ProcessPoolExecutor(worker_count, context, _initialize_worker, (create_learner, cancellation))
 
     def submit_task(base: Checkpoint, task: Task) -> Future[Change]:
-        return executor.submit(_compute_change, base, task.epoch, task.batch_seed, task.merged_slices)
+        return executor.submit(_compute_change, base, task.epoch, task.batch_seed, task.group)
 
     try:
         yield submit_task
@@ -75,5 +75,5 @@ def _exit_with_parent() -> None:
         os._exit(1)
 
 
-def _compute_change(base: Checkpoint, epoch: int, batch_seed: bytes, merged_slices: tuple[bool, ...]) -> Change:
-    return _worker_learner.compute_change(base, Task(epoch, batch_seed, merged_slices, _worker_cancellation.is_set))
+def _compute_change(base: Checkpoint, epoch: int, batch_seed: bytes, group: int) -> Change:
+    return _worker_learner.compute_change(base, Task(epoch, batch_seed, (), _worker_cancellation.is_set, group))

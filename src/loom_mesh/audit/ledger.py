@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol, TypeAlias
 
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
-from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.learning.interface import Learner
@@ -57,7 +57,7 @@ def iterate_checkpoints(
 ) -> Iterator[tuple[LedgerEntry, Tip]]:
     """Apply each certified delta after `tip`, and compare the result with the block's `weights_root`."""
     for entry, state in iterate_ledger(source, last_epoch, tip.state):
-        payloads = {item.digest: source.read_blob(state.epoch, item.digest) for item in entry.manifest if item}
+        payloads = {digest: source.read_blob(state.epoch, digest) for digest in list_part_digests(entry.manifest)}
         tip = Tip(state, apply_manifest(learner, tip.checkpoint, state.epoch, entry.manifest, payloads))
         root = compute_weights_root(learner, tip.checkpoint, source.rules.genesis.plan.chunk_bytes)
         if root != entry.block.weights_root:

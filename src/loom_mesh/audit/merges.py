@@ -15,13 +15,13 @@ def list_merged_groups(manifest: Manifest) -> tuple[int, ...]:
 
 
 def recompute_slice(
-    learner: Learner, fan_ins: Sequence[int], epoch: int, slice_index: int, sketch_slices: Mapping[int, bytes]
+    learner: Learner, fan_ins: Sequence[int], epoch: int, slice_index: int, sketches: Mapping[int, Sequence[bytes]]
 ) -> bytes | None:
-    """`sketch_slices` maps each contributing group to slice `slice_index` of its sketch."""
+    """`sketches` maps each contributing group to the slices of its sketch."""
 
     def compute_output(stage: int, group: int) -> WeightedSlice | None:
         if stage == 0:
-            return WeightedSlice(sketch_slices[group], 1) if group in sketch_slices else None
+            return WeightedSlice(sketches[group][slice_index if fan_ins else 0], 1) if group in sketches else None
         outputs = [compute_output(stage - 1, partner) for partner in list_partners(fan_ins, stage, group)]
         inputs = [output for output in outputs if output is not None]
         if not inputs:

@@ -23,7 +23,8 @@ from loom_mesh.audit.ledger import (
 from loom_mesh.audit.merges import list_merged_groups, recompute_slice
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
-from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block
+from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
@@ -74,7 +75,7 @@ def verify_chain(
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
                 result.update_count += len(list_merged_groups(entry.manifest))
                 result.slice_count += sum(item is not None for item in entry.manifest)
-                result.failures += _compare_epoch(learner, genesis.plan.fan_ins, entry, updates)
+                result.failures += _compare_epoch(learner, genesis.plan, entry, updates)
                 if result.failures and stop_at_failure:
                     break
                 on_epoch(result.last_epoch)
@@ -118,8 +119,8 @@ def replay_update(
 def _check_records(source: ChainSource, last_epoch: int) -> None:
     """Find damaged records at once, not after replaying all epochs before them."""
     for entry, state in iterate_ledger(source, last_epoch):
-        for item in filter(None, entry.manifest):
-            source.read_blob(state.epoch, item.digest)
+        for digest in list_part_digests(entry.manifest):
+            source.read_blob(state.epoch, digest)
 
 
 def _submit_epochs(
@@ -166,9 +167,7 @@ def _sketch_epochs(
         yield pending.entry, updates
 
 
-def _compare_epoch(
-    learner: Learner, fan_ins: Sequence[int], entry: LedgerEntry, updates: Mapping[int, Update]
-) -> list[Failure]:
+def _compare_epoch(learner: Learner, plan: Plan, entry: LedgerEntry, updates: Mapping[int, Update]) -> list[Failure]:
     epoch = entry.block.epoch
     failures = [
         Failure(epoch, group, f"the update of group {group} does not replay to its commitment")
@@ -181,9 +180,9 @@ def _compare_epoch(
         if item is None:
             continue
         mask = decode_mask(item.contributors)
-        sketch_slices = {group: update.slices[index] for group, update in updates.items() if mask >> group & 1}
-        payload = recompute_slice(learner, fan_ins, epoch, index, sketch_slices)
-        if payload is None or mask >> len(updates) or hash_bytes(payload) != item.digest:
-            reason = f"delta slice {index} is not the merge of the sketches of groups {list(sketch_slices)}"
+        sketches = {group: update.slices for group, update in updates.items() if mask >> group & 1}
+        payload = recompute_slice(learner, plan.fan_ins, epoch, index, sketches)
+        if payload is None or mask >> len(updates) or tuple(map(hash_bytes, plan.split_slice(payload))) != item.digests:
+            reason = f"delta slice {index} is not the merge of the sketches of groups {list(sketches)}"
             failures.append(Failure(epoch, index, reason))
     return failures

@@ -21,7 +21,7 @@ class Tip(NamedTuple):
 
 def create_task(base: ChainState, epoch: int, group: int, is_cancelled: Callable[[], bool] = lambda: False) -> Task:
     merged_slices = tuple(bool(decode_mask(bitmap) >> group & 1) for bitmap in base.merged_contributors)
-    return Task(epoch, base.get_assignment(epoch).derive_batch_seed(group), merged_slices, is_cancelled)
+    return Task(epoch, base.get_assignment(epoch).derive_batch_seed(group), merged_slices, is_cancelled, group)
 
 
 def create_commitment(update: Update) -> Commitment:
@@ -33,7 +33,9 @@ def apply_manifest(
     learner: Learner, parent: Checkpoint, epoch: int, manifest: Manifest, payloads: Mapping[bytes, bytes]
 ) -> Checkpoint:
     slices = [
-        WeightedSlice(payloads[entry.digest], decode_mask(entry.contributors).bit_count()) if entry else None
+        WeightedSlice(b"".join(map(payloads.__getitem__, entry.digests)), decode_mask(entry.contributors).bit_count())
+        if entry
+        else None
         for entry in manifest
     ]
     return learner.apply_delta(parent, epoch, slices)

@@ -18,10 +18,12 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     expected_node_count: Annotated[int, Meta(gt=0, le=20_000)] | None = None
     # Traffic cap per node and epoch, as a share of the model size.
     traffic_fraction: Annotated[float, Meta(gt=0, le=1000)] = 0.02
-    # Size of a sketch plus a delta. By default the largest that fits the cap.
+    # Size of a delta, plus that of a sketch if there are gossip rounds. By default the largest that fits the cap.
     payload_bytes: PositiveInt | None = None
     # By default the largest count that is safe, available and affordable.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
+    # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.
+    max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 0
     # Most groups that one gossip round joins.
     max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 4
     # Epochs in flight. With 2, an epoch trains while its predecessor is exchanged and finalized.

@@ -52,7 +52,7 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     admission_key: PublicKey
     members: tuple[Member, ...]
     seed: bytes
-    version: Literal[1] = 1  # Also the version of every record and message of the run.
+    version: Literal[2] = 2  # Also the version of every record and message of the run.
 
     @functools.cached_property
     def run_id(self) -> bytes:

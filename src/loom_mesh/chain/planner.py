@@ -11,6 +11,7 @@ from loom_mesh.chain.thresholds import (
     compute_threshold,
     count_hostile_nodes,
 )
+from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.learning.interface import SketchLayout
 
 BYTES_PER_PARAMETER = 4
@@ -21,11 +22,13 @@ MAX_DEFAULT_GROUP_COUNT = 64
 CAP_BYTES_PER_GROUP = 20_000  # Each group adds an attestation, offers and a credit receipt to every node's traffic.
 DATAGRAM_OVERHEAD_BYTES = 56
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
+SLICE_ENTRY_BYTES = 120  # Upper bound on an encoded SliceEntry without its digests.
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.15
 MIN_SLICE_BYTES = 256
-MAX_SLICE_CAP_SHARE = 0.08  # Leaves room to transfer a slice again.
+MAX_PART_CAP_SHARE = 0.08  # Leaves room to transfer a part again.
+MAX_PARTS_PER_SLICE = 4
 
 
 class PlanError(ValueError):
@@ -36,12 +39,14 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     """Part of the genesis, so that a later planner does not change an existing run."""
 
     node_count: int
-    fan_ins: tuple[int, ...]  # One per gossip round; their product is the group count.
+    group_count: int
+    fan_ins: tuple[int, ...]  # One per gossip round; their product is the group count. Empty in a direct exchange.
     group_size: int  # Attesters in the largest group.
     threshold: int
     forgery_probability: float  # Per group drawn.
     sketch_slice_bytes: int
     delta_slice_bytes: int
+    delta_part_bytes: int  # A slice of the delta is transferred and stored in parts of this size.
     body_bytes: int  # Upper bound on a block's operations.
     chunk_bytes: int  # Size of a snapshot chunk.
     datagram_bytes: int
@@ -58,12 +63,22 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
         return self.delta_slice_bytes / self.uplink_bytes_per_second if self.group_count == 1 else 0
 
     @property
-    def group_count(self) -> int:
-        return math.prod(self.fan_ins)
+    def parts_per_slice(self) -> int:
+        return math.ceil(self.delta_slice_bytes / self.delta_part_bytes)
+
+    @property
+    def manifest_bytes(self) -> int:
+        return self.group_count * (SLICE_ENTRY_BYTES + (DIGEST_BYTES + 2) * self.parts_per_slice)
+
+    def split_slice(self, payload: bytes) -> list[bytes]:
+        size = math.ceil(len(payload) / self.parts_per_slice)
+        return [payload[index * size : (index + 1) * size] for index in range(self.parts_per_slice)]
 
 
 def create_sketch_layout(config: RunConfig, plan: Plan) -> SketchLayout:
-    return SketchLayout(plan.group_count, config.mesh.pipeline_depth, plan.sketch_slice_bytes, plan.delta_slice_bytes)
+    return SketchLayout(
+        plan.group_count, config.mesh.pipeline_depth, plan.sketch_slice_bytes, plan.delta_slice_bytes, not plan.fan_ins
+    )
 
 
 def factor_group_count(group_count: int, max_fan_in: int) -> tuple[int, ...] | None:
@@ -101,6 +116,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     uplink = (mesh.uplink_bits_per_second or UPLINK_BITS_PER_PARAMETER * config.model.parameter_count) / 8
     fan_ins = _select_fan_ins(node_count, cap_bytes, mesh)
     group_count = math.prod(fan_ins)
+    if group_count <= mesh.max_direct_group_count:
+        fan_ins = ()
     group_size = _count_attesters(node_count, group_count)
     threshold = compute_threshold(node_count, group_size, mesh)
     if threshold > node_count // group_count:
@@ -112,6 +129,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
     stage_count = len(fan_ins) + 1
     part_count = sum(fan_in - 1 for fan_in in fan_ins) + group_count - 1
+    if group_count > 1:
+        part_count = max(part_count, MAX_PARTS_PER_SLICE * (not fan_ins))
     certificate_bytes = 2 * (SIGNED_MESSAGE_BYTES + node_count // 8)
     attestation_bytes = stage_count * (SIGNED_MESSAGE_BYTES + group_size // 8)
     typical = {
@@ -128,15 +147,18 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     }
 
     # Merged slices, which the second and later rounds exchange, have the size of delta slices.
-    sketch_slice_count = group_count - group_count // fan_ins[0]
-    delta_slice_count = group_count // fan_ins[0] - 1 + group_count - 1
-    exchanged_share = (SKETCH_SHARE * sketch_slice_count + (1 - SKETCH_SHARE) * delta_slice_count) / group_count
+    sketch_share = SKETCH_SHARE if fan_ins else 0
+    sketch_slice_count = group_count - group_count // fan_ins[0] if fan_ins else 0
+    delta_slice_count = math.prod(fan_ins[1:]) - 1 + group_count - 1
+    exchanged_share = (sketch_share * sketch_slice_count + (1 - sketch_share) * delta_slice_count) / group_count
     framing = datagram_bytes / (datagram_bytes - DATAGRAM_OVERHEAD_BYTES)
     # A node that did not train also fetches its own group's slices.
     cost_per_byte = framing * max(PAYLOAD_HEADROOM * exchanged_share, 2 * exchanged_share + 1 / group_count)
     affordable_bytes = int((cap_bytes - sum(budget.values())) / cost_per_byte)
-    default_bytes = min(affordable_bytes, int(group_count * MAX_SLICE_CAP_SHARE * cap_bytes / SKETCH_SHARE))
-    payload_bytes = max(mesh.payload_bytes or default_bytes, int(MIN_SLICE_BYTES * group_count / (1 - SKETCH_SHARE)))
+    max_part_bytes = int(MAX_PART_CAP_SHARE * cap_bytes)
+    max_part_count = group_count * (1 / sketch_share if fan_ins else MAX_PARTS_PER_SLICE)
+    default_bytes = min(affordable_bytes, int(max_part_count * max_part_bytes))
+    payload_bytes = max(mesh.payload_bytes or default_bytes, int(MIN_SLICE_BYTES * group_count / (1 - sketch_share)))
     budget["sketches and deltas"] = int(payload_bytes * cost_per_byte)
     if payload_bytes > affordable_bytes:
         largest = max(budget, key=budget.__getitem__)
@@ -144,18 +166,20 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
             f"a node needs {sum(budget.values())} bytes per epoch, but {mesh.traffic_fraction=} allows {cap_bytes}; "
             f"the largest term is {largest!r} with {budget[largest]} bytes"
         )
-    sketch_slice_bytes = int(payload_bytes * SKETCH_SHARE / group_count)
+    sketch_slice_bytes = int(payload_bytes * sketch_share / group_count)
     delta_slice_bytes = payload_bytes // group_count - sketch_slice_bytes
     exchanged_bytes = sketch_slice_count * sketch_slice_bytes + delta_slice_count * delta_slice_bytes
     hostile_count = count_hostile_nodes(node_count, mesh)
     return Plan(
         node_count=node_count,
+        group_count=group_count,
         fan_ins=fan_ins,
         group_size=group_size,
         threshold=threshold,
         forgery_probability=float(compute_tail_probability(node_count, hostile_count, group_size, threshold)),
-        sketch_slice_bytes=sketch_slice_bytes,
+        sketch_slice_bytes=sketch_slice_bytes if fan_ins else delta_slice_bytes,
         delta_slice_bytes=delta_slice_bytes,
+        delta_part_bytes=math.ceil(delta_slice_bytes / math.ceil(delta_slice_bytes / max_part_bytes)),
         body_bytes=body_bytes,
         chunk_bytes=chunk_bytes,
         datagram_bytes=datagram_bytes,

@@ -8,8 +8,6 @@ from msgspec import Meta, Struct
 
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
-SLICE_ENTRY_BYTES = 150  # Upper bound on an encoded SliceEntry.
-
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
 OptionalDigest: TypeAlias = Annotated[bytes, Meta(max_length=32)]
@@ -76,12 +74,12 @@ class Statement(Record, frozen=True):
 
 
 class SliceEntry(Record, frozen=True):
-    digest: Digest
+    digests: Annotated[tuple[Digest, ...], Meta(max_length=16)]  # Of the parts whose concatenation is the slice.
     contributors: Bitmap
     commitment: Commitment | None
 
 
-Manifest: TypeAlias = tuple[SliceEntry | None, ...]  # Element g is the slice of the delta that group g merged.
+Manifest: TypeAlias = tuple[SliceEntry | None, ...]  # Element g is the slice of the delta that group g attested.
 
 
 class Join(Record, frozen=True, tag=0):
@@ -175,6 +173,11 @@ class LedgerEntry(Record, frozen=True):
 def hash_block(block: Block) -> bytes:
     """Return the checkpoint hash of the block's epoch. It is also the digest of the block as a blob."""
     return hash_bytes(msgspec.msgpack.encode(block))
+
+
+def list_part_digests(manifest: Manifest) -> list[bytes]:
+    """Return the digests of the blobs that make up the delta."""
+    return [digest for entry in manifest if entry for digest in entry.digests]
 
 
 def hash_statement(base_hash: bytes, statement: Statement) -> bytes:

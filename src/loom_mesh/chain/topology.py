@@ -3,6 +3,7 @@
 A group's index is a mixed-radix number with one digit per gossip round. Stage 0 is training, and its output is the
 whole sketch. The output of each stage is cut into one part per partner in the next round. At stage `s >= 1` a group
 merges the parts that its digit `s` selects, so after the last stage group `g` holds slice `g` of the delta.
+A direct exchange has no round: stage 0 is the last one.
 """
 
 import math
@@ -19,7 +20,3 @@ def list_partners(fan_ins: Sequence[int], stage: int, group: int) -> list[int]:
     stride = math.prod(fan_ins[stage:])
     first = group - get_part_index(fan_ins, stage, group) * stride
     return [first + index * stride for index in range(fan_ins[stage - 1])]
-
-
-def count_parts(fan_ins: Sequence[int], stage: int) -> int:
-    return fan_ins[stage] if stage < len(fan_ins) else 1

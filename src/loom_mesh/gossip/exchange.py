@@ -6,10 +6,11 @@ none. Each member therefore merges when it holds all inputs, or those that it ho
 """
 
 import functools
+import itertools
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
-from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.records import Certificate, FalseResult, Kind, Topic, hash_statement
 from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.topology import get_part_index, list_partners
@@ -50,7 +51,7 @@ class Exchange:
         self._epoch, self._last_stage = assignment.epoch, len(context.plan.fan_ins)
         self._timers = Timers(context.clock)
         self._earliest_end_time = context.clock.time() + context.config.pipeline_depth * context.plan.min_epoch_seconds
-        self.matching = Matching(assignment)
+        self.matching = Matching(assignment, context.plan.parts_per_slice)
         self.group = assignment.era.find_group(context.node_id)
         self.members = () if self.group is None else assignment.era.groups[self.group]
         self._attesters = () if self.group is None else assignment.era.get_attesters(self.group)
@@ -81,12 +82,17 @@ class Exchange:
             if any(item in self.parts for item in items):
                 self._schedule_deadlines(stage, LATE_PURSUIT_DELAY)
 
-    def list_delta_parts(self) -> list[Part | None]:
-        return [self.parts.get(item) for item in self._inputs[-1]]
+    def list_delta_slices(self) -> list[list[Part]]:
+        """Return the parts of each slice, or none of them while one is missing."""
+        plan = self._context.plan
+        slices: list[list[Part]] = [[] for _ in range(plan.group_count)]
+        for item in filter(self.parts.__contains__, self._inputs[-1]):
+            slices[item.group].append(self.parts[item])
+        return [parts if len(parts) == plan.parts_per_slice else [] for parts in slices]
 
     def pursue_delta(self, slice_mask: int, delay: float) -> None:
         """A block names these slices, so they exist."""
-        items = select_members(slice_mask, self._inputs[-1])
+        items = [item for item in self._inputs[-1] if slice_mask >> item.group & 1]
         self._timers.schedule("delta", delay, functools.partial(self._pursue_items, items))
 
     def abandon_delta(self) -> bool:
@@ -126,9 +132,10 @@ class Exchange:
         return Aggregation(self._context, topic, self._attesters, tree, threshold, self._accept_attestation)
 
     def _list_inputs(self, stage: int) -> list[ItemId]:
-        fan_ins = self._context.plan.fan_ins
+        plan, fan_ins = self._context.plan, self._context.plan.fan_ins
         if stage == self._last_stage:
-            return [ItemId(self._epoch, stage, group) for group in range(self._context.plan.group_count)]
+            indices = itertools.product(range(plan.group_count), range(plan.parts_per_slice))
+            return [ItemId(self._epoch, stage, group, part_index) for group, part_index in indices]
         if self.group is None:
             return []
         part_index = get_part_index(fan_ins, stage + 1, self.group)
@@ -201,10 +208,11 @@ class Exchange:
         else:
             targets = self._rotate_indices(plan.group_count, item.stage)
             # The leader gets the delta first, so that its proposal travels while the others still receive.
-            if node_id in self.group_relays[:LEADER_SOURCE_COUNT]:
+            sources = self.group_relays[: max(LEADER_SOURCE_COUNT, 2 * plan.parts_per_slice)]
+            if node_id in sources[item.part_index :: plan.parts_per_slice]:
                 self._distributor.offer_urgently(item, [leader])
         for target in targets:
-            receivers = self.matching.list_receivers(node_id, item.group, target, item.stage == self._last_stage)
+            receivers = self.matching.list_receivers(node_id, item, target, item.stage == self._last_stage)
             self._distributor.queue_offers(item, receivers)
 
     def _accept_part(self, part: Part | SignedBody) -> bool:
@@ -231,9 +239,11 @@ class Exchange:
 
     def _schedule_deadlines(self, stage: int, pursuit_delay: float) -> None:
         missing = [item.group for item in self._inputs[stage] if item not in self.parts]
-        if stage == self._last_stage:
+        if stage == self._last_stage > 0:
             # A group whose sketch reached no other group is unlikely to attest a slice.
-            masks = [decode_mask(held.statement.contributors) for held in self.list_delta_parts() if held]
+            masks = [
+                decode_mask(part.statement.contributors) for part in self.parts.values() if part.item.stage == stage
+            ]
             missing = [group for group in missing if any(mask >> group & 1 for mask in masks)]
         proceed = self._end_wait if stage == self._last_stage else functools.partial(self._merge_outputs, stage)
         if not missing:
@@ -268,6 +278,6 @@ class Exchange:
     def _end_wait(self) -> None:
         if not self.is_delta_ready:
             self.is_delta_ready = True
-            slice_count = sum(part is not None for part in self.list_delta_parts())
+            slice_count = sum(map(bool, self.list_delta_slices()))
             self._context.record_event("delta_ready", epoch=self._epoch, slice_count=slice_count)
             self._host.handle_delta_progress(self._epoch)

@@ -11,7 +11,6 @@ from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Certificate, Commitment, Kind, Statement, Topic, hash_statement
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment
-from loom_mesh.chain.topology import count_parts
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.merkle import build_merkle_tree, verify_merkle_proof
 from loom_mesh.learning.interface import Learner, WeightedSlice
@@ -30,7 +29,13 @@ def _hash_slices(slices: Sequence[bytes]) -> bytes:
     return hash_values("part", [hash_bytes(payload) for payload in slices])
 
 
+def count_parts(plan: Plan, stage: int) -> int:
+    return (*plan.fan_ins, plan.parts_per_slice)[stage]
+
+
 def get_part_size(plan: Plan, stage: int) -> int:
+    if stage == len(plan.fan_ins):
+        return plan.delta_part_bytes + PART_HEADER_BYTES
     slice_bytes = plan.delta_slice_bytes if stage else plan.sketch_slice_bytes
     return math.prod(plan.fan_ins[stage + 1 :]) * slice_bytes + PART_HEADER_BYTES
 
@@ -38,7 +43,9 @@ def get_part_size(plan: Plan, stage: int) -> int:
 def build_result(
     plan: Plan, stage: int, slices: Sequence[bytes], contributors: int, commitment: Commitment | None
 ) -> StageResult:
-    length = len(slices) // count_parts(plan.fan_ins, stage)
+    if stage == len(plan.fan_ins):
+        slices = plan.split_slice(slices[0])
+    length = len(slices) // count_parts(plan, stage)
     parts = [tuple(slices[start : start + length]) for start in range(0, len(slices), length)]
     root, proofs = build_merkle_tree([_hash_slices(part) for part in parts])
     return StageResult(Statement(root, encode_mask(contributors), commitment), parts, proofs)
@@ -66,7 +73,7 @@ def build_attestation(assignment: Assignment, part: Part) -> Certificate:
 
 def verify_part(verifier: Verifier, plan: Plan, assignment: Assignment, part: Part) -> bool:
     item, era = part.item, assignment.era
-    leaf, part_count = _hash_slices(part.slices), count_parts(plan.fan_ins, item.stage)
+    leaf, part_count = _hash_slices(part.slices), count_parts(plan, item.stage)
     if not verify_merkle_proof(part.statement.output_root, leaf, item.part_index, part_count, part.proof):
         return False
     return verifier.verify_certificate(

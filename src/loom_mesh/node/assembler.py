@@ -12,7 +12,6 @@ from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import (
-    SLICE_ENTRY_BYTES,
     Block,
     Body,
     Certificate,
@@ -20,6 +19,7 @@ from loom_mesh.chain.records import (
     Manifest,
     SliceEntry,
     hash_block,
+    list_part_digests,
 )
 from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_bytes
@@ -27,6 +27,7 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.network.messages import ItemId
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
@@ -72,6 +73,7 @@ class BlockAssembler:
         self._epoch = parent.state.epoch + 1
         self._timers = Timers(context.clock)
         self._blobs: dict[bytes, bytes] = {}
+        self._part_digests: dict[ItemId, bytes] = {}
         self._entries: list[SliceEntry | None] = [None] * context.plan.group_count
         self._target: _Target | None = None
         self._successor: BlockAssembler | None = None
@@ -145,7 +147,7 @@ class BlockAssembler:
         target.is_certified = True
         target.callbacks.append(on_fetched)
         self._collect_session_data()
-        delay = CERTIFIED_GRACE * self._context.timing.latency_seconds if any(self._entries) else 0
+        delay = CERTIFIED_GRACE * self._context.timing.latency_seconds if self._part_digests else 0
         self._timers.schedule("fetch", delay, self._allow_fetching)
         self.continue_assembly()
 
@@ -189,12 +191,12 @@ class BlockAssembler:
             body = msgspec.msgpack.decode(encoded, type=Body) if encoded else None
         manifest = tuple(entry if mask >> index & 1 else None for index, entry in enumerate(self._entries))
         if hash_manifest(manifest) != block.manifest_digest or sum(map(bool, manifest)) != mask.bit_count():
-            size = SLICE_ENTRY_BYTES * plan.group_count
+            size = plan.manifest_bytes
             if not (encoded := target.is_certified and self._get_blob(block.manifest_digest, size, target.may_fetch)):
                 return None
             manifest = msgspec.msgpack.decode(encoded, type=Manifest)
         payloads = [
-            self._get_blob(entry.digest, plan.delta_slice_bytes, target.may_fetch) for entry in manifest if entry
+            self._get_blob(digest, plan.delta_part_bytes, target.may_fetch) for digest in list_part_digests(manifest)
         ]
         return None if body is None or None in payloads else (body, manifest)
 
@@ -209,11 +211,17 @@ class BlockAssembler:
         self._blobs[hash_bytes(blob)] = blob
 
     def _collect_session_data(self) -> None:
-        for index, part in enumerate(self._session.exchange.list_delta_parts() if self._session else ()):
-            if part and self._entries[index] is None:
-                digest = hash_bytes(part.slices[0])
+        if self._session is None:
+            return
+        exchange = self._session.exchange
+        for item, part in exchange.parts.items():
+            if item.stage == len(self._context.plan.fan_ins) and item not in self._part_digests:
+                digest = self._part_digests[item] = hash_bytes(part.slices[0])
                 self._blobs[digest] = part.slices[0]
-                self._entries[index] = SliceEntry(digest, part.statement.contributors, part.statement.commitment)
+        for index, parts in enumerate(exchange.list_delta_slices()):
+            if parts:
+                digests, statement = tuple(self._part_digests[part.item] for part in parts), parts[0].statement
+                self._entries[index] = SliceEntry(digests, statement.contributors, statement.commitment)
 
     def _get_blob(self, digest: bytes, size: int, may_fetch: bool) -> bytes | None:
         if digest not in self._blobs:
@@ -248,7 +256,7 @@ class BlockAssembler:
     ) -> None:
         """Compute the checkpoint and `weights_root` of `block`, and sync its data. Gives None if the write fails."""
         context = self._context
-        payloads = [self._blobs[entry.digest] for entry in manifest if entry]
+        payloads = [self._blobs[digest] for digest in list_part_digests(manifest)]
 
         def run_job() -> AssembledBlock | StorageError:
             checkpoint, weights_root = self._compute_checkpoint(manifest)

@@ -9,6 +9,7 @@ from loom_mesh.chain.genesis import Ticket
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.gossip.parts import get_part_size
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Address, Clock, Peer, Transport
 from loom_mesh.network.limits import TransportLimits
@@ -52,9 +53,8 @@ class Environment:
 
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:
-    slice_bytes = max(plan.sketch_slice_bytes, plan.delta_slice_bytes)
-    largest_part_bytes = slice_bytes * plan.group_count // plan.fan_ins[0]
-    ledger_entry_bytes = plan.body_bytes + 160 * plan.group_count + 4096
+    largest_part_bytes = max(get_part_size(plan, stage) for stage in range(len(plan.fan_ins) + 1))
+    ledger_entry_bytes = plan.body_bytes + plan.manifest_bytes + 4096
     return TransportLimits(
         uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
         datagram_bytes=plan.datagram_bytes,

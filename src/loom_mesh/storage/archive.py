@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from loom_mesh.chain.checkpoints import Tip, apply_manifest
-from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
@@ -76,7 +76,7 @@ class Archive:
     def advance_tip(self, learner: Learner, tip: Tip) -> Tip:
         epoch = tip.state.epoch + 1
         entry = self.read_entry(epoch)
-        payloads = {item.digest: self.read_blob(epoch, item.digest) for item in entry.manifest if item}
+        payloads = {digest: self.read_blob(epoch, digest) for digest in list_part_digests(entry.manifest)}
         checkpoint = apply_manifest(learner, tip.checkpoint, epoch, entry.manifest, payloads)
         return Tip(self.rules.apply_entry(tip.state, entry), checkpoint)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import parse_index_blob
 from loom_mesh.storage.archive import Archive
@@ -17,18 +18,18 @@ class SliceDownload:
         self.next_epoch = 1
 
     def request_slices(self, last_epoch: int, max_pending_count: int, is_backfill: bool = False) -> None:
-        size = self._archive.rules.genesis.plan.delta_slice_bytes
+        size = self._archive.rules.genesis.plan.delta_part_bytes
         while self.next_epoch <= last_epoch:
             try:
                 manifest = self._archive.read_entry(self.next_epoch).manifest
             except ChainError:
                 manifest = ()
-            for entry in filter(None, manifest):
-                if entry.digest not in self._pending and self._archive.store.read_blob(entry.digest) is None:
+            for digest in list_part_digests(manifest):
+                if digest not in self._pending and self._archive.store.read_blob(digest) is None:
                     if len(self._pending) >= max_pending_count:
                         return
-                    self._pending.add(entry.digest)
-                    self._fetcher.fetch_blob(entry.digest, size, self._handle_blob, is_backfill)
+                    self._pending.add(digest)
+                    self._fetcher.fetch_blob(digest, size, self._handle_blob, is_backfill)
             self.next_epoch += 1
 
     def _handle_blob(self, digest: bytes) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from loom_mesh.chain.genesis import Ticket
-from loom_mesh.chain.records import SLICE_ENTRY_BYTES, LedgerEntry, hash_block
+from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
@@ -128,7 +128,7 @@ class Ledger:
         for epoch in [epoch for epoch in self._downloads if not first_epoch <= epoch <= self._highest_claim]:
             del self._downloads[epoch]
             self.fetcher.cancel_fetch(epoch)
-        size = ENTRY_HEADER_BYTES + plan.node_count // 8 + SLICE_ENTRY_BYTES * plan.group_count + plan.body_bytes
+        size = ENTRY_HEADER_BYTES + plan.node_count // 8 + plan.manifest_bytes + plan.body_bytes
         for epoch in epochs:
             if self._downloads.setdefault(epoch) is None:
                 self.fetcher.start_fetch(epoch, size, functools.partial(self._accept_entry, epoch))

@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain import thresholds
+from loom_mesh.chain.records import list_part_digests
 from loom_mesh.cli.files import read_toml
 from loom_mesh.cli.main import main
 from loom_mesh.node.core import NodeCore
@@ -175,7 +176,7 @@ def test_nodes_that_discard_an_old_delta_break_p1(scenario_path, tmp_path, monke
     def create_core(settings, environment):
         def record_event(name, fields):
             if name == "finalized" and fields["epoch"] == 3:
-                environment.store.delete_blobs(item.digest for item in core.archive.read_entry(1).manifest if item)
+                environment.store.delete_blobs(list_part_digests(core.archive.read_entry(1).manifest))
             environment.record_event(name, fields)
 
         core = NodeCore(settings, dataclasses.replace(environment, record_event=record_event))

@@ -98,7 +98,7 @@ class DrainServers(Behavior):
         context, state = self.context, self.context.state
         if state.epoch and (item := next(filter(None, self.core.archive.read_entry(state.epoch).manifest), None)):
             servers = context.random.choices(state.assignments[0].relays, k=DRAINED_SERVERS_PER_TICK)
-            context.send_message(servers, BlobRequest(item.digest))
+            context.send_message(servers, BlobRequest(item.digests[0]))
             context.transport.start_window()  # It ignores its own traffic cap.
 
 

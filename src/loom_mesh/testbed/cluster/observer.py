@@ -10,7 +10,7 @@ from loom_mesh.api.http_client import ApiError, MissingDataError, fetch_json, st
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.api.views import CheckpointView
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.records import LedgerEntry, hash_block
+from loom_mesh.chain.records import LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
@@ -119,9 +119,9 @@ class Observer:
         return False
 
     def _is_delta_served(self, url: str, entry: LedgerEntry, timeout_seconds: float) -> bool:
-        max_bytes = self._image.population.genesis.plan.delta_slice_bytes
+        max_bytes = self._image.population.genesis.plan.delta_part_bytes
         try:
-            for digest in (item.digest for item in entry.manifest if item):
+            for digest in list_part_digests(entry.manifest):
                 chunks = stream_response(url, f"/v1/blobs/{digest.hex()}", max_bytes, timeout_seconds)
                 if hash_bytes(b"".join(chunks)) != digest:
                     return False

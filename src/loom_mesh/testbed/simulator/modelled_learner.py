@@ -25,7 +25,7 @@ class HashLearner:
         next_residual = hash_values("residual", change_hash, residual, residual and task.merged_slices)
         slices = tuple(
             _expand_hash(self._layout.sketch_slice_bytes, "sketch", next_residual, index)
-            for index in range(self._layout.group_count)
+            for index in range(self._layout.sketch_slice_count)
         )
         return Update(change_hash, slices, next_residual, next_residual)
 

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
+from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.endpoint import classify_payload
@@ -100,18 +101,20 @@ class Monitor:
         entry = Archive(self._rules, host.disk).read_entry(epoch)
         parent = self._rules.states[entry.block.parent_hash]
         self._rules.verify_entry(parent, entry)
-        self._check_slices(parent, entry)
+        self._check_slices(parent, entry, host.disk.blobs)
         self._check_bans(parent, self._rules.states[bytes.fromhex(hash_hex)])
         self.new_entries.append((self._scheduler.now, entry))
         self.record_entry(self._scheduler.now, entry)
 
-    def _check_slices(self, parent: ChainState, entry: LedgerEntry) -> None:
+    def _check_slices(self, parent: ChainState, entry: LedgerEntry, blobs: dict[bytes, bytes]) -> None:
         epoch, disks = entry.block.epoch, [host.disk for host in self._hosts if host.link.is_local]
         for item in filter(None, entry.manifest):
-            if not self._learner.is_valid_slice(epoch, item.digest):
-                self.add_violation("invalid_merge", f"{epoch=} merged the invalid slice {item.digest.hex()}")
+            digest = hash_bytes(b"".join(blobs.get(part, b"") for part in item.digests))
+            if not self._learner.is_valid_slice(epoch, digest):
+                self.add_violation("invalid_merge", f"{epoch=} merged the invalid slice {digest.hex()}")
             # A shard extrapolates from its own hosts.
-            holder_count = sum(item.digest in disk.blobs for disk in disks) * len(self._hosts) // len(disks)
+            local_count = sum(disk.blobs.keys() >= set(item.digests) for disk in disks)
+            holder_count = local_count * len(self._hosts) // len(disks)
             if holder_count <= (len(parent.registry) - 1) // 3:
                 self.add_violation("durability", f"a slice of {epoch=} is stored by {holder_count=} nodes")
 

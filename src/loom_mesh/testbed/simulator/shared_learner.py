@@ -47,7 +47,7 @@ class SharedLearner:
         self.cost.seconds += self._config.training_seconds
         self.cost.task = task
         # `_updates` keeps every residual alive, so its id is unique.
-        key = (base, task.epoch, task.batch_seed, task.merged_slices, id(residual))
+        key = (base, task.epoch, task.group, task.batch_seed, task.merged_slices, id(residual))
         if key not in self._updates:
             self._updates[key] = update = self._learner.compute_update(base.value, task, residual)
             if base.epoch == max(0, task.epoch - self._config.run.mesh.pipeline_depth):
