@@ -5,6 +5,16 @@ from collections import deque
 from loom_mesh.learning.interface import Task, WeightedSlice
 
 
+def create_delta(learner, layout, epoch, sketches):
+    if layout.is_direct:
+        return [None if payload is None else WeightedSlice(payload, 1) for (payload,) in sketches]
+    delta = []
+    for index, payloads in enumerate(zip(*sketches, strict=True)):
+        inputs = [WeightedSlice(payload, 1) for payload in payloads if payload is not None]
+        delta.append(WeightedSlice(learner.merge_slices(epoch, index, inputs), len(inputs)) if inputs else None)
+    return delta
+
+
 def run_epochs(learner, layout, epoch_count, *, seed=0, era_epoch_count=32, transform_sketches=None, map_groups=map):
     """Yield `(epoch, checkpoint)` for epochs 1 to `epoch_count`.
 
@@ -18,7 +28,7 @@ def run_epochs(learner, layout, epoch_count, *, seed=0, era_epoch_count=32, tran
 
     def compute_update(group):
         base, merged = history[0]
-        task = Task(epoch, b"%d/%d/%d" % (seed, epoch, group), merged[group])
+        task = Task(epoch, b"%d/%d/%d" % (seed, epoch, group), merged[group], group=group)
         return learner.compute_update(base, task, residuals[group] if (epoch - 1) % era_epoch_count else None)
 
     for epoch in range(1, epoch_count + 1):
@@ -27,10 +37,9 @@ def run_epochs(learner, layout, epoch_count, *, seed=0, era_epoch_count=32, tran
         sketches = [update.slices for update in updates]
         if transform_sketches:
             sketches = transform_sketches(epoch, sketches)
-        delta = []
-        for index in groups:
-            inputs = [WeightedSlice(sketch[index], 1) for sketch in sketches if sketch[index] is not None]
-            delta.append(WeightedSlice(learner.merge_slices(epoch, index, inputs), len(inputs)) if inputs else None)
-        checkpoint = learner.apply_delta(history[-1][0], epoch, delta)
-        history.append((checkpoint, [tuple(payload is not None for payload in sketch) for sketch in sketches]))
+        checkpoint = learner.apply_delta(history[-1][0], epoch, create_delta(learner, layout, epoch, sketches))
+        merged = [tuple(payload is not None for payload in sketch) for sketch in sketches]
+        if layout.is_direct:
+            merged = [tuple(index == group and merged[group][0] for index in groups) for group in groups]
+        history.append((checkpoint, merged))
         yield epoch, checkpoint

@@ -35,6 +35,7 @@ DEFAULTS = {
     "depth": 2,
     "sketch_bytes": 11000,  # Of all slices together.
     "delta_bytes": 13000,
+    "direct_bytes": 0,  # If positive, the size of a sketch in a direct exchange.
     "epochs": 32,
     "evaluations": 4,
     "targets": "",  # A table of benchmarks/targets.toml: also print the first epoch at or below each target.
@@ -78,6 +79,8 @@ def main():
     if config.data == "code":
         data = DataConfig(source="directory", location=os.environ["CORPUS_DIRECTORY"])
     layout = SketchLayout(groups, config.depth, config.sketch_bytes // groups, config.delta_bytes // groups)
+    if config.direct_bytes:
+        layout = SketchLayout(groups, config.depth, config.direct_bytes, config.direct_bytes, is_direct=True)
     dataset = open_dataset(data, model.vocabulary_size)
     learner = learner_module.SketchLearner(model, training, layout, dataset, select_backend("cpu"))
     learner_module.compute_robust_average = AVERAGES[config.average]

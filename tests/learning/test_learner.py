@@ -63,7 +63,7 @@ def test_chain_matches_stored_digest(create_backend):
     learner = create_learner(backend=create_backend())
     checkpoints, updates, _ = run_chain(learner, 4)
     data = encode_checkpoint(learner, checkpoints[-1]) + updates[0].change_hash + updates[0].residual_hash
-    assert hashlib.sha256(data).hexdigest()[:16] == "24e39d3f131381bd"
+    assert hashlib.sha256(data).hexdigest()[:16] == "a49d066b2409ffd3"
 
 
 @pytest.mark.parametrize(("group_count", "slice_bytes"), [(1, 16), (1, 100_000), (3, 300), (40, 16)])

@@ -31,11 +31,12 @@ DAMPING = 0.1  # Added to the eigenvalues of each covariance, whose mean is 1.
 # Weight of isotropic noise in the sampled directions. It starts at 0, because early progress is in dominant directions.
 EXPLORATION = 4.0
 EXPLORATION_WARMUP_EPOCHS = 32
+BASIS_BITS = 5  # Checkpoints hold the bases, so fewer bits make them more compressible.
 MAX_TRANSFER_GAIN = 1.5  # A projection rarely lengthens a vector. The bound stops rounding errors from compounding.
 
 
 class Basis(NamedTuple):
-    """A matrix [dimension, rank], stored at the precision at which products read it."""
+    """A matrix [dimension, rank] of `BASIS_BITS`-bit multiples of `step`."""
 
     levels: NDArray[np.int8]
     step: float
@@ -99,7 +100,7 @@ def _compute_basis(
     inverse_root = compute_inverse_root(backend, covariance, 3, bits)
     scaling = compute_inverse_root(backend, _multiply_chain(backend, covariance, inverse_root, bits=bits), 2, bits)
     matrix = backend.multiply_matrices(span, scaling, OPERAND_BITS, PRECISE_BITS)
-    step = float(compute_step(np.float32(float(abs(matrix).max())), OPERAND_BITS))
+    step = float(compute_step(np.float32(float(abs(matrix).max())), BASIS_BITS))
     levels = backend.download_array(matrix * (1 / step) + ROUNDING_OFFSET - ROUNDING_OFFSET).astype(np.int8, order="C")
     previous_matrix = matrix if previous is None else previous.upload_matrix(backend)
     cross_covariance = project_covariance(previous_matrix, root.multiply_matrix(previous_matrix))

@@ -85,7 +85,7 @@ def _allocate_cores(model: ModelConfig, density: float) -> tuple[dict[str, list[
 
 
 class CoreLayout:
-    """Coefficient `index` belongs to slice `index % group_count`, so all slices have the same statistics."""
+    """Coefficient `index` belongs to slice `index % slice_count`, so all slices have the same statistics."""
 
     def __init__(self, model: ModelConfig, layout: SketchLayout) -> None:
         if layout.group_count < 1 or layout.pipeline_depth not in (1, 2):
@@ -97,13 +97,13 @@ class CoreLayout:
         resolution = 2**16
         numerator = bisect.bisect_right(
             range(1, 4 * resolution),
-            slice_capacity * layout.group_count,
+            slice_capacity * layout.sketch_slice_count,
             key=lambda value: _allocate_cores(model, value / resolution)[1],
         )
         self.cores, coefficient_count = _allocate_cores(model, numerator / resolution)
-        self.group_count = layout.group_count
-        self.slice_length = -(-coefficient_count // (layout.group_count * BLOCK_SIZE)) * BLOCK_SIZE
-        self.vector_length = self.slice_length * layout.group_count  # Includes padding.
+        self.slice_count = layout.sketch_slice_count
+        self.slice_length = -(-coefficient_count // (self.slice_count * BLOCK_SIZE)) * BLOCK_SIZE
+        self.vector_length = self.slice_length * self.slice_count  # Includes padding.
         self.basis_shapes: dict[str, tuple[int, int]] = {}
         for name, shape in model.weight_shapes.items():
             for core in self.cores.get(name, ()):
@@ -117,7 +117,7 @@ class CoreLayout:
             yield vector[cores[0].offset : cores[-1].offset + math.prod(shape)].reshape(-1, *shape)
 
     def split_vector(self, vector: FloatArray) -> list[FloatArray]:
-        return list(np.ascontiguousarray(vector.reshape(-1, self.group_count).T))
+        return list(np.ascontiguousarray(vector.reshape(-1, self.slice_count).T))
 
     def join_slices(self, slices: list[FloatArray]) -> FloatArray:
         return np.stack(slices, 1).ravel()

@@ -9,7 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray
+from loom_mesh.exact.formulas import ROUNDING_OFFSET, clear_mantissa
+from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
+from loom_mesh.exact.reductions import quantize_axis
 from loom_mesh.learning.averaging import compute_robust_average
 from loom_mesh.learning.basis import Basis, Subspace, compute_subspace, transfer_coefficients
 from loom_mesh.learning.checkpoint import CheckpointCodec, SketchCheckpoint
@@ -18,7 +20,7 @@ from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
 from loom_mesh.learning.initialization import create_initial_weights
 from loom_mesh.learning.interface import SketchLayout, Task, TaskCancelledError, Update, WeightedSlice
 from loom_mesh.learning.local_training import add_core, train_cores
-from loom_mesh.learning.matrix_functions import PRECISE_BITS
+from loom_mesh.learning.matrix_functions import PRECISE_BITS, compute_norms
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.slice_codec import (
@@ -33,6 +35,8 @@ from loom_mesh.learning.training_config import TrainingConfig
 CALIBRATION_TOKENS_PER_WIDTH = 4
 MAX_CALIBRATION_TOKEN_COUNT = 4096
 OVERLAP_CORRECTION = 0.35  # Share of the previous step that a delta trained without it is assumed to repeat.
+OVERLAP_BITS = 6
+GRID_SPACING = 0.5  # Upper bound on the spacing of a tensor's grid, relative to the RMS of its last change.
 MAX_COEFFICIENT = 16.0  # Far above honest values. It keeps the recursions of the residual and the overlap bounded.
 
 
@@ -56,6 +60,15 @@ def _hash_vector(vector: FloatArray) -> bytes:
     return hashlib.sha256((vector + 0.0).astype("<f4", copy=False).data).digest()
 
 
+def _add_on_grid(backend: Backend, weight: FloatArray, change: Tensor) -> FloatArray:
+    """Return `weight + change` rounded to multiples of a power of two, which compress well. Overwrites `change`."""
+    spacing = clear_mantissa(compute_norms(backend, change) * np.float32(GRID_SPACING / math.sqrt(weight.size))).item()
+    change += backend.upload_array(weight)
+    change += spacing * ROUNDING_OFFSET
+    change -= spacing * ROUNDING_OFFSET
+    return backend.download_array(change)
+
+
 class SketchLearner:
     def __init__(
         self,
@@ -75,7 +88,7 @@ class SketchLearner:
         self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
         self._quantizer_gain = math.prod(
             estimate_quantizer_gain(self.core_layout.slice_length, byte_limit)
-            for byte_limit in (layout.sketch_slice_bytes, layout.delta_slice_bytes)
+            for byte_limit in (layout.delta_slice_bytes, layout.sketch_slice_bytes)[: 1 if layout.is_direct else 2]
         )
         self._subspace_lock = threading.Lock()
         # A device that needs recomputation has no memory for two copies of the model.
@@ -110,7 +123,7 @@ class SketchLearner:
             sketches = {epoch: slices for epoch, slices in residual.sketches.items() if epoch > base.epoch}
             transfers = self._get_next_subspace(base).transfers if sketches else {}
         total = total.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
-        byte_limit = self.layout.sketch_slice_bytes
+        byte_limit = self.layout.delta_slice_bytes if self.layout.is_direct else self.layout.sketch_slice_bytes
         slices = tuple(encode_slice(values, byte_limit) for values in self.core_layout.split_vector(total))
         sketches[task.epoch] = slices
         error = total - self._decode_vector(slices)
@@ -132,27 +145,28 @@ class SketchLearner:
         group_count, backend = self.layout.group_count, self.backend
         if epoch != parent.epoch + 1 or len(slices) != group_count:
             raise ValueError(f"{epoch=} with {len(slices)} slices does not follow {parent.epoch=} with {group_count=}")
-        # An average of fewer groups is noisier, so it takes a shorter step.
-        shares = [min(max(item.weight, 0), group_count) / group_count if item else 0.0 for item in slices]
-        delta = self._decode_vector([item.payload if item else b"" for item in slices]).reshape(-1, group_count)
+        delta, shares = self._decode_delta(slices)
+        delta = delta.reshape(-1, len(shares))
         step = delta * (self.training.get_outer_learning_rate(epoch, self.layout.pipeline_depth) / self._quantizer_gain)
         step -= parent.overlap.reshape(delta.shape) * OVERLAP_CORRECTION
+        # An average of fewer groups is noisier, so it takes a shorter step.
         step *= (np.sqrt(shares) * delta.any(0)).astype(np.float32)
         step = step.ravel().clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
 
         weights, bases = dict(parent.weights), self._get_bases(parent, epoch)
         for name, cores in self.core_layout.cores.items() if step.any() else ():
-            weight = backend.upload_array(weights[name])
+            change = backend.create_zeros(weights[name].shape)
             keys = {key for core in cores for key in (core.output_basis, core.input_basis)}
             matrices = {key: bases[key].upload_matrix(backend) for key in keys}
             for core in cores:
                 coefficients = backend.upload_array(core.select_coefficients(step))
-                add_core(backend, weight, core, coefficients, matrices, PRECISE_BITS)
-            weights[name] = backend.download_array(weight)
+                add_core(backend, change, core, coefficients, matrices, PRECISE_BITS)
+            weights[name] = _add_on_grid(backend, weights[name], change)
 
         subspace, overlap = self._get_next_subspace(parent), parent.overlap
         if self.layout.pipeline_depth == 2:
-            overlap = transfer_coefficients(backend, self.core_layout, subspace.transfers, step) + np.float32(0)
+            overlap = transfer_coefficients(backend, self.core_layout, subspace.transfers, step)
+            overlap = quantize_axis(overlap, 0, OVERLAP_BITS)
         return SketchCheckpoint(epoch, weights, subspace.bases, overlap)
 
     def serialize_checkpoint(self, checkpoint: SketchCheckpoint) -> Iterator[bytes | memoryview]:
@@ -210,13 +224,23 @@ class SketchLearner:
     def _carry_residual(self, base: SketchCheckpoint, task: Task, residual: SketchResidual) -> FloatArray:
         """Return the quantization error plus the slices that the base's block omitted, in the task's subspace."""
         error = residual.error
-        if base.epoch in residual.sketches and not all(task.merged_slices):
-            outcomes = zip(residual.sketches[base.epoch], task.merged_slices, strict=True)
+        merged_slices = task.merged_slices[task.group : task.group + 1] if self.layout.is_direct else task.merged_slices
+        if base.epoch in residual.sketches and not all(merged_slices):
+            outcomes = zip(residual.sketches[base.epoch], merged_slices, strict=True)
             lost = self._decode_vector([b"" if is_merged else payload for payload, is_merged in outcomes])
             if residual.transfers:
                 lost = transfer_coefficients(self.backend, self.core_layout, residual.transfers, lost)
             error = error + lost
         return transfer_coefficients(self.backend, self.core_layout, self._get_next_subspace(base).transfers, error)
+
+    def _decode_delta(self, slices: Sequence[WeightedSlice | None]) -> tuple[FloatArray, list[float]]:
+        """Return the average of the sketches, and the share of the groups that each of its slices includes."""
+        group_count = self.layout.group_count
+        if self.layout.is_direct:
+            sketches = [self._decode_slice(item.payload) for item in slices if item] or [self._decode_slice(b"")]
+            return compute_robust_average(sketches, [1] * len(sketches)), [len(sketches) / group_count]
+        shares = [min(max(item.weight, 0), group_count) / group_count if item else 0.0 for item in slices]
+        return self._decode_vector([item.payload if item else b"" for item in slices]), shares
 
     def _decode_slice(self, payload: bytes) -> QuantizedSlice:
         try:
