@@ -10,11 +10,12 @@ from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
     [
         ({"payload_bytes": None}, {}),
         ({"pipeline_depth": 1}, {}),
-        ({"group_count": 4, "max_fan_in": 2, "max_hostile_fraction": 0.05}, {}),
+        ({"group_count": 4, "max_direct_group_count": 0, "max_fan_in": 2, "max_hostile_fraction": 0.05}, {}),
+        ({"max_direct_group_count": 0, "payload_bytes": None}, {}),
         ({}, {"outbound_only_fraction": 0.25}),
         ({}, {"node_count": 4, "outbound_only_fraction": 0.75, "epoch_count": 30}),
     ],
-    ids=["largest payload", "no pipelining", "two rounds", "outbound only", "one permanent leader"],
+    ids=["largest payload", "no pipelining", "two rounds", "one round", "outbound only", "one permanent leader"],
 )
 def test_fault_free_mesh_merges_and_credits_all_work_within_the_cap(mesh_settings, settings):
     report = create_report(run_simulation(create_small_config(mesh_settings, **settings)))

@@ -1,7 +1,7 @@
 """The records that make up the chain. All are encoded as MessagePack arrays, and decoding checks every bound."""
 
 from enum import IntEnum
-from typing import Annotated, TypeAlias
+from typing import Annotated, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
@@ -166,6 +166,14 @@ class LedgerEntry(Record, frozen=True):
 
     block: Block
     certificate: Certificate
+    body: Body
+    manifest: Manifest
+
+
+class BlockContent(NamedTuple):
+    """What determines the state after a block, whether it is finalized or only proposed."""
+
+    block: Block
     body: Body
     manifest: Manifest
 

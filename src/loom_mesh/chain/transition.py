@@ -10,7 +10,7 @@ from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.operations import RECENT_EPOCH_COUNT, StateEditor
-from loom_mesh.chain.records import Block, Body, Kind, LedgerEntry, Manifest, Operation, Topic, hash_block
+from loom_mesh.chain.records import Block, BlockContent, Body, Kind, LedgerEntry, Manifest, Operation, Topic, hash_block
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Account, AuditState, ChainState, Era, MergedEpoch
 from loom_mesh.chain.thresholds import compute_quorum
@@ -47,6 +47,7 @@ class ChainRules:
 
     def __init__(self, genesis: Genesis, scheme: SignatureScheme = BLS) -> None:
         self.genesis, self.scheme = genesis, scheme
+        self._latest_transition: tuple[ChainState, BlockContent, ChainState] | None = None
 
     def create_verifier(self, state: ChainState) -> Verifier:
         return Verifier(self.genesis.run_id, self.scheme, state.accounts)
@@ -112,9 +113,19 @@ class ChainRules:
 
     def apply_entry(self, parent: ChainState, entry: LedgerEntry) -> ChainState:
         """Return the state after a verified entry."""
-        block, mesh = entry.block, self.genesis.config.mesh
-        state = self._apply_operations(parent, entry.body)
-        commitments = tuple(item.commitment if item else None for item in entry.manifest)
+        return self.apply_block(parent, BlockContent(entry.block, entry.body, entry.manifest))
+
+    def apply_block(self, parent: ChainState, content: BlockContent) -> ChainState:
+        """The latest result is cached, because a node applies a block when it votes and again when it finalizes."""
+        cached = self._latest_transition
+        if cached is None or cached[0] is not parent or cached[1] != content:
+            cached = self._latest_transition = parent, content, self._compute_state(parent, content)
+        return cached[2]
+
+    def _compute_state(self, parent: ChainState, content: BlockContent) -> ChainState:
+        block, mesh = content.block, self.genesis.config.mesh
+        state = self._apply_operations(parent, content.body)
+        commitments = tuple(item.commitment if item else None for item in content.manifest)
         merged = MergedEpoch(parent.assignments[0], commitments, (b"",) * len(commitments))
         state = replace(
             state,
@@ -124,7 +135,7 @@ class ChainRules:
             assignments=parent.assignments[1:],
             failed_leaders=list_failed_leaders(parent, block.view),
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
-            merged_contributors=tuple(item.contributors if item else b"" for item in entry.manifest),
+            merged_contributors=tuple(item.contributors if item else b"" for item in content.manifest),
             incomplete_streak=0 if all(commitments) else parent.incomplete_streak + 1,
         )
         state = replace(state, audits=advance_audits(state, mesh))

@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable
 from loom_mesh.chain.planner import Plan
 from loom_mesh.network.interface import Clock, Timer
 
+EPOCHS_PER_LATENCY = 2
 SAMPLE_COUNT = 7
 MIN_SAMPLE_COUNT = 3
 MIN_LATENCY_SECONDS = 0.5
@@ -24,7 +25,7 @@ def compute_deadline_factor(incomplete_streak: int) -> float:
 
 
 class LatencyEstimator:
-    """Estimates the time from the start of an epoch's task to its finalization."""
+    """Estimates the duration of two epochs. At pipeline depth 2, that is the time from a base to its result."""
 
     def __init__(self, plan: Plan) -> None:
         self._hop_count = HOPS_PER_LATENCY + HOPS_PER_DOUBLING * max(0, math.log2(plan.node_count / 64))
@@ -35,6 +36,10 @@ class LatencyEstimator:
             self._min_seconds, 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
         )
         self._planned_seconds, self._max_seconds = self.latency_seconds, math.inf
+
+    @property
+    def epoch_seconds(self) -> float:
+        return self.latency_seconds / EPOCHS_PER_LATENCY
 
     @property
     def hop_seconds(self) -> float:

@@ -10,14 +10,14 @@ from collections.abc import Callable, Sequence
 
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
-from loom_mesh.chain.records import Block, Body, Certificate, Equivocation, Kind, LedgerEntry, Topic
+from loom_mesh.chain.records import Block, BlockContent, Body, Certificate, Equivocation, Kind, LedgerEntry, Topic
 from loom_mesh.consensus.hotstuff import Consensus, VoteLog
 from loom_mesh.consensus.operation_pool import OperationPool
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.gossip.parts import StageResult, merge_parts
-from loom_mesh.gossip.timing import Timers
+from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
 from loom_mesh.learning.interface import Update
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
@@ -185,7 +185,15 @@ class NodeCore:
         is_synced = self._votes.may_sign(log.epoch) and self._try_write(lambda: self._votes.write_log(log))
         if is_synced and is_new_lock:
             self._recency.record_commit_vote(Topic(Kind.COMMIT, log.epoch, log.lock_view))
+        if is_synced:
+            self._timers.schedule("proposed", 0, self._train_on_proposed_block)  # The vote leaves first.
         return is_synced
+
+    def _train_on_proposed_block(self) -> None:
+        if self._assembler and (assembled := self._assembler.assembled):
+            content = BlockContent(assembled.block, assembled.body, assembled.manifest)
+            state = self.context.rules.apply_block(self.tip.state, content)
+            self._trainer.add_proposed_tip(Tip(state, assembled.checkpoint))
 
     def report_equivocation(self, evidence: Equivocation) -> None:
         self._submitter.add_equivocation(evidence)
@@ -299,7 +307,11 @@ class NodeCore:
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
         session = self._sessions.get(state.epoch)
         if session and is_live and is_latest and not state.incomplete_streak:
-            self.context.timing.record_latency(self.context.clock.time() - session.start_time)
+            self.context.timing.record_latency(
+                (self.context.clock.time() - session.start_time)
+                * EPOCHS_PER_LATENCY
+                / self.context.config.pipeline_depth
+            )
         tip = Tip(state, assembled.checkpoint)
         interval = self.context.config.snapshot_interval_epochs
         if self.archive.is_snapshot_due(state) and self.ledger.state.epoch - state.epoch < 2 * interval:

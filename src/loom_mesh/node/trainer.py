@@ -1,8 +1,13 @@
-"""Runs this node's tasks in order, and recomputes its group's residual after it has missed some."""
+"""Runs this node's tasks in order, and recomputes its group's residual after it has missed some.
+
+A task may start on a proposed block, so that training overlaps the votes on that block. Its result is neither used nor
+signed until that block is final, and it is discarded if another block is finalized.
+"""
 
 import itertools
 import threading
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from loom_mesh.chain.checkpoints import Tip, create_task
@@ -17,6 +22,17 @@ class _Step(NamedTuple):
     era_start_epoch: int
     epoch: int
     group: int
+
+
+@dataclass
+class _Computation:
+    """A task that has been submitted. `update` is None while it runs."""
+
+    step: _Step
+    proposed_hash: bytes | None  # Of its base, until that is finalized.
+    is_replay: bool
+    cancellation: threading.Event = field(default_factory=threading.Event)
+    update: Update | None = None
 
 
 class Trainer:
@@ -35,62 +51,89 @@ class Trainer:
         self._history: tuple[int, Iterator[Tip]] | None = None  # Yields old tips from the given epoch on.
         self._finished = _Step(0, 0, 0)
         self._residual: Residual | None = None
-        self._running: _Step | None = None
-        self._cancellation = threading.Event()
+        self._current: _Computation | None = None
+        self._proposed_tip: Tip | None = None
         self._task_seconds = 0.0
         self._is_stopped = False
 
     def stop(self) -> None:
         self._is_stopped = True
-        self._cancellation.set()
+        if self._current:
+            self._current.cancellation.set()
 
     def is_training(self, epoch: int) -> bool:
-        return self._running is not None and self._context.state.epoch < self._running.epoch <= epoch
+        return self._current is not None and self._context.state.epoch < self._current.step.epoch <= epoch
 
     def add_tip(self, tip: Tip) -> None:
         first_epoch = tip.state.epoch + 1 - self._context.config.pipeline_depth
         self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= first_epoch}
         self._tips[tip.state.epoch] = tip
-        if self._running and self._running.era_start_epoch < tip.state.assignments[0].era.start_epoch:
-            self._cancellation.set()
+        self._proposed_tip = None
+        self._cancel_conflicting_task(tip)
+        if current := self._current:
+            current.proposed_hash = None
+            if current.step.era_start_epoch < tip.state.assignments[0].era.start_epoch:
+                current.cancellation.set()
+
+    def add_proposed_tip(self, tip: Tip) -> None:
+        """`tip` follows the finalized tip, and this node has verified its block."""
+        self._proposed_tip = tip
+        self._cancel_conflicting_task(tip)
+        self.start_next_task()
 
     def start_next_task(self) -> None:
         context = self._context
-        if self._is_stopped or self._running or (step := self._select_step()) is None:
+        self._collect_result()
+        if self._is_stopped or self._current or (step := self._select_step()) is None:
             return
         base_epoch = max(0, step.epoch - context.config.pipeline_depth)
         is_replay = step.epoch <= context.state.epoch
-        if not self._is_base_current(context.state.epoch if is_replay else base_epoch):
+        if not self._is_base_current(context.state.epoch if is_replay else min(base_epoch, context.state.epoch)):
             return
-        if step.era_start_epoch != self._finished.era_start_epoch:
-            self._finished, self._residual = _Step(step.era_start_epoch, step.epoch - 1, step.group), None
         if not is_replay:
             context.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
-        self._running = step
-        self._cancellation.clear()
-        tip, residual, start_time = self._tips.get(base_epoch), self._residual, context.clock.time()
+        tip = self._proposed_tip if base_epoch > context.state.epoch else self._tips.get(base_epoch)
+        residual = self._residual if step.epoch > step.era_start_epoch else None
+        computation = self._current = _Computation(
+            step, tip.state.block_hash if tip and tip is self._proposed_tip else None, is_replay
+        )
+        start_time = context.clock.time()
         if tip:
             self._history = None
 
         def run_job() -> Update | None:
             try:
                 base = tip or self._read_old_tip(base_epoch)
-                task = create_task(base.state, step.epoch, step.group, self._cancellation.is_set)
+                task = create_task(base.state, step.epoch, step.group, computation.cancellation.is_set)
                 return self._environment.learner.compute_update(base.checkpoint, task, residual)
             except (TaskCancelledError, ChainError):
                 self._history = None
                 return None
 
         def handle_result(update: Update | None) -> None:
-            self._running = None
+            computation.update = update
             if update:
                 self._task_seconds = context.clock.time() - start_time
-                self._finished, self._residual = step, update.residual
-                self._report_update(step, update, is_replay)
-            if update or self._cancellation.is_set():
+            else:
+                self._current = None
+            if update or computation.cancellation.is_set():
                 self.start_next_task()
 
         self._environment.jobs.submit_job(JobQueue.TRAINING, run_job, handle_result)
+
+    def _cancel_conflicting_task(self, tip: Tip) -> None:
+        if self._current and self._current.proposed_hash not in (None, tip.state.block_hash):
+            self._current.cancellation.set()
+
+    def _collect_result(self) -> None:
+        current = self._current
+        if current is None or current.update is None:
+            return
+        if current.cancellation.is_set():
+            self._current = None
+        elif current.proposed_hash is None:
+            self._current, self._finished, self._residual = None, current.step, current.update.residual
+            self._report_update(current.step, current.update, current.is_replay)
 
     def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
         context, seconds = self._context, self._task_seconds
@@ -105,9 +148,12 @@ class Trainer:
     def _select_step(self) -> _Step | None:
         """Return the next task towards the first open epoch that this node can still contribute to."""
         context, config = self._context, self._context.config
-        spare_seconds = context.timing.latency_seconds / config.pipeline_depth - self._task_seconds
-        last_era = context.state.assignments[-1].era
-        for assignment in context.state.assignments:
+        spare_seconds = context.timing.epoch_seconds - self._task_seconds
+        assignments = context.state.assignments + (
+            self._proposed_tip.state.assignments[-1:] if self._proposed_tip else ()
+        )
+        last_era = assignments[-1].era
+        for assignment in assignments:
             era, group = assignment.era, assignment.era.find_group(context.node_id)
             if group is None or not self._finished.epoch < assignment.epoch <= (config.final_epoch or assignment.epoch):
                 continue

@@ -126,7 +126,7 @@ class Poller:
         context, ledger, now = self._context, self._ledger, self._context.clock.time()
         latency, state = context.timing.latency_seconds, context.state
         self._timers.schedule("tick", TICK_INTERVAL * latency, self._handle_tick)
-        epoch_seconds = latency / (context.config.pipeline_depth if state.epoch else 1)
+        epoch_seconds = context.timing.epoch_seconds if state.epoch else latency
         is_overdue = now - self.finalization_time > OVERDUE_EPOCH_COUNT * epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
             # Polls would compete with the download for the small quota that peers grant unregistered nodes.

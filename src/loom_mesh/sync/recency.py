@@ -12,7 +12,7 @@ from typing import NamedTuple
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Topic
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import compute_deadline_factor
+from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, compute_deadline_factor
 
 MAX_BASE_LAG_EPOCHS = 2
 MIN_EPOCH_SHARE = 0.5
@@ -40,9 +40,7 @@ class Recency:
         context = self._context
         # An estimate that is too short must not stop training permanently.
         growth = compute_deadline_factor(context.state.incomplete_streak)
-        epoch_seconds = (
-            growth * min(self._latencies, default=context.timing.latency_seconds) / context.config.pipeline_depth
-        )
+        epoch_seconds = growth * min(self._latencies, default=context.timing.latency_seconds) / EPOCHS_PER_LATENCY
         return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * epoch_seconds
 
     def is_base_current(self, base_epoch: int) -> bool:

@@ -103,7 +103,7 @@ def create_report(mesh: Mesh) -> Report:
         mean_epoch_seconds=statistics.fmean(steady_durations),
         roofline_epoch_seconds=plan.roofline_epoch_seconds,
         uplink_busy_seconds=records.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
-        merged_fraction=merged_count / max(1, len(chain)) / plan.group_count * math.prod(plan.fan_ins),
+        merged_fraction=merged_count / max(1, len(chain)) / plan.group_count / math.prod(plan.fan_ins),
         credited_fraction=compute_credited_fraction(mesh),
         catch_up_seconds=catch_up_seconds,
         lagging_seconds=lagging_seconds,

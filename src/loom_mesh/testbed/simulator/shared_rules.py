@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Certificate, LedgerEntry
+from loom_mesh.chain.records import BlockContent, Certificate
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -38,9 +38,9 @@ class SharedRules(ChainRules):
             self._verifiers[state.block_hash] = SharedVerifier(self.genesis.run_id, self.scheme, state.accounts)
         return self._verifiers[state.block_hash]
 
-    def apply_entry(self, parent: ChainState, entry: LedgerEntry) -> ChainState:
-        key = (parent.block_hash, entry.block, entry.body, entry.manifest)
+    def apply_block(self, parent: ChainState, content: BlockContent) -> ChainState:
+        key = (parent.block_hash, content)
         if key not in self._successors:
-            self._successors[key] = state = super().apply_entry(parent, entry)
+            self._successors[key] = state = super().apply_block(parent, content)
             self.states[state.block_hash] = state
         return self._successors[key]
