@@ -85,6 +85,16 @@ def replace_last(history, observation_type, **changes):
     return replace_observation(history, history.select_all(observation_type)[-1], **changes)
 
 
+def append_interrupted_resync(history, stored_epoch, counters):
+    now = history.observations[-1].time
+    resync = [
+        NodeStarted(now, "joiner", 0, 1, False, "old", Counters(0, 0)),
+        NodeLoaded(now, "joiner", stored_epoch),
+        NodeStopped(now, "joiner", "killed", counters),
+    ]
+    return History([*history.observations, *resync])
+
+
 def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     report = build_report(history)
     assert list_failures(report) == []
@@ -147,13 +157,14 @@ def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expect
 def test_interrupted_resync_gets_one_cap_per_missing_epoch(
     history, stored_epoch, allowed_epoch_count, excess_bytes, expected
 ):
-    now, cap_bytes = history.observations[-1].time, history.genesis.plan.traffic_cap_bytes
-    resync = [
-        NodeStarted(now, "joiner", 0, 1, False, "old", Counters(0, 0)),
-        NodeLoaded(now, "joiner", stored_epoch),
-        NodeStopped(now, "joiner", "killed", Counters(0, allowed_epoch_count * cap_bytes + excess_bytes)),
-    ]
-    assert list_broken_promises(History([*history.observations, *resync])) == expected
+    counters = Counters(0, allowed_epoch_count * history.genesis.plan.traffic_cap_bytes + excess_bytes)
+    assert list_broken_promises(append_interrupted_resync(history, stored_epoch, counters)) == expected
+
+
+@pytest.mark.parametrize(("excess_bytes", "expected"), [(-1, []), (0, ["P5"])])
+def test_resync_does_not_raise_the_allowance_for_sent_bytes(history, excess_bytes, expected):
+    counters = Counters(history.genesis.plan.traffic_cap_bytes + excess_bytes, 0)
+    assert list_broken_promises(append_interrupted_resync(history, 0, counters)) == expected
 
 
 def test_record_of_progress_during_a_partition_breaks_p6(history):

@@ -216,6 +216,7 @@ def _summarize_rejoins(history: History) -> Report:
 
 def _summarize_faults(history: History, chain: RecordedChain) -> list[Report]:
     summaries, times = [], list(chain.finalization_times.values())
+    intervals = list(itertools.pairwise(times))
     for index, fault in enumerate(history.scenario.faults):
         changes = [change for change in history.select_all(FaultChanged) if change.fault_index == index]
         if changes:
@@ -226,6 +227,12 @@ def _summarize_faults(history: History, chain: RecordedChain) -> list[Report]:
                 "start_seconds": start_time,
                 "end_seconds": end_time,
                 "epochs_finalized_during": sum(start_time < time <= end_time for time in times),
+                "median_epoch_seconds_before": _compute_median(
+                    [end - start for start, end in intervals if end <= start_time]
+                ),
+                "median_epoch_seconds_during": _compute_median(
+                    [end - start for start, end in intervals if start_time < end <= end_time]
+                ),
                 "next_epoch_seconds": next((round(time - start_time, 3) for time in times if time > start_time), None),
                 "recovery_seconds": next((round(time - end_time, 3) for time in times if time > end_time), None),
             }

@@ -21,6 +21,7 @@ class TrafficWindow(Struct, frozen=True):
     flood_bytes: int
     payload_bytes: int
     allowance_count: int  # One cap per epoch covered or, if that is more, per nominal epoch duration begun.
+    upload_allowance_count: int  # The same for the epochs that passed in the mesh. A resync justifies no uploads.
 
     @property
     def total_bytes(self) -> int:
@@ -29,13 +30,15 @@ class TrafficWindow(Struct, frozen=True):
     @property
     def charged_bytes(self) -> float:
         """The figure that P5 compares with the cap."""
-        return (self.total_bytes - self.flood_bytes) / self.allowance_count
+        total_per_epoch = (self.total_bytes - self.flood_bytes) / self.allowance_count
+        return max(total_per_epoch, self.sent_bytes / self.upload_allowance_count)
 
 
 @dataclass
 class _OpenWindow:
     time: float
     counters: Counters
+    mesh_epoch: int
     first_epoch: int = 0
     last_epoch: int = 0
     payload_bytes: int = 0
@@ -51,6 +54,7 @@ def list_traffic_windows(history: History) -> list[TrafficWindow]:
         # A node downloads ahead of what it applies, so one that stops in mid-resync covers its whole gap.
         epoch = max(start.last_epoch + 1, mesh_epoch) if isinstance(end, NodeStopped) else start.last_epoch
         epoch_count, seconds = max(1, epoch - start.first_epoch), end.time - start.time
+        renewal_count = math.ceil(seconds / history.genesis.plan.nominal_epoch_seconds)
         window = TrafficWindow(
             node=end.node,
             epoch=epoch,
@@ -61,14 +65,15 @@ def list_traffic_windows(history: History) -> list[TrafficWindow]:
             received_bytes=counters.received_bytes - start.counters.received_bytes,
             flood_bytes=counters.flood_bytes - start.counters.flood_bytes,
             payload_bytes=end.payload_bytes - start.payload_bytes if isinstance(end, Finalized) else 0,
-            allowance_count=max(epoch_count, math.ceil(seconds / history.genesis.plan.nominal_epoch_seconds)),
+            allowance_count=max(epoch_count, renewal_count),
+            upload_allowance_count=max(mesh_epoch - start.mesh_epoch + 1, renewal_count),
         )
         windows.append(window)
 
     for event in history.observations:
         match event:
             case NodeStarted(is_hostile=False):
-                open_windows[event.node] = _OpenWindow(event.time, event.counters)
+                open_windows[event.node] = _OpenWindow(event.time, event.counters, mesh_epoch)
             case NodeLoaded() if event.node in open_windows:
                 open_windows[event.node].first_epoch = open_windows[event.node].last_epoch = event.epoch
             case Finalized() if event.node in open_windows:
@@ -77,7 +82,7 @@ def list_traffic_windows(history: History) -> list[TrafficWindow]:
                 if event.is_live:
                     close_window(event, event.counters)
                     open_windows[event.node] = _OpenWindow(
-                        event.time, event.counters, event.epoch, event.epoch, event.payload_bytes
+                        event.time, event.counters, mesh_epoch, event.epoch, event.epoch, event.payload_bytes
                     )
             case NodeStopped() if event.node in open_windows and event.counters:
                 close_window(event, event.counters)
