@@ -2,8 +2,11 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import cast
 
+from loom_mesh.api.history import ValidatingLearner
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, TaskCancelledError, Update, WeightedSlice
 from loom_mesh.testbed.simulator.config import SimulationConfig
 
@@ -78,6 +81,11 @@ class SharedLearner:
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> SharedCheckpoint:
         return self._checkpoints[b"".join(chunks)]
+
+    def compute_validation_loss(self, checkpoint: SharedCheckpoint) -> float:
+        """Requires `real_learner`."""
+        learner = cast(ValidatingLearner, self._learner)
+        return learner.compute_validation_loss(checkpoint.value.weights, VALIDATION_SEQUENCE_COUNT)
 
     def _share_checkpoint(self, epoch: int, value: Checkpoint) -> SharedCheckpoint:
         checkpoint = SharedCheckpoint(epoch, value, b"".join(self._learner.serialize_checkpoint(value)))
