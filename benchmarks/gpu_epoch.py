@@ -35,6 +35,7 @@ def measure_phase(name):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--device", default="cuda", choices=DEVICES)
+    parser.add_argument("--thread-count", type=int, default=1)
     parser.add_argument("--model", default="1.3b", choices=MODEL_PRESETS)
     parser.add_argument("--sequence-length", type=int)
     parser.add_argument("--sequences-per-step", type=int, default=4)
@@ -49,7 +50,7 @@ def main():
         local_step_count=arguments.local_step_count, sequences_per_step=arguments.sequences_per_step
     )
     config = RunConfig(model=model, training=training, mesh=MeshConfig(group_count=4))
-    plan, backend = create_plan(config, 256), select_backend(arguments.device)
+    plan, backend = create_plan(config, 256), select_backend(arguments.device, arguments.thread_count)
     if arguments.gpu_memory_gb:
         import torch
 

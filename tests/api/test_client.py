@@ -9,7 +9,9 @@ from loom_mesh.chain.transition import ChainError
 
 def test_client_returns_verified_weights_and_credits(stored_chain, start_api):
     client = MeshClient(start_api(stored_chain), stored_chain.run_id)
-    np.testing.assert_equal(client.fetch_weights(3), stored_chain.learner.get_weights(stored_chain.tips[3].checkpoint))
+    np.testing.assert_equal(
+        client.fetch_weights(3), dict(stored_chain.learner.get_weights(stored_chain.tips[3].checkpoint))
+    )
     stored_chain.append_epoch()
     assert client.fetch_checkpoint().hash == stored_chain.tips[7].state.block_hash.hex()
     assert [node.name for node in client.fetch_credits().nodes] == ["ada", "bob", "cyd", "dee"]

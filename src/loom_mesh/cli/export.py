@@ -29,7 +29,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         else:
             learner = create_learner(genesis, arguments.training_data, arguments.device)
             tip = load_verified_tip(source, learner, epoch, create_progress_bar)
-            weights, checkpoint_hash = learner.get_weights(tip.checkpoint), tip.state.block_hash.hex()
+            weights, checkpoint_hash = dict(learner.get_weights(tip.checkpoint)), tip.state.block_hash.hex()
     config = genesis.config
     export_model(weights, config.model, config.data, arguments.output_directory, arguments.training_data)
     with (arguments.output_directory / WEIGHTS_FILE_NAME).open("rb") as file:

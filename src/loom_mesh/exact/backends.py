@@ -36,7 +36,7 @@ def _find_cuda_error() -> str | None:
     return None if count_cuda_devices() else "no NVIDIA driver or GPU was found"
 
 
-def select_backend(device: str = "auto") -> Backend:
+def select_backend(device: str = "auto", cpu_thread_count: int = 1) -> Backend:
     """Return the backend for `device`. "auto" selects "cuda" where it is usable and "cpu" otherwise."""
     if device not in DEVICES:
         raise DeviceError(f"{device=} must be one of {', '.join(DEVICES)}")
@@ -44,6 +44,10 @@ def select_backend(device: str = "auto") -> Backend:
         device = "cpu" if _find_cuda_error() else "cuda"
     elif device == "cuda" and (reason := _find_cuda_error()):
         raise DeviceError(f"{device=} is unavailable: {reason}")
+    if device == "cpu" and cpu_thread_count > 1:
+        from loom_mesh.exact.threaded_backend import ThreadedBackend
+
+        return ThreadedBackend(cpu_thread_count)
     module_name, class_name = _BACKEND_CLASSES[device]
     backend: Backend = getattr(importlib.import_module(module_name), class_name)()
     return backend

@@ -6,7 +6,7 @@ settings, so decoding compares it with the expected bytes and parses nothing tha
 
 import json
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -17,6 +17,7 @@ from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.basis import Basis, Subspace
 from loom_mesh.learning.core_layout import CoreLayout
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.packed_arrays import PackedArrays
 
 FORMAT_VERSION = "1"
 _NUMPY_TYPES = {"I64": "<i8", "F32": "<f4", "I8": "i1"}
@@ -31,11 +32,35 @@ class SketchCheckpoint:
     """No array may be modified or contain a negative zero."""
 
     epoch: int
-    weights: dict[str, FloatArray]
+    weights: Mapping[str, FloatArray]  # `PackedArrays`: read one tensor at a time.
     bases: dict[str, Basis]  # Those of epoch `epoch + pipeline_depth - 1`.
     overlap: FloatArray  # This epoch's step in the coordinates of `bases`; zero at a pipeline depth of 1.
     # The subspace of epoch `epoch + pipeline_depth`, once derived from the other fields. It is not encoded.
     subspace_cache: list[Subspace] = field(default_factory=list)
+
+
+class _ChunkReader:
+    def __init__(self, chunks: Iterable[bytes], expected_byte_count: int) -> None:
+        self._chunks, self._expected_byte_count = filter(len, chunks), expected_byte_count
+        self._remainder, self._byte_count = memoryview(b""), 0
+
+    def read_array(self, dtype: str, shape: tuple[int, ...]) -> NDArray[Any]:
+        array = np.empty(shape, dtype)
+        target = array.data.cast("B")
+        while target:
+            chunk = self._remainder or next(self._chunks, b"")
+            source = memoryview(chunk)
+            if not (size := min(len(source), len(target))):
+                raise CheckpointFormatError(
+                    f"checkpoint has {self._byte_count} bytes; expected {self._expected_byte_count}"
+                )
+            target[:size] = source[:size]
+            target, self._remainder, self._byte_count = target[size:], source[size:], self._byte_count + size
+        return array
+
+    def verify_end(self) -> None:
+        if self._remainder or next(self._chunks, b""):
+            raise CheckpointFormatError(f"checkpoint is longer than the expected {self._expected_byte_count} bytes")
 
 
 class CheckpointCodec:
@@ -63,37 +88,31 @@ class CheckpointCodec:
             "state/epoch": [checkpoint.epoch],
             "state/overlap": checkpoint.overlap,
             "state/basis_steps": [checkpoint.bases[key].step for key in self._basis_keys],
-            **checkpoint.weights,
             **{f"state/{key}": basis.levels for key, basis in checkpoint.bases.items()},
         }
         yield self._header
         for name, (dtype, _) in self._tensors.items():
-            yield np.ascontiguousarray(arrays[name], _NUMPY_TYPES[dtype]).data.cast("B").toreadonly()
+            array = arrays[name] if name in arrays else checkpoint.weights[name]
+            yield np.ascontiguousarray(array, _NUMPY_TYPES[dtype]).data.cast("B").toreadonly()
 
     def decode_checkpoint(self, chunks: Iterable[bytes]) -> SketchCheckpoint:
-        buffer, offset = np.empty(self.byte_count, np.uint8), 0
-        for chunk in chunks:
-            if offset + len(chunk) > self.byte_count:
-                raise CheckpointFormatError(f"checkpoint is longer than the expected {self.byte_count} bytes")
-            buffer[offset : offset + len(chunk)] = np.frombuffer(chunk, np.uint8)
-            offset += len(chunk)
-        if offset < self.byte_count:
-            raise CheckpointFormatError(f"checkpoint has {offset} bytes; expected {self.byte_count}")
-        offset = len(self._header)
-        if buffer[:offset].tobytes() != self._header:
+        reader = _ChunkReader(chunks, self.byte_count)
+        if reader.read_array("u1", (len(self._header),)).tobytes() != self._header:
             raise CheckpointFormatError(
                 f"checkpoint header does not match version {FORMAT_VERSION} and the run's shapes"
             )
         arrays: dict[str, NDArray[Any]] = {}
+        weights = PackedArrays({})
         for name, (dtype, shape) in self._tensors.items():
-            arrays[name] = np.frombuffer(buffer, _NUMPY_TYPES[dtype], math.prod(shape), offset).reshape(shape)
-            offset += arrays[name].nbytes
-            if not np.isfinite(arrays[name]).all():
+            array = reader.read_array(_NUMPY_TYPES[dtype], shape)
+            if not np.isfinite(array).all():
                 raise CheckpointFormatError(f"checkpoint tensor {name!r} has values that are not finite")
+            (weights if name in self._weight_names else arrays)[name] = array
+        reader.verify_end()
         steps = zip(self._basis_keys, arrays["state/basis_steps"].tolist(), strict=True)
         return SketchCheckpoint(
             arrays["state/epoch"].item(),
-            {name: arrays[name] for name in self._weight_names},
+            weights,
             {key: Basis(arrays[f"state/{key}"], step) for key, step in steps},
             arrays["state/overlap"],
         )

@@ -10,11 +10,13 @@ import math
 
 import numpy as np
 
+from loom_mesh.exact.formulas import ROUNDING_OFFSET, clear_mantissa
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.exact.rotary import build_rotary_tables
 from loom_mesh.learning.core_layout import get_weight_role
 from loom_mesh.learning.model import INITIAL_WEIGHT_BOUND, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.packed_arrays import MIN_PACKED_SIZE
 from loom_mesh.learning.training_config import TrainingConfig
 
 POSITION_LOGIT = 21.0  # Attention logit at a head's preferred offset.
@@ -24,6 +26,7 @@ COPY_GAIN = 1.6  # Gain of all induction heads together, from a token's channels
 CONSTANT_VALUE = 1.5  # Of the last eighth of the embedding channels, which replace the bias that the model lacks.
 MAX_OFFSET = 4
 MIN_HEAD_WIDTH = 8
+LEVELS_PER_DEVIATION = 64  # Large matrices start on a grid, so that `PackedArrays` can pack them.
 
 
 def _add_offset_attention(query: FloatArray, key: FloatArray, offset: int) -> None:
@@ -75,4 +78,9 @@ def create_initial_weights(model: ModelConfig, training: TrainingConfig) -> dict
             weight *= get_weight_role(model, name).initial_deviation * math.sqrt(3) / INITIAL_WEIGHT_BOUND
     if training.initial_attention_patterns and model.head_width >= MIN_HEAD_WIDTH and model.head_count > 1:
         _add_attention_patterns(model, weights)
+    for name, weight in weights.items():
+        if weight.size >= MIN_PACKED_SIZE:
+            spacing = clear_mantissa(np.float32(get_weight_role(model, name).initial_deviation / LEVELS_PER_DEVIATION))
+            weight += spacing * ROUNDING_OFFSET
+            weight -= spacing * ROUNDING_OFFSET
     return weights

@@ -23,6 +23,7 @@ from loom_mesh.learning.local_training import add_core, train_cores
 from loom_mesh.learning.matrix_functions import PRECISE_BITS, compute_norms
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.packed_arrays import PackedArrays
 from loom_mesh.learning.slice_codec import (
     MalformedSliceError,
     QuantizedSlice,
@@ -95,7 +96,7 @@ class SketchLearner:
         self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
 
     def create_initial_checkpoint(self) -> SketchCheckpoint:
-        weights = self._load_initial_weights()
+        weights = PackedArrays(self._load_initial_weights())
         bases = self._compute_subspace(weights, self.layout.pipeline_depth - 1, {}).bases
         return SketchCheckpoint(0, weights, bases, np.zeros(self.core_layout.vector_length, np.float32))
 
@@ -153,7 +154,7 @@ class SketchLearner:
         step *= (np.sqrt(shares) * delta.any(0)).astype(np.float32)
         step = step.ravel().clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
 
-        weights, bases = dict(parent.weights), self._get_bases(parent, epoch)
+        weights, bases = PackedArrays(parent.weights), self._get_bases(parent, epoch)
         for name, cores in self.core_layout.cores.items() if step.any() else ():
             change = backend.create_zeros(weights[name].shape)
             keys = {key for core in cores for key in (core.output_basis, core.input_basis)}
@@ -175,9 +176,9 @@ class SketchLearner:
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> SketchCheckpoint:
         return self._codec.decode_checkpoint(chunks)
 
-    def get_weights(self, checkpoint: SketchCheckpoint) -> dict[str, FloatArray]:
+    def get_weights(self, checkpoint: SketchCheckpoint) -> Mapping[str, FloatArray]:
         """Return the model's weights. They share the checkpoint's memory and must not be modified."""
-        return dict(checkpoint.weights)
+        return checkpoint.weights
 
     def compute_validation_loss(
         self, weights: Mapping[str, FloatArray], sequence_count: int = VALIDATION_SEQUENCE_COUNT
@@ -185,7 +186,9 @@ class SketchLearner:
         """Return nats per held-out token. Entries of `weights` that the model does not have are ignored."""
         tokens = self.dataset.get_validation_batch(sequence_count, self.model.sequence_length)
         names = self.model.weight_shapes.keys() & weights.keys()
-        return self._decoder.compute_loss(self._decoder.upload_weights({name: weights[name] for name in names}), tokens)
+        with self._memory_lock:
+            uploaded = {name: self.backend.upload_array(weights[name]) for name in names}
+            return self._decoder.compute_loss(uploaded, tokens)
 
     def _generate_steps(self, task: Task) -> Iterator[tuple[IntegerArray, float]]:
         for index in range(self.training.local_step_count):

@@ -2,6 +2,7 @@
 
 import functools
 
+import psutil
 from threadpoolctl import threadpool_limits
 
 from loom_mesh.chain.genesis import Genesis
@@ -13,6 +14,8 @@ from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.learning.self_test import run_self_test
 
+MIN_THREADED_WIDTH = 512  # The operations of narrower models are too short to repay the synchronization.
+
 
 def create_learner(
     genesis: Genesis, data_location: str | None = None, device: str = "auto", thread_count: int | None = None
@@ -20,15 +23,18 @@ def create_learner(
     """Raise ValueError if the device fails the self-test or the data differs. `thread_count` limits the process."""
     config = genesis.config
     dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
-    backend = select_backend(device)
+    is_wide = config.model.width >= MIN_THREADED_WIDTH
+    backend = select_backend(device, (thread_count or psutil.cpu_count() or 1) if is_wide else 1)
     if thread_count is not None:
         threadpool_limits(thread_count)
     run_self_test(backend)
-    layout, recompute = create_sketch_layout(config, genesis.plan), False
+    layout = create_sketch_layout(config, genesis.plan)
+    estimate = estimate_memory(config.model, config.training, layout)
+    free_bytes = psutil.virtual_memory().available
     if backend.name == "cuda":
         from loom_mesh.exact.cuda.backend import measure_free_bytes
 
-        recompute = estimate_memory(config.model, config.training, layout).needs_recomputation(measure_free_bytes())
+        free_bytes = measure_free_bytes()
     load_weights = None
     if weights_hash := config.initial_weights_hash:
         load_weights = functools.partial(load_exported_weights, config.model, config.data, weights_hash, data_location)
@@ -38,6 +44,6 @@ def create_learner(
         layout,
         dataset,
         backend,
-        recompute_activations=recompute,
+        recompute_activations=estimate.needs_recomputation(free_bytes),
         load_initial_weights=load_weights,
     )
