@@ -41,15 +41,15 @@ class SketchCheckpoint:
 
 class _ChunkReader:
     def __init__(self, chunks: Iterable[bytes], expected_byte_count: int) -> None:
-        self._chunks, self._expected_byte_count = filter(len, chunks), expected_byte_count
+        self._chunks = (memoryview(chunk) for chunk in chunks if chunk)
+        self._expected_byte_count = expected_byte_count
         self._remainder, self._byte_count = memoryview(b""), 0
 
     def read_array(self, dtype: str, shape: tuple[int, ...]) -> NDArray[Any]:
         array = np.empty(shape, dtype)
         target = array.data.cast("B")
         while target:
-            chunk = self._remainder or next(self._chunks, b"")
-            source = memoryview(chunk)
+            source = self._remainder or next(self._chunks, self._remainder)
             if not (size := min(len(source), len(target))):
                 raise CheckpointFormatError(
                     f"checkpoint has {self._byte_count} bytes; expected {self._expected_byte_count}"
@@ -59,7 +59,7 @@ class _ChunkReader:
         return array
 
     def verify_end(self) -> None:
-        if self._remainder or next(self._chunks, b""):
+        if self._remainder or any(self._chunks):
             raise CheckpointFormatError(f"checkpoint is longer than the expected {self._expected_byte_count} bytes")
 
 
