@@ -2,11 +2,14 @@ import itertools
 
 import pytest
 
+from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.chain.state import Assignment, Era
 from loom_mesh.gossip.aggregation_tree import AggregationTree
-from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.flood_graph import FloodGraph
 from loom_mesh.gossip.matching import Matching
 from loom_mesh.network.messages import ItemId
+
+TOPIC = Topic(Kind.PREPARE, 1)
 
 
 def find_reached_nodes(targets, origin, silent_node=None):
@@ -18,10 +21,11 @@ def find_reached_nodes(targets, origin, silent_node=None):
 
 
 @pytest.mark.parametrize("leaf_count", [0, 5])
-def test_flood_reaches_every_member_although_any_one_relay_is_silent(leaf_count):
+def test_de_bruijn_graph_reaches_every_member_although_any_one_relay_is_silent(leaf_count):
     for relay_count in range(2, 34):
         members, relays = range(relay_count + leaf_count), range(relay_count)
-        targets = [list_neighbors(members, relays, node)[0] for node in members]
+        graphs = [FloodGraph(members, relays, node) for node in members]
+        targets = [graph.de_bruijn_targets + graph.leaves for graph in graphs]
         for origin, silent_node in itertools.permutations(relays, 2):
             assert find_reached_nodes(targets, origin, silent_node) == set(members), (relay_count, origin, silent_node)
 
@@ -29,14 +33,15 @@ def test_flood_reaches_every_member_although_any_one_relay_is_silent(leaf_count)
 @pytest.mark.parametrize("relay_count", [1, 2, 7])
 def test_leaf_knows_the_relays_that_send_to_it(relay_count):
     members, relays = range(12), range(relay_count)
+    graphs = [FloodGraph(members, relays, node) for node in members]
     for leaf in members[relay_count:]:
-        senders = {relay for relay in relays if leaf in list_neighbors(members, relays, relay)[0]}
-        assert set(list_neighbors(members, relays, leaf)[1]) == senders
+        assert set(graphs[leaf].leaf_sources) == {relay for relay in relays if leaf in graphs[relay].leaves}
+        assert sum(leaf in graph.pushed_leaves for graph in graphs) == 1
 
 
-@pytest.mark.parametrize("committee_size", [1, 24, 25, 128, 129, 1025, 10_000])
+@pytest.mark.parametrize("committee_size", [1, 40, 41, 128, 129, 353, 1025, 10_000])
 def test_child_ranges_partition_their_parent(committee_size):
-    tree = AggregationTree(committee_size, range(committee_size), 0)
+    tree = AggregationTree(committee_size, range(committee_size), TOPIC)
     assert tree.get_range(tree.root_level, 0) == range(committee_size)
     for level in range(tree.root_level):
         members = [[] for _ in range(tree.count_ranges(level + 1))]
@@ -47,7 +52,7 @@ def test_child_ranges_partition_their_parent(committee_size):
 
 @pytest.mark.parametrize("committee_size", [4, 64, 4000])
 def test_every_addressed_aggregator_accepts_its_role(committee_size):
-    tree = AggregationTree(committee_size, range(committee_size), 1)
+    tree = AggregationTree(committee_size, range(committee_size), TOPIC)
     for level, attempt in itertools.product(range(1, tree.root_level + 1), range(20)):
         aggregators = tree.list_aggregators(level, 0, attempt)
         assert aggregators and all(tree.is_aggregator(node, level, 0) for node in aggregators)
@@ -55,7 +60,7 @@ def test_every_addressed_aggregator_accepts_its_role(committee_size):
 
 def test_a_range_has_two_distinct_aggregators_and_more_on_retries():
     for committee_size, candidate_count in itertools.product([20, 32, 64, 200], range(8, 65)):
-        tree = AggregationTree(committee_size, range(candidate_count), 1)
+        tree = AggregationTree(committee_size, range(candidate_count), TOPIC)
         for level in range(1, tree.root_level + 1):
             attempts = [set(tree.list_aggregators(level, 0, attempt)) for attempt in range(20)]
             assert len(attempts[0]) >= 2 and len(set.union(*attempts)) >= 8, (committee_size, candidate_count)

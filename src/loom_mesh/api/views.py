@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from loom_mesh.audit.merges import list_merged_groups
-from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.bitmaps import decode_mask, encode_plain_mask
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.state import ChainState
@@ -50,7 +50,7 @@ class CreditsView(Struct, frozen=True):
 
 def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
     block, aggregate = entry.block, entry.certificate.aggregate
-    signer_count = decode_mask(aggregate.signers).bit_count()
+    mask = decode_mask(aggregate.signers)
     return CheckpointView(
         epoch=block.epoch,
         hash=hash_block(block).hex(),
@@ -59,7 +59,7 @@ def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
         merged_groups=list_merged_groups(entry.manifest),
         part_digests=tuple(digest.hex() for digest in list_part_digests(entry.manifest)),
         certificate=CertificateView(
-            entry.certificate.topic.index, signer_count, aggregate.signers.hex(), aggregate.signature.hex()
+            entry.certificate.topic.index, mask.bit_count(), encode_plain_mask(mask).hex(), aggregate.signature.hex()
         ),
         entry=msgspec.msgpack.encode(entry),
     )

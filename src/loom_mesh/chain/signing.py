@@ -37,7 +37,7 @@ class Verifier:
 
     def verify_certificate(self, certificate: Certificate, committee: Sequence[int], threshold: int) -> bool:
         mask = decode_mask(certificate.aggregate.signers)
-        if mask.bit_count() < threshold or mask >> len(committee) or certificate.aggregate.signers.endswith(b"\0"):
+        if mask.bit_count() < threshold or mask >> len(committee):
             return False
         signers = select_members(mask, committee)
         return self.verify_vote(signers, certificate.topic, certificate.digest, certificate.aggregate.signature)

@@ -23,7 +23,7 @@ from loom_mesh.chain.records import Block, Certificate, Equivocation, Kind, Reco
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
-from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.broadcast import Flood
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.messages import Contribution, Poll, Proposal
@@ -33,7 +33,7 @@ VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 PROPOSAL_TIMEOUT = 0.18
 COMMIT_TIMEOUT = 0.35
 TIMEOUT_GROWTH = 1.3
-MIN_TIMEOUT_BITMAP_COUNT = 48  # In a large registry, a phase takes about 30 transmissions of the signer bitmap.
+MIN_TIMEOUT_BITMAP_COUNT = 24  # In a large registry, a flood takes about 14 transmissions of the signer bitmap.
 MAX_TIMEOUT_EXPONENT = 16
 FIRST_EMPTY_VIEW = 4  # From this view on, new blocks have no slices, so that unavailable data cannot block an epoch.
 
@@ -86,16 +86,18 @@ class ConsensusHost(Protocol):
 
 
 class Consensus:
-    def __init__(self, context: NodeContext, log: VoteLog, blocks: BlockSource, host: ConsensusHost) -> None:
+    def __init__(
+        self, context: NodeContext, log: VoteLog, blocks: BlockSource, host: ConsensusHost, flood: Flood | None
+    ) -> None:
+        """`flood` is None for a node without an account, which forwards nothing."""
         self._context, self._blocks, self._host = context, blocks, host
         self._parent, self._assignment = context.state, context.state.assignments[0]
         self._timers = Timers(context.clock)
         self._aggregations: dict[Topic, Aggregation] = {}
         self._proposals: dict[int, Proposal] = {}
         self._is_ready = False
-        # Nodes that registered after the assignment was drawn come last, so that the other leaves keep their relays.
-        members = [*dict.fromkeys((*self._assignment.registry, *self._parent.registry))]
-        self._flood_targets, _ = list_neighbors(members, self._assignment.relays, context.node_id)
+        self._flood = flood or Flood(context, (), ())
+        self._flood.add_members(self._parent.registry)
         self.quorum = compute_quorum(len(self._parent.registry))
         self.log = log
         self.commit_certificate: Certificate | None = None
@@ -130,7 +132,8 @@ class Consensus:
             elif lock.digest == hash_block(proposal.block):
                 self._blocks.fetch_certified_block(lock, vote)
             else:
-                self._context.send_message(self._flood_targets, lock)
+                self._context.send_message(self._flood.graph.de_bruijn_targets, lock)
+                self._vote_timeout(view)  # The proposal would have carried a higher lock.
 
     def sign_successor(self, block: Block) -> Proposal | None:
         """Sign the proposal for view 0 of the next epoch, at most once, while this epoch is still being committed."""
@@ -159,7 +162,7 @@ class Consensus:
         if self._is_new_certificate(certificate.topic) and self._context.verifier.verify_certificate(
             certificate, self._parent.registry, self.quorum
         ):
-            self._accept_certificate(certificate)
+            self._accept_certificate(certificate, is_origin=False)
 
     def handle_proposal(self, proposal: Proposal, is_forwarded: bool = False) -> None:
         view, block, context = proposal.view, proposal.block, self._context
@@ -184,7 +187,7 @@ class Consensus:
             self._proposals[view] = replace(proposal, lock=lock if block.view < view else None)
             self._blocks.add_block(block)
             if not is_forwarded:
-                context.send_message(self._flood_targets, self._proposals[view])
+                self._flood.forward_message(self._proposals[view], is_origin=leader == context.node_id)
             if view == self.log.view:
                 self._restart_view_timer()
                 self.resume_voting()
@@ -198,18 +201,17 @@ class Consensus:
     def _get_aggregation(self, kind: Kind, view: int) -> Aggregation:
         topic, registry = Topic(kind, self.log.epoch, view), self._parent.registry
         if topic not in self._aggregations:
-            role_index = 1 + len(VOTE_KINDS) * view + VOTE_KINDS.index(kind)
-            tree = AggregationTree(len(registry), self._assignment.relays, role_index)
+            tree = AggregationTree(len(registry), self._assignment.relays, topic)
             self._aggregations[topic] = Aggregation(
                 self._context, topic, registry, tree, self.quorum, self._accept_certificate
             )
         return self._aggregations[topic]
 
-    def _accept_certificate(self, certificate: Certificate) -> None:
+    def _accept_certificate(self, certificate: Certificate, is_origin: bool = True) -> None:
         topic, previous_view, context = certificate.topic, self.log.view, self._context
         if not self._is_new_certificate(topic):
             return
-        context.send_message(self._flood_targets, certificate)
+        self._flood.forward_message(certificate, is_origin)
         if topic.kind == Kind.COMMIT:
             self.commit_certificate = certificate
             self.close()
@@ -233,12 +235,14 @@ class Consensus:
 
     def _restart_view_timer(self) -> None:
         view = self.log.view
+        if not (self._is_ready or view or self.log.lock):
+            return  # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         # A later view leaves time for the retries that a bare quorum needs.
         is_voting = self.has_proposal() or self.log.lock_view == view
         share = COMMIT_TIMEOUT * (1 + min(view, 4)) if is_voting else PROPOSAL_TIMEOUT
         timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
-        plan = self._context.plan
-        timeout = max(timeout, MIN_TIMEOUT_BITMAP_COUNT * len(self._parent.registry) / 8 / plan.uplink_bytes_per_second)
+        bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
+        timeout = max(timeout, MIN_TIMEOUT_BITMAP_COUNT * (1 + is_voting) * bitmap_seconds)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
 

@@ -8,15 +8,23 @@ from dataclasses import dataclass, field
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
 from loom_mesh.chain.records import Aggregate, Certificate, Topic
 from loom_mesh.gossip.aggregation_tree import AggregationTree
+from loom_mesh.gossip.broadcast import estimate_crossing_seconds
 from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.flood_graph import ROOT_COUNT
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.messages import Contribution
 
 MAX_DIGESTS_PER_SENDER = 3
 MAX_UNCERTIFIED_ATTEMPTS = 5  # Without a certificate, nothing else ends the retries.
-MARGIN_PER_LEVEL = 0.04  # Lower ranges gather more than their share, to make up for those that fall short.
+# A range reports at once when it holds its share of the threshold, plus these fractions of its other members.
+MARGIN_PER_LEVEL = 0.04  # Makes up for ranges that fall short.
+DENSE_MARGIN = 0.6  # In the lowest ranges of a large committee: the slowest are then not needed, and bitmaps compress.
 NEAR_SHARE = 0.8
-DEBOUNCE_HOPS = 1.0
+# In crossings of a busy link.
+DEBOUNCE_DELAY = 1.0
+DENSE_DELAY = 2.0
+SURPLUS_DELAY = 6.0
+THIRD_COPY_DELAY = 4.0
 
 
 @dataclass
@@ -120,40 +128,56 @@ class Aggregation:
         return Aggregate(encode_mask(sum(masks)), self._context.key.scheme.combine_signatures(signatures))
 
     def _handle_improvement(self, level: int, index: int, digest: bytes) -> None:
-        pool, timing = self._pools[level, index][digest], self._context.timing
-        count, size = pool.count_signers(), len(self._tree.get_range(level, index))
+        pool = self._pools[level, index][digest]
         if level == self._tree.root_level:
-            if self._on_certificate and count >= self._threshold:
+            if self._on_certificate and pool.count_signers() >= self._threshold:
                 self.close()
                 self._on_certificate(Certificate(self._topic, digest, self._combine_pool(pool)))
             return
-        # No timer lies on the usual path: a range reports as soon as it holds its share of the threshold.
-        share = self._threshold * size / len(self._committee)
-        target = share * (1 + MARGIN_PER_LEVEL * (self._tree.root_level - level))
-        if count == size or (self._on_certificate and pool.sent_count < target <= count):
-            hop_count = 0.0
-        elif self._on_certificate and count >= NEAR_SHARE * share and pool.sent_count < target:
-            hop_count = DEBOUNCE_HOPS * 1.6**pool.flush_count
-        elif self._on_certificate and count >= share:
-            hop_count = 2 * DEBOUNCE_HOPS * 1.6**pool.flush_count
-        else:
-            hop_count = 8 * 1.6**pool.flush_count
         flush = functools.partial(self._flush_range, level, index)
-        self._timers.schedule((level, index), min(hop_count, 16) * timing.hop_seconds, flush)
+        self._timers.schedule((level, index), self._compute_flush_delay(level, index, pool), flush)
         self._schedule_retry()
 
-    def _flush_range(self, level: int, index: int) -> None:
+    def _compute_flush_delay(self, level: int, index: int, pool: _Pool) -> float:
+        count, size = pool.count_signers(), len(self._tree.get_range(level, index))
+        share = self._threshold * size / len(self._committee)
+        is_dense = level == 1 and self._tree.is_expendable(level)
+        margin = DENSE_MARGIN if is_dense else MARGIN_PER_LEVEL * (self._tree.root_level - level)
+        target, growth = share + margin * (size - share), 1.6**pool.flush_count
+        max_seconds = min(8 * growth, 16) * self._context.timing.hop_seconds
+        if count == size or (self._on_certificate and pool.sent_count < target <= count):
+            return 0
+        if not self._on_certificate or count < NEAR_SHARE * share:
+            return max_seconds
+        if is_dense:
+            crossing_count = DENSE_DELAY if count > share and pool.sent_count < target else SURPLUS_DELAY
+        else:
+            crossing_count = DEBOUNCE_DELAY if pool.sent_count < (share + size) / 2 else SURPLUS_DELAY
+        return min(max_seconds, crossing_count * growth * estimate_crossing_seconds(self._context))
+
+    def _flush_range(self, level: int, index: int, is_retry: bool = False) -> None:
         digest, pool = max(self._pools[level, index].items(), key=lambda item: item[1].count_signers())
         if pool.count_signers() > pool.sent_count:
             pool.sent_count = pool.count_signers()
             pool.flush_count += 1
-            self._send_to_parents(Contribution(self._topic, digest, level, index, self._combine_pool(pool)))
+            self._send_to_parents(Contribution(self._topic, digest, level, index, self._combine_pool(pool)), is_retry)
 
-    def _send_to_parents(self, contribution: Contribution) -> None:
+    def _send_to_parents(self, contribution: Contribution, is_retry: bool = False) -> None:
         parent = contribution.level + 1, self._tree.get_parent_index(contribution.level, contribution.index)
-        aggregators, node_id = self._tree.list_aggregators(*parent, self._attempt), self._context.node_id
+        aggregators = self._tree.list_aggregators(*parent, self._attempt)
+        if self._attempt and not is_retry:  # The other children may not have retried yet.
+            aggregators = [*dict.fromkeys(self._tree.list_aggregators(*parent, 0) + aggregators)]
+        if self._on_certificate and self._attempt == contribution.level == 0 and aggregators[ROOT_COUNT:]:
+            # The certificate usually arrives before this copy is due.
+            send_copy = functools.partial(self._send_contribution, aggregators[ROOT_COUNT:], contribution)
+            self._timers.schedule("spare", THIRD_COPY_DELAY * estimate_crossing_seconds(self._context), send_copy)
+            aggregators = aggregators[:ROOT_COUNT]
+        self._send_contribution(aggregators, contribution)
+
+    def _send_contribution(self, aggregators: Sequence[int], contribution: Contribution) -> None:
+        node_id = self._context.node_id
         self._context.send_message(aggregators, contribution)
-        if node_id in aggregators:
+        if node_id is not None and node_id in aggregators:
             self.handle_contribution(node_id, contribution)
 
     def _schedule_retry(self) -> None:
@@ -167,11 +191,11 @@ class Aggregation:
             return  # Most members merge only once the previous epoch has left them the link.
         self._attempt += 1
         if self._own_vote:
-            self._send_to_parents(self._own_vote)
+            self._send_to_parents(self._own_vote, is_retry=True)
         for (level, index), pools in list(self._pools.items()):
             # Only this attempt's aggregators repeat themselves, so the traffic of a retry does not grow.
             is_current = self._context.node_id in self._tree.list_aggregators(level, index, self._attempt)
             if level < self._tree.root_level and (is_current or self._attempt == 1):
                 for pool in pools.values():
                     pool.sent_count = 0
-                self._flush_range(level, index)
+                self._flush_range(level, index, is_retry=True)

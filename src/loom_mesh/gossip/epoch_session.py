@@ -1,5 +1,7 @@
 """Everything that a registered node does for one epoch besides consensus: exchange, body, credit and heartbeat."""
 
+from collections.abc import Sequence
+
 import msgspec
 from msgspec.structs import replace
 
@@ -11,7 +13,7 @@ from loom_mesh.chain.transition import hash_body
 from loom_mesh.crypto.keys import sign_with_update
 from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
-from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.broadcast import Flood
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.exchange import Exchange, ExchangeHost
@@ -37,7 +39,7 @@ class EpochSession:
         self.body: Body = ()
         self.early_proposal: Proposal | None = None
         self._body_item = ItemId(assignment.epoch, BODY_STAGE)
-        self._flood_targets, flood_sources = list_neighbors(assignment.registry, assignment.relays, node_id)
+        self.flood = Flood(context, assignment.registry, assignment.relays)
         self._change_hash = b""
         self._aggregations: dict[Kind, Aggregation] = {}
         self._early_claims: dict[tuple[int, bool], Contribution] = {}
@@ -46,11 +48,10 @@ class EpochSession:
         is_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
         self.is_degraded = is_overdue or 5 * len(context.state.missed_heartbeats) > len(assignment.registry)
         if self.is_degraded or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
-            tree = AggregationTree(len(assignment.registry), assignment.relays, role_index=0)
-            self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, tree, b"")
+            self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
         if not context.is_reachable(node_id) and node_id in assignment.registry:
             sources = self.exchange.matching.list_sources(node_id, self.exchange.group)
-            self._send_keepalives([*flood_sources, *self.exchange.flood_sources, *sources])
+            self._send_keepalives([*self.flood.graph.leaf_sources, *self.exchange.flood.graph.leaf_sources, *sources])
 
     def close(self) -> None:
         self.end_exchange()
@@ -61,6 +62,7 @@ class EpochSession:
         """The epoch is finalized. Late credit claims and heartbeats are still collected."""
         self._timers.close()
         self.exchange.close()
+        self.flood.stop_requests()
 
     def submit_update(self, group: int, update: Update) -> None:
         exchange = self.exchange
@@ -70,8 +72,7 @@ class EpochSession:
         # A claim is a signature over the hash of the weight change, which is never sent: copying earns nothing.
         self._change_hash = update.change_hash
         topic = Topic(Kind.CREDIT, self.assignment.epoch, 0, group)
-        tree = AggregationTree(len(exchange.members), exchange.group_relays, role_index=0)
-        self._start_aggregation(topic, exchange.members, tree, update.change_hash)
+        self._start_aggregation(topic, exchange.members, exchange.group_relays, update.change_hash)
         for (sender, _), claim in self._early_claims.items():
             self.handle_contribution(sender, claim)
 
@@ -110,14 +111,14 @@ class EpochSession:
         signature = self._context.sign_vote(Topic(Kind.BODY, self.assignment.epoch), hash_body(body))
         self._accept_body(SignedBody(self._body_item, body, signature))
 
-    def relay_early_proposal(self, proposal: Proposal) -> None:
+    def relay_early_proposal(self, proposal: Proposal, is_origin: bool = False) -> None:
         """Forward the first proposal although its parent is not final here yet, and keep it until then."""
         topic, leader = Topic(Kind.PROPOSE, self.assignment.epoch), self.assignment.leader
         if self.early_proposal is None and self._context.verifier.verify_vote(
             [leader], topic, hash_block(proposal.block), proposal.signature
         ):
             self.early_proposal = Proposal(0, proposal.block, proposal.signature, None)
-            self._context.send_message(self._flood_targets, self.early_proposal)
+            self.flood.forward_message(self.early_proposal, is_origin)
 
     def pursue_body(self, delay: float) -> None:
         self._timers.schedule(
@@ -137,13 +138,14 @@ class EpochSession:
             return False
         self.body = message.body
         self._distributor.hold_item(message, size)
-        self._distributor.offer_urgently(message.item, self._flood_targets)
+        self._distributor.offer_urgently(message.item, self.flood.graph.de_bruijn_targets + self.flood.graph.leaves)
         self._host.handle_delta_progress(self.assignment.epoch)
         return True
 
     def _start_aggregation(
-        self, topic: Topic, committee: tuple[int, ...], tree: AggregationTree, secret: bytes
+        self, topic: Topic, committee: tuple[int, ...], relays: Sequence[int], secret: bytes = b""
     ) -> None:
+        tree = AggregationTree(len(committee), relays, topic)
         has_retries = self.is_degraded and topic.kind == Kind.HEARTBEAT
         aggregation = Aggregation(self._context, topic, committee, tree, len(committee), None, secret, has_retries)
         self._aggregations[topic.kind] = aggregation

@@ -16,7 +16,7 @@ from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.topology import get_part_index, list_partners
 from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
-from loom_mesh.gossip.broadcast import list_neighbors
+from loom_mesh.gossip.broadcast import Flood
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.matching import Matching
@@ -56,7 +56,7 @@ class Exchange:
         self.members = () if self.group is None else assignment.era.groups[self.group]
         self._attesters = () if self.group is None else assignment.era.get_attesters(self.group)
         self.group_relays = list(filter(set(self.members).__contains__, reversed(assignment.relays)))
-        self._flood_targets, self.flood_sources = list_neighbors(self.members, self.group_relays, context.node_id)
+        self.flood = Flood(context, self.members, self.group_relays)
         self.parts: dict[ItemId, Part] = {}
         self.is_delta_ready = False
         self.evidence: dict[int, FalseResult] = {}
@@ -123,11 +123,11 @@ class Exchange:
             and stage not in self._attestations
             and self._context.verifier.verify_certificate(attestation, self._attesters, self._assignment.era.threshold)
         ):
-            self._accept_attestation(attestation)
+            self._accept_attestation(attestation, is_origin=False)
 
     def _create_aggregation(self, stage: int) -> Aggregation:
         topic = Topic(Kind.ATTEST, self._epoch, stage, self.group or 0)
-        tree = AggregationTree(len(self._attesters), self.group_relays, role_index=stage + 1)
+        tree = AggregationTree(len(self._attesters), self.group_relays, topic)
         threshold = self._assignment.era.threshold
         return Aggregation(self._context, topic, self._attesters, tree, threshold, self._accept_attestation)
 
@@ -158,11 +158,11 @@ class Exchange:
         ):
             self.evidence[node_id] = FalseResult(node_id, digest, signature, attestation)
 
-    def _accept_attestation(self, attestation: Certificate) -> None:
+    def _accept_attestation(self, attestation: Certificate, is_origin: bool = True) -> None:
         stage = attestation.topic.index
         self._attestations[stage] = attestation
         self._aggregations[stage].close()
-        self._context.send_message(self._flood_targets, attestation)
+        self.flood.forward_message(attestation, is_origin)
         self._context.record_event("attested", epoch=self._epoch, stage=stage)
         if stage == 0:
             for vote in self._aggregations[0].list_single_votes():

@@ -81,6 +81,9 @@ class Timers:
 
         self._timers[name] = deadline, self._clock.call_later(delay, handle_expiry)
 
+    def is_scheduled(self, name: Hashable) -> bool:
+        return name in self._timers
+
     def cancel(self, name: Hashable) -> None:
         if name in self._timers:
             self._timers.pop(name)[1].cancel()

@@ -23,6 +23,7 @@ from loom_mesh.chain.records import (
 
 BODY_STAGE = 127
 MAX_RANK = 6
+FINGERPRINT_BYTES = 4
 
 BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger entry.
 
@@ -124,11 +125,26 @@ class Keepalive(Record, frozen=True, tag=13):
     """Opens the sender's NAT for the receiver."""
 
 
+class Announcement(Record, frozen=True, tag=20):
+    """The sender holds the certificate or proposal of `topic`."""
+
+    topic: Topic
+    fingerprint: Annotated[bytes, Meta(max_length=FINGERPRINT_BYTES)] = b""  # A prefix of a proposed block's hash.
+
+
+class FloodRequest(Record, frozen=True, tag=21):
+    """Asks for an announced message."""
+
+    topic: Topic
+
+
 TransferMessage: TypeAlias = Offer | Request | Cancellation | Part | SignedBody
 Message: TypeAlias = (
     Certificate
     | Contribution
     | Proposal
+    | Announcement
+    | FloodRequest
     | TransferMessage
     | Submission
     | Poll

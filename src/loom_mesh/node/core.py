@@ -21,9 +21,11 @@ from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
 from loom_mesh.learning.interface import Update
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
+    Announcement,
     BlobReply,
     BlobRequest,
     Contribution,
+    FloodRequest,
     Keepalive,
     Offer,
     Part,
@@ -140,7 +142,7 @@ class NodeCore:
                 self._pool.add_operation(peer.transport_key, message.operation)
             case _ if sender is None:
                 pass
-            case Certificate() | Contribution() | Proposal() | Offer():
+            case Certificate() | Contribution() | Proposal() | Offer() | Announcement() | FloodRequest():
                 self._router.route_message(sender, message)
             case _:
                 self._distributor.handle_message(sender, message)
@@ -205,7 +207,7 @@ class NodeCore:
 
         def send_proposal(block: Block) -> None:
             if proposal := consensus.sign_successor(block):
-                session.relay_early_proposal(proposal)
+                session.relay_early_proposal(proposal, is_origin=True)
 
         if session.assignment.leader == self.context.node_id:
             self._assembler.build_successor(consensus.log.lock.digest, session, send_proposal)
@@ -378,7 +380,8 @@ class NodeCore:
             session.exchange.start_deadlines()
         if self.ledger.is_caught_up:
             self._enable_signing()
-        self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self)
+        flood = session.flood if session else None
+        self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self, flood)
         if self.ledger.is_caught_up:
             self._trainer.start_next_task()
             # By then the newest body has usually arrived, and shows which earlier submissions need no repeat.

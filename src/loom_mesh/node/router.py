@@ -3,16 +3,16 @@
 from collections.abc import Mapping
 from typing import Protocol
 
-from loom_mesh.chain.records import Certificate, Kind
+from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.consensus.hotstuff import VOTE_KINDS, Consensus
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
-from loom_mesh.network.messages import Contribution, Offer, Proposal
+from loom_mesh.network.messages import Announcement, Contribution, FloodRequest, Offer, Proposal
 
 MAX_EARLY_MESSAGES_PER_PEER = 16
 
-EpochMessage = Certificate | Contribution | Proposal | Offer
+EpochMessage = Certificate | Contribution | Proposal | Offer | Announcement | FloodRequest
 
 
 class RouterHost(Protocol):
@@ -52,10 +52,18 @@ class EpochRouter:
             case Offer():
                 epoch, is_consensus = message.item.epoch, False
             case _:
-                epoch, is_consensus = message.topic.epoch, message.topic.kind in VOTE_KINDS
+                epoch, is_consensus = message.topic.epoch, message.topic.kind in (Kind.PROPOSE, *VOTE_KINDS)
         lead = epoch - self._context.state.epoch - (1 if is_consensus else self._context.config.pipeline_depth)
         if lead == 1 and isinstance(message, Proposal) and message.view == 0 and epoch in self._sessions:
             self._sessions[epoch].relay_early_proposal(message)
+            return
+        if (
+            isinstance(message, Announcement | FloodRequest)
+            and epoch in self._sessions
+            and (lead <= 0 or message.topic == Topic(Kind.PROPOSE, epoch))
+        ):
+            flood = self._sessions[epoch].flood if is_consensus else self._sessions[epoch].exchange.flood
+            flood.handle_message(sender, message)
             return
         if lead > 0:
             self._defer_message(sender, message, lead)

@@ -5,6 +5,7 @@ import collections
 import math
 from collections.abc import Iterator
 
+from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
     FaultChanged,
@@ -49,7 +50,7 @@ def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
                 holders[epoch].add(holdings.node)
     for epoch, entry in enumerate(chain.entries, start=1):
         registry_size = len(chain.states[epoch - 1].registry)
-        signer_count = int.from_bytes(entry.certificate.aggregate.signers).bit_count()
+        signer_count = decode_mask(entry.certificate.aggregate.signers).bit_count()
         if not _is_quorum(signer_count, registry_size):
             yield f"epoch {epoch} has {signer_count=} of {registry_size=}"
         if len(holders[epoch]) <= (fault_bound := (registry_size - 1) // 3):

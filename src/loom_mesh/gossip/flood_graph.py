@@ -1,0 +1,74 @@
+"""The overlay on which short, self-verifying messages are flooded. The beacon orders the relays anew in each epoch.
+
+Positions count from the first of `ROOT_COUNT` root relays, in the order in which a message is expected to arrive. Each
+other relay has a parent in a push tree, and its two predecessors, which lie in other subtrees, as backup sources.
+A de Bruijn graph spreads a message that starts anywhere else. A member that is no relay is a leaf of three relays.
+"""
+
+import functools
+import heapq
+from collections.abc import Sequence
+
+from loom_mesh.chain.records import Kind, Topic
+
+DEGREE = 3
+ROOT_COUNT = 2
+MAX_CHILD_COUNT = 6
+FORWARDING_DELAY = 2  # From a relay's receipt of a message to its first child's, in transmissions of that message.
+SECTOR_COUNT = 5
+_SECTORS = {Kind.PREPARE: 1, Kind.CREDIT: 1, Kind.COMMIT: 2, Kind.TIMEOUT: 3}
+
+
+def get_root_position(topic: Topic, relay_count: int) -> int:
+    """Return the index of the first root of `topic`. The topics of an epoch load different sectors of the relays."""
+    sector = _SECTORS.get(topic.kind, 0) + (SECTOR_COUNT - 1) * topic.index
+    return sector * relay_count // SECTOR_COUNT + topic.index // 2
+
+
+@functools.lru_cache(maxsize=8)
+def build_push_tree(relay_count: int) -> list[list[int]]:
+    """Return the children of each position. As in the postal model, a relay keeps sending while its children start."""
+    children: list[list[int]] = [[] for _ in range(relay_count)]
+    arrivals = [(FORWARDING_DELAY, root) for root in range(ROOT_COUNT)]
+    for position in range(ROOT_COUNT, relay_count):
+        time, parent = heapq.heappop(arrivals)
+        children[parent].append(position)
+        if len(children[parent]) < MAX_CHILD_COUNT:
+            heapq.heappush(arrivals, (time + 1, parent))
+        heapq.heappush(arrivals, (time + FORWARDING_DELAY, position))
+    return children
+
+
+def list_backup_targets(position: int, relay_count: int) -> list[int]:
+    """Return the positions for which `position` is a backup source. A root is one for the other roots too."""
+    roots = range(position) if position < ROOT_COUNT else ()
+    return [*roots, *((position + offset) % relay_count for offset in range(1, DEGREE))]
+
+
+def list_de_bruijn_targets(position: int, relay_count: int) -> list[int]:
+    if relay_count <= DEGREE + 1:
+        return list(range(relay_count))
+    # The three sources of a position start with different targets.
+    offsets = ((offset + DEGREE * position // relay_count) % DEGREE for offset in range(DEGREE))
+    return [(DEGREE * position + 1 + offset) % relay_count for offset in offsets]
+
+
+class FloodGraph:
+    """The neighbors of one node."""
+
+    def __init__(self, members: Sequence[int], relays: Sequence[int], node_id: int | None) -> None:
+        relay_set, count = set(relays), len(relays)
+        leaves = [member for member in members if member not in relay_set]
+        self.position = relays.index(node_id) if node_id in relay_set else None
+        slots = range(0) if self.position is None else range(self.position, DEGREE * len(leaves), count)
+        # Of the three slots of a leaf, its index selects the one that pushes, so that all relays push equally often.
+        self.pushed_leaves = [leaves[slot // DEGREE] for slot in slots if slot % DEGREE == slot // DEGREE % DEGREE]
+        self.leaves = [leaves[slot // DEGREE] for slot in slots]
+        self.de_bruijn_targets = (
+            [] if self.position is None else [relays[index] for index in list_de_bruijn_targets(self.position, count)]
+        )
+        self.leaf_sources = (
+            [relays[(DEGREE * leaves.index(node_id) + offset) % count] for offset in range(DEGREE)]
+            if relays and node_id in leaves
+            else []
+        )
