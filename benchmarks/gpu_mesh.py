@@ -1,10 +1,13 @@
-"""Run `loom node` processes on loopback, each on its own device, and summarize their event logs.
+"""Run `loom node` processes, each on its own device, and summarize their event logs.
 
-`loom cluster run` forks its nodes from one process, which CUDA does not allow. Here each node's own pacer limits its
-uplink and its own meter counts its bytes. The exit status is 1 unless all nodes finalize the same hashes.
+`loom cluster run` forks single-threaded nodes from one process, which suits neither CUDA nor large models. On loopback,
+each node's own pacer limits its uplink and its own meter counts its bytes. For separate machines, create the run with
+`--hosts`, copy its directory to each host, and repeat the command there with `--node-index`. The exit status is 1
+unless all local nodes finalize the same hashes.
 """
 
 import argparse
+import bisect
 import json
 import subprocess
 import sys
@@ -15,28 +18,30 @@ import msgspec
 
 from loom_mesh.learning.model_config import MODEL_PRESETS
 
-# The `loom` command, plus the process's peak memory in a file that stays current until the process is killed.
+# The `loom` command, plus a record each second of its peak memory and of the kernel's traffic counters.
 LOOM_SCRIPT = """
-import json, resource, sys, threading, time
+import json, psutil, resource, sys, threading, time
 from loom_mesh.cli.main import main
 
-def record_memory(path):
+def record_usage(path):
     while not time.sleep(1):
         cuda = sys.modules.get("torch.cuda") if "loom_mesh.exact.cuda.layers" in sys.modules else None
         peaks = {"host": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024}
         if cuda:
             peaks |= {"gpu_allocated": cuda.max_memory_allocated(), "gpu_reserved": cuda.max_memory_reserved()}
+        traffic = {name: item.bytes_sent + item.bytes_recv for name, item in psutil.net_io_counters(True).items()}
         with open(path, "a") as file:
-            print(json.dumps({name: round(size / 1e9, 1) for name, size in peaks.items()}), file=file)
+            print(json.dumps({"time": time.time(), "peaks": peaks, "traffic": traffic}), file=file)
 
 if "cuda" in sys.argv:  # What a 24 GB card leaves after the CUDA context.
     import torch
     torch.cuda.set_per_process_memory_fraction(min(1.0, 23e9 / torch.cuda.mem_get_info()[1]))
 if sys.argv[1] == "node":
-    threading.Thread(target=record_memory, args=[sys.argv[-1] + "/memory.jsonl"], daemon=True).start()
+    threading.Thread(target=record_usage, args=[sys.argv[-1] + "/usage.jsonl"], daemon=True).start()
 sys.exit(main())
 """
 LOOM = [sys.executable, "-c", LOOM_SCRIPT]
+LINGER_SECONDS = 60  # Nodes on other hosts may still need the last delta.
 
 
 def create_run(arguments, directories):
@@ -48,8 +53,8 @@ def create_run(arguments, directories):
     config_path = arguments.output_directory / "run.toml"
     arguments.output_directory.mkdir(parents=True)
     config_path.write_text("\n".join(lines + arguments.set))
-    for port, directory in enumerate(directories, arguments.first_port):
-        options = ["--name", directory.name, "--advertise", f"127.0.0.1:{port}", "--data-directory", directory]
+    for directory, (host, port) in directories.items():
+        options = ["--name", directory.name, "--advertise", f"{host}:{port}", "--data-directory", directory]
         subprocess.run([*LOOM, "keygen", *options], check=True, stdout=subprocess.DEVNULL)
     members = [directory / "member.json" for directory in directories]
     command = [*LOOM, "init", config_path, *members, "--output-directory", arguments.output_directory]
@@ -67,15 +72,16 @@ def read_events(directory, name):
 def run_nodes(arguments, directories):
     processes, deadline = [], time.monotonic() + arguments.timeout_seconds
     try:
-        for port, (device, directory) in enumerate(
-            zip(arguments.devices, directories, strict=True), arguments.first_port
-        ):
-            options = ["--genesis", arguments.output_directory / "genesis.json", "--listen", f"127.0.0.1:{port}"]
+        for directory, (host, port) in directories.items():
+            device, listen_host = directory.name.partition("-")[0], "0.0.0.0" if arguments.hosts else host
+            options = ["--genesis", arguments.output_directory / "genesis.json", "--listen", f"{listen_host}:{port}"]
+            options += ["--threads", str(arguments.thread_count)] if arguments.thread_count else []
             command = [*LOOM, "node", *options, "--no-api", "--device", device, "--data-directory", directory]
             with open(directory / "node.log", "w") as log:
                 processes.append(subprocess.Popen(command, stdout=log, stderr=log))
         while time.monotonic() < deadline and all(process.poll() is None for process in processes):
             if all(len(read_events(directory, "finalized")) >= arguments.epoch_count for directory in directories):
+                time.sleep(LINGER_SECONDS if arguments.hosts else 0)
                 break
             time.sleep(1)
     finally:
@@ -85,8 +91,16 @@ def run_nodes(arguments, directories):
             process.wait()
 
 
-def print_summary(directory):
-    print(directory.name, "peak GB:", *read_records(directory / "memory.jsonl")[-1:])
+def print_summary(directory, interface):
+    samples = read_records(directory / "usage.jsonl")
+    peaks = samples[-1]["peaks"] if samples else {}
+    print(directory.name, "peak GB:", {name: round(size / 1e9, 1) for name, size in peaks.items()})
+
+    def count_interface_bytes(end_time):
+        return samples[max(0, bisect.bisect(samples, end_time, key=lambda item: item["time"]) - 1)]["traffic"][
+            interface
+        ]
+
     previous_bytes, times = 0, [event["time"] for event in read_events(directory, "task_started")[:1]]
     for event in read_events(directory, "finalized"):
         epoch, total_bytes = event["epoch"], event["sent_bytes"] + event["received_bytes"]
@@ -94,6 +108,10 @@ def print_summary(directory):
             f"  epoch {epoch} {event['hash'][:12]} view {event['view']}, {(total_bytes - previous_bytes) / 1e6:.3f} MB"
         )
         text += f", {event['time'] - times[-1]:.1f} s" if times else ""
+        if interface and times:
+            text += (
+                f", {(count_interface_bytes(event['time']) - count_interface_bytes(times[-1])) / 1e6:.1f} MB by kernel"
+            )
         for name, field in [
             ("task_finished", "seconds"),
             ("merged", "seconds"),
@@ -118,12 +136,25 @@ def main():
     parser.add_argument("--set", nargs="+", default=[], help="settings in TOML, such as mesh.group_count=2")
     parser.add_argument("--first-port", type=int, default=27_470)
     parser.add_argument("--timeout-seconds", type=float, default=600)
+    parser.add_argument("--thread-count", type=int)
+    parser.add_argument("--hosts", nargs="+", help="one for each device")
+    parser.add_argument("--node-index", type=int, help="run only this node of an existing run")
+    parser.add_argument("--interface", help="network interface whose kernel counters to report")
     arguments = parser.parse_args()
-    directories = [arguments.output_directory / f"{device}-{index}" for index, device in enumerate(arguments.devices)]
-    create_run(arguments, directories)
+    hosts = arguments.hosts or ["127.0.0.1"] * len(arguments.devices)
+    directories = {
+        arguments.output_directory / f"{device}-{index}": (host, arguments.first_port + index)
+        for index, (device, host) in enumerate(zip(arguments.devices, hosts, strict=True))
+    }
+    if arguments.node_index is not None:
+        directories = dict([list(directories.items())[arguments.node_index]])
+    else:
+        create_run(arguments, directories)
+        if arguments.hosts:
+            return
     run_nodes(arguments, directories)
     for directory in directories:
-        print_summary(directory)
+        print_summary(directory, arguments.interface)
     chains = {tuple(event["hash"] for event in read_events(directory, "finalized")) for directory in directories}
     if [len(chain) for chain in chains] != [arguments.epoch_count]:
         sys.exit(f"the nodes did not all finalize the same {arguments.epoch_count} epochs; see their node.log")
