@@ -1,4 +1,5 @@
 import json
+import re
 import subprocess
 import sys
 import tomllib
@@ -6,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.cli.files import read_json
 from loom_mesh.cli.main import COMMANDS
 from loom_mesh.cli.plan import compute_run_forgery_bound
 
@@ -49,6 +52,7 @@ def test_bom_crlf_and_blank_lines_change_nothing(run_loom):
         (b"[model]\nwidth = 100", "model: width=100 must be a multiple of twice head_count=4"),
         (b"[data]\nsource = 'files'", "data.source='files' is invalid: expected 'directory' or 'shards'"),
         (b"[mesh]\ntraffic_fraction = 0.001", "traffic_fraction=0.001 allows 4067"),
+        (b"node_tokens_per_second = 9\n[training]\nlocal_step_count = 3", "conflicts with training.local_step_count"),
         (b"\n[mesh\n", "is not valid TOML: Expected ']' at the end of a table declaration (at line 2"),
         ("name = 'a'".encode("utf-16"), "save it as UTF-8"),
     ],
@@ -58,6 +62,17 @@ def test_invalid_configuration_names_the_field_and_values(run_loom, content, exp
     result = run_loom("plan bad.toml --node-count 16")
     assert result.exit_status == 2
     assert expected in result.stderr
+
+
+@pytest.mark.parametrize(("settings", "expected_speed"), [("", 19_700), ("node_tokens_per_second = 90_000", 90_000)])
+def test_task_fills_the_link_time_unless_its_size_is_set(run_loom, initialized_run, settings, expected_speed):
+    assert read_json(Path("genesis.json"), Genesis).config.training.local_step_count == 2
+    Path("sized.toml").write_text(settings)
+    assert run_loom("init sized.toml ada/member.json --output-directory sized").exit_status == 0
+    genesis = read_json(Path("sized/genesis.json"), Genesis)
+    token_count = genesis.config.training.get_task_token_count(genesis.config.model)
+    assert token_count / genesis.plan.roofline_epoch_seconds == pytest.approx(expected_speed, rel=0.02)
+    assert run_loom("plan sized.toml --node-count 1") == run_loom("plan sized/genesis.json")
 
 
 def test_run_forgery_bound_counts_every_draw_and_withheld_beacon_values():
@@ -75,6 +90,7 @@ def test_run_forgery_bound_counts_every_draw_and_withheld_beacon_values():
         ("init run.toml bob/member.json --output-directory other", "at least one must be reachable"),
         ("init run.toml absent.json --output-directory other", "absent.json: No such file"),
         ("plan run.toml", "set it or pass --node-count"),
+        ("plan genesis.json --node-count 99999", "mesh.expected_node_count=99999 is invalid"),
         ("node", "node.key is missing"),
         ("node --data-directory ada", "pass --ticket FILE or --genesis FILE"),
         ("node --data-directory bob --genesis genesis.json", "not in the genesis"),
@@ -100,11 +116,11 @@ def test_member_file_is_recreated_from_a_restored_key(run_loom, initialized_run)
 
 
 def test_newer_genesis_is_reported_as_a_version_mismatch(run_loom, initialized_run):
-    genesis = {"new_field": 1} | json.loads(Path("genesis.json").read_text()) | {"version": 2}
+    genesis = {"new_field": 1} | json.loads(Path("genesis.json").read_text()) | {"version": 99}
     Path("genesis.json").write_text(json.dumps(genesis))
     result = run_loom("doctor --device numpy --data-directory ada --genesis genesis.json")
     assert result.exit_status == 1
-    assert "version=2 is invalid: expected 1; install the release" in result.stdout
+    assert re.search("version=99 is invalid: expected [0-9]+; install the release", result.stdout)
 
 
 def test_prepared_data_is_pinned_in_the_genesis(run_loom, initialized_run):

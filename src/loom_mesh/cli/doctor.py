@@ -166,7 +166,10 @@ class Doctor:
         # The median leaves out a first step that compiles kernels.
         step_seconds = statistics.median_low(end - start for start, end in itertools.pairwise(step_times))
         task_seconds = step_seconds * config.training.local_step_count
-        text = f"an update takes {format_duration(task_seconds)}, an epoch at least {format_duration(epoch_seconds)}"
+        text = (
+            f"{config.training.get_task_token_count(config.model) / task_seconds:,.0f} tokens/s: "
+            f"an update takes {format_duration(task_seconds)}, an epoch at least {format_duration(epoch_seconds)}"
+        )
         if task_seconds <= epoch_seconds:
             return Finding("ok", text)
         return Finding("warn", f"{text}; a node slower than its group earns no credit, so use a GPU or a faster CPU")

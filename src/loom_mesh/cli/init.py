@@ -5,12 +5,13 @@ import secrets
 
 import msgspec
 
-from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Member, create_genesis
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.cli.files import read_json, read_toml, write_json
+from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.options import parse_path
+from loom_mesh.cli.plan import describe_task
+from loom_mesh.cli.run_file import read_run_config
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.data.dataset import open_dataset, pin_data_config
 from loom_mesh.learning.exported_weights import load_exported_weights
@@ -38,7 +39,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     key_path = arguments.output_directory / ADMISSION_KEY_FILE_NAME
     if genesis_path.exists():
         raise FileExistsError(f"{genesis_path} already exists; select another --output-directory for a new run")
-    config = read_toml(arguments.config, RunConfig)
+    config = read_run_config(arguments.config, member_count=len(arguments.members))
     members = [read_json(path, Member) for path in arguments.members]
     _check_distinct_addresses(members)
     config = msgspec.structs.replace(config, data=pin_data_config(config.data, show_progress=True))
@@ -56,6 +57,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         [
             ("Run id", genesis.run_id.hex()),
             ("Members", f"{len(members)}; finalization needs {compute_quorum(len(members))} of them running"),
+            ("Task", describe_task(genesis.config, genesis.plan)),
             ("Genesis", f"{genesis_path} (public; copy it to every member)"),
             ("Admission key", f"{key_path} (secret; back it up and keep it off the nodes)"),
         ]

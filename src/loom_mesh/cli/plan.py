@@ -3,16 +3,15 @@
 import argparse
 from pathlib import Path
 
-import msgspec
-
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_plan, create_sketch_layout
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
-from loom_mesh.cli.files import convert_document, read_json, read_toml
+from loom_mesh.cli.files import read_json
 from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate, print_fields
 from loom_mesh.cli.options import parse_count, parse_path
+from loom_mesh.cli.run_file import read_run_config, replace_node_count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,17 +26,22 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
-    genesis = read_json(path, Genesis) if path.suffix.lower() == ".json" else None
-    if genesis and node_count is None:
-        return genesis.config, genesis.plan
-    config = genesis.config if genesis else read_toml(path, RunConfig)
-    node_count = node_count or config.mesh.expected_node_count
-    if node_count is None:
-        raise ValueError(f"{path} sets no mesh.expected_node_count; set it or pass --node-count")
-    document = msgspec.to_builtins(config)
-    document["mesh"]["expected_node_count"] = node_count
-    config = convert_document(document, RunConfig, path)
-    return config, create_plan(config, node_count)
+    if path.suffix.lower() == ".json":
+        genesis = read_json(path, Genesis)
+        if node_count is None:
+            return genesis.config, genesis.plan
+        config = replace_node_count(genesis.config, node_count, path)
+    else:
+        config = read_run_config(path, node_count=node_count)
+    return config, create_plan(config, config.mesh.expected_node_count or 0)
+
+
+def describe_task(config: RunConfig, plan: Plan) -> str:
+    token_count, seconds = config.training.get_task_token_count(config.model), plan.roofline_epoch_seconds
+    return (
+        f"{token_count:,} tokens in {config.training.local_step_count:,} steps: "
+        f"{format_duration(seconds)} at {token_count / seconds:,.0f} tokens/s"
+    )
 
 
 def compute_run_forgery_bound(
@@ -60,14 +64,12 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
         compute_run_forgery_bound(probability, group_count, epoch_count, mesh.max_hostile_fraction)
         for probability in (plan.forgery_probability, mesh.max_forgery_probability)
     )
-    task_token_count = config.training.get_task_token_count(config.model)
     return [
         ("Run", config.name),
         ("Model", f"{config.model.parameter_count:,} parameters, {format_bytes(model_bytes)}"),
         ("Registry", f"{plan.node_count:,} nodes, quorum {compute_quorum(plan.node_count):,}"),
         ("Groups", f"{group_count} of up to {plan.group_size} nodes, threshold {plan.threshold}"),
         ("Gossip fan-in by round", ", ".join(map(str, plan.fan_ins)) or "none; groups exchange whole sketches"),
-        ("Tokens", f"{task_token_count:,} per update, {group_count * task_token_count:,} per epoch"),
         ("Forgery probability", f"with {mesh.max_hostile_fraction:.0%} hostile nodes, at most"),
         ("  per group drawn", f"{plan.forgery_probability:.2g}"),
         (f"  in {epoch_count:,} epochs", f"{planned_bound:.2g} at this registry size, {general_bound:.2g} at any size"),
@@ -77,7 +79,7 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
         *((f"  {purpose}", format_bytes(byte_count)) for purpose, byte_count in plan.budget_bytes.items()),
         ("Uplink", format_rate(plan.uplink_bytes_per_second)),
         ("Roofline epoch time", format_duration(plan.roofline_epoch_seconds)),
-        ("Training speed for the roofline", f"{task_token_count / plan.roofline_epoch_seconds:,.0f} tokens/s per node"),
+        ("Task of each group", describe_task(config, plan)),
         ("Memory", f"about {cpu_memory}, or {host_memory} and a GPU with {gpu_memory}"),
         (
             "Disk",

@@ -1,0 +1,55 @@
+"""Reads an operator's TOML file, and sizes the task so that training fills the time that the links need."""
+
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta
+from msgspec.structs import asdict, replace
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import create_plan
+from loom_mesh.cli.files import convert_document, parse_file
+from loom_mesh.learning.model_config import ModelConfig
+
+# Training speeds in parameters times tokens per second. They are those of slow machines, because a node that is
+# slower than its group earns no credit.
+CPU_CORE_SPEED = 2e10
+GPU_SPEED = 4e12
+MAX_CPU_PARAMETER_COUNT = 50_000_000
+MIN_EFFECTIVE_PARAMETER_COUNT = 1_000_000  # Fixed costs dominate a step of a smaller model.
+
+
+class RunFile(RunConfig, frozen=True, forbid_unknown_fields=True):
+    node_tokens_per_second: Annotated[float, Meta(gt=0, le=1e9)] | None = None
+
+
+def estimate_tokens_per_second(model: ModelConfig) -> float:
+    speed = CPU_CORE_SPEED if model.parameter_count <= MAX_CPU_PARAMETER_COUNT else GPU_SPEED
+    return speed / max(model.parameter_count, MIN_EFFECTIVE_PARAMETER_COUNT)
+
+
+def read_run_config(path: Path, *, member_count: int | None = None, node_count: int | None = None) -> RunConfig:
+    """`node_count` replaces `mesh.expected_node_count`, and `member_count` applies if neither is set."""
+    document: Any = parse_file(path, tomllib.loads, "TOML")
+    values = asdict(convert_document(document, RunFile, path))
+    node_tokens_per_second = values.pop("node_tokens_per_second")
+    config = RunConfig(**values)
+    if node_count:
+        config = replace_node_count(config, node_count, path)
+    planned_count = config.mesh.expected_node_count or member_count
+    if planned_count is None:
+        raise ValueError(f"{path} sets no mesh.expected_node_count; set it or pass --node-count")
+    if "local_step_count" in document.get("training", {}):
+        if node_tokens_per_second:
+            raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.local_step_count; remove one")
+        return config
+    tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
+    token_count = tokens_per_second * create_plan(config, planned_count).roofline_epoch_seconds
+    step_count = max(1, int(token_count / (config.training.sequences_per_step * config.model.sequence_length)))
+    return replace(config, training=replace(config.training, local_step_count=step_count))
+
+
+def replace_node_count(config: RunConfig, node_count: int, path: Path) -> RunConfig:
+    mesh = asdict(config.mesh) | {"expected_node_count": node_count}
+    return convert_document(asdict(config) | {"mesh": mesh}, RunConfig, path)
