@@ -55,6 +55,16 @@ def test_stored_entry_after_the_tip_is_not_served(stored_chain, start_api):
         assert (status, b"finalized_epoch=5" in body) == (404, True)
 
 
+def test_node_that_is_catching_up_serves_only_numbered_epochs(stored_chain, start_api):
+    stored_chain.status_fields = {"phase": "syncing", "is_caught_up": False}
+    url = start_api(stored_chain)
+    for path in ("/v1/checkpoints/latest", "/v1/checkpoints/latest/weights", "/v1/credits"):
+        status, body = send_request(url, path)
+        assert (status, b"catching up" in body) == (503, True)
+    for path in ("/v1/checkpoints/6", "/v1/checkpoints/6/weights", "/v1/status"):
+        assert send_request(url, path)[0] == 200
+
+
 def test_missing_delta_is_reported_with_its_epoch(stored_chain, start_api):
     stored_chain.archive.store.delete_blobs([stored_chain.archive.read_entry(2).manifest[0].digests[0]])
     status, body = send_request(start_api(stored_chain), "/v1/checkpoints/3/weights")

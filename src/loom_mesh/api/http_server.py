@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from http import HTTPStatus
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import h11
 import msgspec
@@ -28,9 +28,14 @@ _COMMON_HEADERS = [
 ]
 
 
+class BodyStream(NamedTuple):
+    byte_count: int
+    read_buffer: Callable[[], Awaitable[bytes | memoryview | None]]  # Returns None at the end.
+
+
 @dataclass(frozen=True)
 class Response:
-    buffers: Sequence[bytes | memoryview]
+    body: bytes | BodyStream
     content_type: str = "application/octet-stream"
     status: HTTPStatus = HTTPStatus.OK
 
@@ -46,7 +51,7 @@ Handler: TypeAlias = Callable[[str, contextlib.AsyncExitStack], Awaitable[Respon
 
 
 def create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> Response:
-    return Response([msgspec.json.encode(value) + b"\n"], "application/json", status)
+    return Response(msgspec.json.encode(value) + b"\n", "application/json", status)
 
 
 @contextlib.asynccontextmanager
@@ -112,15 +117,27 @@ async def _read_request(connection: h11.Connection, reader: asyncio.StreamReader
 async def _write_response(
     connection: h11.Connection, writer: asyncio.StreamWriter, response: Response, has_body: bool
 ) -> None:
-    views = [memoryview(buffer).cast("B") for buffer in response.buffers]
-    headers = [("Content-Type", response.content_type), ("Content-Length", str(sum(map(len, views)))), *_COMMON_HEADERS]
+    body = response.body
+    byte_count = len(body) if isinstance(body, bytes) else body.byte_count
+    headers = [("Content-Type", response.content_type), ("Content-Length", str(byte_count)), *_COMMON_HEADERS]
     if response.status == HTTPStatus.METHOD_NOT_ALLOWED:
         headers.append(("Allow", "GET, HEAD"))
     head = h11.Response(status_code=response.status.value, reason=response.status.phrase, headers=headers)
     writer.transport.set_write_buffer_limits(0)  # `drain` then waits until the kernel has every byte.
-    for view in [memoryview(connection.send(head)), *(views if has_body else ())]:
-        for start in range(0, len(view), WRITE_CHUNK_BYTES):
-            writer.write(view[start : start + WRITE_CHUNK_BYTES])
-            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
-                await writer.drain()
-            await asyncio.sleep(0)  # With a fast client, `drain` never yields to the node's protocol timers.
+    await _write_buffer(writer, connection.send(head))
+    if not has_body:
+        return
+    if isinstance(body, bytes):
+        await _write_buffer(writer, body)
+        return
+    while (buffer := await body.read_buffer()) is not None:
+        await _write_buffer(writer, buffer)
+
+
+async def _write_buffer(writer: asyncio.StreamWriter, buffer: bytes | memoryview) -> None:
+    view = memoryview(buffer).cast("B")
+    for start in range(0, len(view), WRITE_CHUNK_BYTES):
+        writer.write(view[start : start + WRITE_CHUNK_BYTES])
+        async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
+            await writer.drain()
+        await asyncio.sleep(0)  # With a fast client, `drain` never yields to the node's protocol timers.

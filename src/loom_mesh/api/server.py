@@ -7,10 +7,11 @@ from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
+from typing import TypeVar
 
 from loom_mesh.api import views
 from loom_mesh.api.history import History, LossCurve, NodeView, ValidatingLearner
-from loom_mesh.api.http_server import HttpError, Response, create_json_response, serve_http
+from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response, serve_http
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
@@ -23,6 +24,8 @@ _DASHBOARD_FILES = {
     "dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
     "dashboard.js": ("dashboard.js", "text/javascript; charset=utf-8"),
 }
+
+Result = TypeVar("Result")
 
 
 @contextlib.asynccontextmanager
@@ -56,30 +59,33 @@ class _Routes:
     async def _route_request(self, path: str, resources: contextlib.AsyncExitStack) -> Response:
         state = self._node.tip.state
         match path.split("/")[1:]:
+            case ["v1", "credits"] | ["v1", "checkpoints", "latest", *_] if not self._node.get_status().is_caught_up:
+                message = f"this node is catching up, so its finalized_epoch={state.epoch} may not be the latest"
+                raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{message}; retry, name an epoch or ask another node")
             case ["v1", "status"]:
                 return create_json_response(self._node.get_status())
             case ["v1", "genesis"]:
-                return await self._build_response(lambda: create_json_response(self._genesis))
+                return await self._run_job(lambda: create_json_response(self._genesis))
             case ["v1", "checkpoints", epoch]:
-                return await self._build_response(lambda: self._read_checkpoint(_parse_epoch(epoch, state)))
+                return await self._run_job(lambda: self._read_checkpoint(_parse_epoch(epoch, state)))
             case ["v1", "checkpoints", epoch, "weights"]:
                 return await self._load_weights(_parse_epoch(epoch, state), resources)
             case ["v1", "blobs", digest]:
-                return await self._build_response(lambda: self._read_blob(digest))
+                return await self._run_job(lambda: self._read_blob(digest))
             case ["v1", "credits"]:
-                return await self._build_response(lambda: create_json_response(views.describe_credits(state)))
+                return await self._run_job(lambda: create_json_response(views.describe_credits(state)))
             case ["v1", "overview"]:
-                return await self._build_response(lambda: self._read_overview(state))
+                return await self._run_job(lambda: self._read_overview(state))
             case ["v1", "losses"]:
                 return create_json_response(self._loss_curve.poll_losses())
             case ["metrics"]:
-                return Response([format_metrics(self._node.get_status(), state).encode()], METRICS_CONTENT_TYPE)
+                return Response(format_metrics(self._node.get_status(), state).encode(), METRICS_CONTENT_TYPE)
             case [name] if name in _DASHBOARD_FILES:
-                return await self._build_response(lambda: _read_dashboard_file(*_DASHBOARD_FILES[name]))
+                return await self._run_job(lambda: _read_dashboard_file(*_DASHBOARD_FILES[name]))
         raise HttpError(HTTPStatus.NOT_FOUND, f"path={path[:100]!r} is not a route of this API")
 
-    async def _build_response(self, build: Callable[[], Response]) -> Response:
-        return await asyncio.get_running_loop().run_in_executor(self._executor, build)
+    async def _run_job(self, job: Callable[[], Result]) -> Result:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, job)
 
     async def _load_weights(self, epoch: int, resources: contextlib.AsyncExitStack) -> Response:
         if self._weight_requests.locked():
@@ -88,7 +94,11 @@ class _Routes:
         await resources.enter_async_context(self._weight_requests)
         await resources.enter_async_context(self._weight_transfers)
         checkpoint = (await self._history.load_tip(epoch)).checkpoint
-        return await self._build_response(lambda: Response(list(self._learner.serialize_checkpoint(checkpoint))))
+        # The encoding of a packed checkpoint is larger than the checkpoint, so only one tensor of it is held at a time.
+        sizes = (memoryview(buffer).nbytes for buffer in self._learner.serialize_checkpoint(checkpoint))
+        byte_count = await self._run_job(lambda: sum(sizes))
+        buffers = iter(self._learner.serialize_checkpoint(checkpoint))
+        return Response(BodyStream(byte_count, lambda: self._run_job(lambda: next(buffers, None))))
 
     def _read_checkpoint(self, epoch: int) -> Response:
         if epoch == 0:
@@ -101,7 +111,7 @@ class _Routes:
         blob = self._node.archive.store.read_blob(bytes.fromhex(digest))
         if blob is None:
             raise HttpError(HTTPStatus.NOT_FOUND, f"this node has no intact blob with {digest=}")
-        return Response([blob])
+        return Response(blob)
 
     def _read_overview(self, state: ChainState) -> Response:
         entries = []
@@ -122,4 +132,4 @@ def _parse_epoch(text: str, state: ChainState) -> int:
 
 
 def _read_dashboard_file(name: str, content_type: str) -> Response:
-    return Response([(Path(__file__).parent / "dashboard" / name).read_bytes()], content_type)
+    return Response((Path(__file__).parent / "dashboard" / name).read_bytes(), content_type)
