@@ -16,7 +16,7 @@ MARKUP_NAME = "<img src=x onerror=alert(1)>"
 def browser():
     chromium, chromedriver = shutil.which("chromium"), shutil.which("chromedriver")
     if not (chromium and chromedriver):
-        pytest.skip("requires chromium and chromedriver on PATH")
+        (pytest.fail if os.environ.get("CI") else pytest.skip)("requires chromium and chromedriver on PATH")
     options = webdriver.ChromeOptions()
     options.binary_location = chromium
     for flag in ("headless", "disable-gpu", "disable-background-networking", "disable-component-update"):
