@@ -1,0 +1,23 @@
+"""The operator guide's mesh has one group, so no slice travels unless a node that does not train needs it."""
+
+import pytest
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+@pytest.mark.parametrize("uplink_factor", [1, 640])
+@pytest.mark.parametrize("training_seconds", [1, 8])
+def test_volunteer_keeps_up_with_four_founders_and_earns_credit(uplink_factor, training_seconds):
+    run = RunConfig(mesh=MeshConfig(max_direct_group_count=4))
+    simulation = Simulation(SimulationConfig(node_count=4, training_seconds=training_seconds, run=run))
+    assert simulation.run_to_epoch(12)
+    volunteer = simulation.admit_host()
+    simulation.stop_process(volunteer)
+    volunteer.link.uplink_bytes_per_second *= uplink_factor
+    simulation.start_process(volunteer)
+    assert simulation.run_to_epoch(60)
+    assert simulation.list_lagging_hosts(59) == []
+    assert simulation.get_credit(volunteer) >= 20  # Its era starts with epoch 33.
+    assert simulation.monitor.records.violations == []
