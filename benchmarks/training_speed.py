@@ -7,10 +7,8 @@ import argparse
 import statistics
 import time
 
-import torch
 from threadpoolctl import threadpool_limits
 
-from benchmarks.torch_reference import TorchDecoder
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
@@ -26,6 +24,11 @@ VALIDATION_TOKEN_COUNT = 16_384
 def build_trainer(variant, config, seed):
     """Return the functions `run_step(tokens, learning_rate)` and `compute_loss(tokens)`."""
     if variant.startswith("torch"):
+        import torch
+
+        from benchmarks.torch_reference import TorchDecoder
+
+        torch.set_num_threads(1)
         model = TorchDecoder(config, initialize_weights(config, seed), use_autocast=variant == "torch-bf16")
         return model.run_step, torch.no_grad()(model.compute_loss)
     decoder = Decoder(config, select_backend(variant))
@@ -85,7 +88,6 @@ def main():
         else DataConfig()
     )
     dataset = open_dataset(data, config.vocabulary_size)
-    torch.set_num_threads(1)
     with threadpool_limits(1):
         for sequence_count in arguments.sequences_per_step:
             compare_variants(arguments, config, dataset, sequence_count)

@@ -90,6 +90,22 @@ def test_linear(token_count, input_width, output_width, gradient_bits):
     assert_backends_agree(compute_results)
 
 
+@pytest.mark.parametrize(("token_count", "width", "hidden_width"), [(32, 32, 32), (160, 96, 224), (96, 288, 64)])
+def test_fused_feed_forward_matches_its_three_operations(token_count, width, hidden_width):
+    inputs, residual, gradient = (generate_matrix(seed, token_count, width) for seed in range(3))
+    gate_up, down = generate_matrix(3, 2 * hidden_width, width, 0.02), generate_matrix(4, width, hidden_width)
+    reference = select_backend("numpy")
+    projections, gate_up_backward = reference.apply_linear(inputs, gate_up)
+    hidden, swiglu_backward = reference.apply_swiglu(projections)
+    expected_outputs, down_backward = reference.apply_linear(hidden, down, residual)
+    hidden_gradient, down_gradient = down_backward(gradient)
+    expected_results = expected_outputs, *gate_up_backward(swiglu_backward(hidden_gradient)), down_gradient
+
+    outputs, backpropagate = select_backend("cpu").apply_feed_forward(inputs, gate_up, down, residual)
+    for actual, expected in zip((outputs, *backpropagate(gradient)), expected_results, strict=True):
+        np.testing.assert_array_equal(actual, expected, strict=True)
+
+
 @pytest.mark.parametrize("scale", [0.01, 0.5, 30.0])
 @pytest.mark.parametrize(("length", "head_width"), [(32, 32), (128, 32), (160, 96), (384, 64), (40, 6)])
 def test_attention(length, head_width, scale):

@@ -5,6 +5,7 @@ state, so threads may share one. Each `apply_*` method returns its output and a 
 it; that function may be called once, and the arguments must not change before then.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Any, Protocol, TypeAlias
 
@@ -22,6 +23,8 @@ Backward: TypeAlias = Callable[[Tensor], Tensor]
 LinearBackward: TypeAlias = Callable[[Tensor], tuple[Tensor, Tensor]]
 # (output gradient, residual gradient or None) -> (input gradient plus residual gradient, gain gradient)
 NormBackward: TypeAlias = Callable[[Tensor, Tensor | None], tuple[Tensor, Tensor]]
+# (output gradient) -> (input gradient, gate_up gradient, down gradient)
+FeedForwardBackward: TypeAlias = Callable[[Tensor], tuple[Tensor, Tensor, Tensor]]
 
 
 class Backend(Protocol):
@@ -70,3 +73,13 @@ class Backend(Protocol):
         self, weight: Tensor, gradient: Tensor, mean: Tensor, variance: Tensor, coefficients: AdamWCoefficients
     ) -> None:
         """Update `weight`, `mean` and `variance` in place."""
+
+
+class FusedOperations(ABC):
+    """Optional shortcuts with the bits of a sequence of `Backend` operations. None means an unsupported argument."""
+
+    @abstractmethod
+    def apply_feed_forward(
+        self, inputs: Tensor, gate_up: Tensor, down: Tensor, residual: Tensor
+    ) -> tuple[Tensor, FeedForwardBackward] | None:
+        """Apply the linear layer `gate_up`, SwiGLU, and the linear layer `down` with `residual`."""

@@ -75,6 +75,11 @@ class ThreadedBackend(CpuBackend):
             self.multiply_matrices(gradient.T, inputs, gradient_bits),
         )
 
+    def apply_feed_forward(
+        self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray
+    ) -> None:
+        """The fused kernel runs on one thread, so the decoder must use the separate operations."""
+
     def apply_attention(
         self, projections: FloatArray, tables: FloatArray, head_count: int
     ) -> tuple[FloatArray, Backward]:

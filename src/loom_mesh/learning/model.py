@@ -6,7 +6,7 @@ from typing import TypeAlias
 import numpy as np
 
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS
-from loom_mesh.exact.interface import Backend, Backward, FloatArray, IntegerArray, Tensor
+from loom_mesh.exact.interface import Backend, Backward, FloatArray, FusedOperations, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.exact.rotary import build_rotary_tables
 from loom_mesh.learning.model_config import ModelConfig
@@ -46,6 +46,7 @@ class Decoder:
     def __init__(self, config: ModelConfig, backend: Backend, *, recompute_activations: bool = False) -> None:
         self.config = config
         self.backend = backend
+        self._weight_shapes = config.weight_shapes
         self.recompute_activations = recompute_activations
         self.rotary_tables = backend.upload_array(build_rotary_tables(config.sequence_length, config.head_width))
 
@@ -68,7 +69,7 @@ class Decoder:
         observe_linear: LinearObserver | None = None,
     ) -> tuple[float, dict[str, Tensor]]:
         """Return the loss and all gradients. See `stream_gradients` for the parameters."""
-        gradients: dict[str, Tensor] = dict.fromkeys(self.config.weight_shapes)
+        gradients: dict[str, Tensor] = dict.fromkeys(self._weight_shapes)
         loss = self.stream_gradients(
             weights, tokens, gradients.__setitem__, micro_batch_size=micro_batch_size, observe_linear=observe_linear
         )
@@ -126,7 +127,7 @@ class Decoder:
             )
         if tokens.min() < 0 or tokens.max() >= vocabulary_size:
             raise ValueError(f"tokens range from {tokens.min()} to {tokens.max()}, outside {vocabulary_size=}")
-        for name, expected_shape in self.config.weight_shapes.items():
+        for name, expected_shape in self._weight_shapes.items():
             shape = tuple(weights[name].shape) if name in weights else None
             if shape != expected_shape:
                 raise ValueError(f"weight {name!r} has {shape=}; expected {expected_shape}")
@@ -180,29 +181,49 @@ class _Graph:
         return self._apply_layer(inputs, prefix)[0], lambda gradient: self._apply_layer(inputs, prefix)[1](gradient)
 
     def _apply_layer(self, inputs: Tensor, prefix: str) -> tuple[Tensor, Backward]:
-        values, attention_backward = self._apply_residual_block(
-            inputs,
-            (prefix + "attention_norm", prefix + "query_key_value", prefix + "attention_output"),
+        values, attention_norm_backward = self._apply_norm(inputs, prefix + "attention_norm")
+        residual, attention_backward = self._apply_branch(
+            values,
+            (prefix + "query_key_value", prefix + "attention_output"),
             lambda values: self._backend.apply_attention(values, self._rotary_tables, self._config.head_count),
+            inputs,
         )
-        values, mlp_backward = self._apply_residual_block(
-            values, (prefix + "mlp_norm", prefix + "gate_up", prefix + "down"), self._backend.apply_swiglu
-        )
-        return values, lambda gradient: attention_backward(mlp_backward(gradient))
-
-    def _apply_residual_block(
-        self, inputs: Tensor, names: tuple[str, str, str], apply_mixer: Callable[[Tensor], tuple[Tensor, Backward]]
-    ) -> tuple[Tensor, Backward]:
-        norm_name, input_name, output_name = names
-        values, norm_backward = self._apply_norm(inputs, norm_name)
-        values, input_backward = self._apply_linear(values, input_name)
-        values, mixer_backward = apply_mixer(values)
-        values, output_backward = self._apply_linear(values, output_name, residual=inputs)
+        values, mlp_norm_backward = self._apply_norm(residual, prefix + "mlp_norm")
+        values, mlp_backward = self._apply_feed_forward(values, (prefix + "gate_up", prefix + "down"), residual)
 
         def backpropagate(gradient: Tensor) -> Tensor:
-            return norm_backward(input_backward(mixer_backward(output_backward(gradient))), gradient)
+            gradient = mlp_norm_backward(mlp_backward(gradient), gradient)
+            return attention_norm_backward(attention_backward(gradient), gradient)
 
         return values, backpropagate
+
+    def _apply_feed_forward(self, inputs: Tensor, names: tuple[str, str], residual: Tensor) -> tuple[Tensor, Backward]:
+        fused = None
+        if isinstance(self._backend, FusedOperations) and not self._observe_linear:
+            fused = self._backend.apply_feed_forward(inputs, self._weights[names[0]], self._weights[names[1]], residual)
+        if fused is None:
+            return self._apply_branch(inputs, names, self._backend.apply_swiglu, residual)
+        outputs, backward = fused
+
+        def backpropagate(gradient: Tensor) -> Tensor:
+            input_gradient, gate_up_gradient, down_gradient = backward(gradient)
+            self._consume_gradient(names[1], down_gradient)
+            self._consume_gradient(names[0], gate_up_gradient)
+            return input_gradient
+
+        return outputs, backpropagate
+
+    def _apply_branch(
+        self,
+        inputs: Tensor,
+        names: tuple[str, str],
+        apply_mixer: Callable[[Tensor], tuple[Tensor, Backward]],
+        residual: Tensor,
+    ) -> tuple[Tensor, Backward]:
+        values, input_backward = self._apply_linear(inputs, names[0])
+        values, mixer_backward = apply_mixer(values)
+        values, output_backward = self._apply_linear(values, names[1], residual)
+        return values, lambda gradient: input_backward(mixer_backward(output_backward(gradient)))
 
     def _apply_norm(self, inputs: Tensor, name: str) -> tuple[Tensor, Callable[[Tensor, Tensor | None], Tensor]]:
         outputs, backward = self._backend.apply_norm(inputs, self._weights[name])

@@ -9,32 +9,45 @@ from functools import partial
 
 import numpy as np
 
-from loom_mesh.exact.cpu import attention, row_kernels
+from loom_mesh.exact.cpu import attention, feed_forward, row_kernels
 from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE
 from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_row, configure_allocator
-from loom_mesh.exact.cpu.products import compute_product, create_operand, multiply_stacks
+from loom_mesh.exact.cpu.products import compute_product, create_operands, multiply_stacks
 from loom_mesh.exact.cpu.quantize import LEFT, RIGHT
 from loom_mesh.exact.cpu.words import INSTRUCTION_SET
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS, AdamWCoefficients
-from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward, Tensor
+from loom_mesh.exact.interface import (
+    Backward,
+    FeedForwardBackward,
+    FloatArray,
+    FusedOperations,
+    IntegerArray,
+    LinearBackward,
+    NormBackward,
+    Tensor,
+)
 from loom_mesh.exact.numpy_backend import NumpyBackend
 
 _FLOAT32 = np.dtype(np.float32)
+# The sides on which the rows and the columns of each matrix of a linear layer enter its products.
+_INPUT_SIDES, _WEIGHT_SIDES, _GRADIENT_SIDES = (LEFT, RIGHT), (RIGHT, RIGHT), (LEFT, LEFT)
 
 
 def _has_remainder(*lengths: int) -> bool:
-    return any(length % AXIS_MULTIPLE for length in lengths)
+    return math.gcd(AXIS_MULTIPLE, *lengths) != AXIS_MULTIPLE
 
 
 def _ensure_unit_stride(values: FloatArray) -> FloatArray:
     return values if values.itemsize in values.strides[-2:] and values.flags.aligned else values.copy()
 
 
-def _quantize_array(values: FloatArray, is_left: bool, bits: int = OPERAND_BITS) -> FloatArray:
-    return create_operand(_ensure_unit_stride(values), is_left, bits)
+def _quantize_array(
+    values: FloatArray, sides: tuple[bool, bool], bits: int = OPERAND_BITS
+) -> tuple[FloatArray, FloatArray]:
+    return create_operands(np.ascontiguousarray(values), *sides, bits)
 
 
-class CpuBackend(NumpyBackend):
+class CpuBackend(NumpyBackend, FusedOperations):
     name = "cpu"
     instruction_set = INSTRUCTION_SET.name
 
@@ -83,11 +96,11 @@ class CpuBackend(NumpyBackend):
         if _has_remainder(token_count, output_width, input_width):
             return super().apply_linear(inputs, weight, residual, gradient_bits)
         # The backward operands are made while their sources are in the cache, and are smaller than them.
-        left, saved_inputs = _quantize_array(inputs, LEFT), _quantize_array(inputs, RIGHT)
-        right, saved_weight = _quantize_array(weight.T, RIGHT), _quantize_array(weight, RIGHT)
+        left, saved_inputs = _quantize_array(inputs, _INPUT_SIDES)
+        right, saved_weight = _quantize_array(weight, _WEIGHT_SIDES)
 
         def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray]:
-            by_token, by_output = (_quantize_array(view, LEFT, gradient_bits) for view in (gradient, gradient.T))
+            by_token, by_output = _quantize_array(gradient, _GRADIENT_SIDES, gradient_bits)
             return (
                 compute_product(by_token, saved_weight, token_count, input_width, EMPTY_MATRIX),
                 compute_product(by_output, saved_inputs, output_width, input_width, EMPTY_MATRIX),
@@ -95,6 +108,30 @@ class CpuBackend(NumpyBackend):
 
         addend = EMPTY_MATRIX if residual is None else residual
         return compute_product(left, right, token_count, output_width, addend), backpropagate
+
+    def apply_feed_forward(
+        self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray
+    ) -> tuple[FloatArray, FeedForwardBackward] | None:
+        width, hidden_width = down.shape
+        if _has_remainder(len(inputs), width, hidden_width):
+            return None
+        input_rows, input_columns = _quantize_array(inputs, _INPUT_SIDES)
+        gate_up_rows, gate_up_columns = _quantize_array(gate_up, _WEIGHT_SIDES)
+        down_rows, down_columns = _quantize_array(down, _WEIGHT_SIDES)
+        outputs, magnitudes = feed_forward.compute_feed_forward(input_rows, gate_up_rows, down_rows, residual)
+
+        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
+            gradient_rows, gradient_columns = _quantize_array(gradient, _GRADIENT_SIDES)
+            input_gradient, projection_columns, hidden_columns = feed_forward.backpropagate_feed_forward(
+                input_rows, gate_up_rows, gate_up_columns, down_columns, magnitudes, gradient_rows
+            )
+            return (
+                input_gradient,
+                compute_product(projection_columns, input_columns, 2 * hidden_width, width, EMPTY_MATRIX),
+                compute_product(gradient_columns, hidden_columns, width, hidden_width, EMPTY_MATRIX),
+            )
+
+        return outputs, backpropagate
 
     def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
         if _has_remainder(len(tokens), table.shape[1]):
@@ -128,13 +165,14 @@ class CpuBackend(NumpyBackend):
         if _has_remainder(length, 2 * pair_count):
             return super().apply_attention(projections, tables, head_count)
         table_rows = tables.reshape(-1, pair_count)
-        backpropagate = partial(attention.backpropagate_attention, projections, table_rows)
-        return attention.compute_attention(projections, table_rows), backpropagate
+        outputs, saved = attention.compute_attention(projections, table_rows)
+        return outputs, partial(attention.backpropagate_attention, *saved, table_rows)
 
     def apply_swiglu(self, projections: FloatArray) -> tuple[FloatArray, Backward]:
         if _has_remainder(projections.shape[1]):
             return super().apply_swiglu(projections)
-        return row_kernels.compute_swiglu(projections), partial(row_kernels.backpropagate_swiglu, projections)
+        outputs = feed_forward.compute_hidden(projections)
+        return outputs, lambda gradient: feed_forward.backpropagate_hidden(projections.copy(), gradient.copy())
 
     def compute_cross_entropy(
         self, logits: FloatArray, targets: IntegerArray, scale: float

@@ -3,7 +3,7 @@
 import numpy as np
 
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
-from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, read_vector, view_rows, write_vector
+from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, read_vector
 from loom_mesh.exact.cpu.memory import allocate_tile
 from loom_mesh.exact.cpu.quantize import CODES_OFFSET, CORRECTIONS_OFFSET, ELEMENTS_PER_CODE, STEPS_OFFSET
 from loom_mesh.exact.cpu.simd import (
@@ -11,6 +11,7 @@ from loom_mesh.exact.cpu.simd import (
     Pointer,
     convert_lanes,
     fill_vector,
+    hide_value,
     load_vector,
     prevent_inlining,
     store_vector,
@@ -20,6 +21,7 @@ from loom_mesh.exact.cpu.words import CODE_BYTES, INSTRUCTION_SET, add_dot_produ
 
 _TILE_ROW_COUNT, _TILE_VECTOR_COUNT = INSTRUCTION_SET.tile_row_count, INSTRUCTION_SET.tile_vector_count
 _TILE_SIZE = _TILE_ROW_COUNT * _TILE_VECTOR_COUNT
+_HAS_CORRECTIONS = INSTRUCTION_SET.has_unsigned_right
 _RIGHT_BLOCK_BYTES = 2**18  # The part of the right operand that stays in the L2 cache while all rows pass over it.
 
 
@@ -32,14 +34,18 @@ def _multiply_tile(
     left_lanes, panel = locate_element(left, row // LANE_COUNT, row % LANE_COUNT), column // LANE_COUNT
     for index in range(_TILE_SIZE):
         correction = view_as_integers(fill_vector(left_lanes[CORRECTIONS_OFFSET + index // _TILE_VECTOR_COUNT]))
-        store_vector(totals, index * LANE_COUNT, 0 - correction)
-    for offset in range(CODES_OFFSET, CODES_OFFSET + length * ELEMENTS_PER_CODE, LANE_COUNT):
+        store_vector(totals, index * LANE_COUNT, correction if _HAS_CORRECTIONS else fill_vector(0))
+    offset = CODES_OFFSET
+    while True:
         right_offset = offset + right_start * ELEMENTS_PER_CODE
         for index in range(_TILE_SIZE):
             left_words = view_as_integers(fill_vector(left_lanes[offset + index // _TILE_VECTOR_COUNT]))
             right_words = view_as_integers(read_vector(right, panel + index % _TILE_VECTOR_COUNT, right_offset))
             total = add_dot_products(load_vector(totals, index * LANE_COUNT), left_words, right_words)
             store_vector(totals, index * LANE_COUNT, total)
+        offset = hide_value(offset + LANE_COUNT)
+        if offset == CODES_OFFSET + length * ELEMENTS_PER_CODE:
+            break
     for index in range(_TILE_SIZE):
         right_steps = read_vector(right, panel + index % _TILE_VECTOR_COUNT, STEPS_OFFSET)
         steps = right_steps * left_lanes[STEPS_OFFSET + index // _TILE_VECTOR_COUNT]
@@ -48,13 +54,17 @@ def _multiply_tile(
 
 
 @compile_inline
-def _write_tile(tile: Pointer, product: Matrix, addend: Matrix, row: int, column: int) -> None:
-    for index in range(_TILE_SIZE):
-        target_row, target_column = row + index // _TILE_VECTOR_COUNT, column + index % _TILE_VECTOR_COUNT * LANE_COUNT
-        values = convert_lanes(load_vector(tile, index * LANE_COUNT), np.float32)
-        if addend.row_count:
-            values += read_vector(addend, target_row, target_column)
-        write_vector(product, target_row, target_column, values)
+def _write_tile(tile: Pointer, product: Matrix, addend: Matrix, has_addend: bool, row: int, column: int) -> None:
+    target, source = locate_element(product, row, column), locate_element(addend, row, column)
+    for row_index in range(_TILE_ROW_COUNT):
+        for index in range(_TILE_VECTOR_COUNT):
+            values = convert_lanes(load_vector(tile, (row_index * _TILE_VECTOR_COUNT + index) * LANE_COUNT), np.float32)
+            if has_addend:
+                values += load_vector(source, index * LANE_COUNT)
+            store_vector(target, index * LANE_COUNT, values)
+        target = hide_value(locate_element(Matrix(target, 0, 0, product.row_stride), 1, 0))
+        if has_addend:
+            source = hide_value(locate_element(Matrix(source, 0, 0, addend.row_stride), 1, 0))
 
 
 @compile_subroutine
@@ -67,12 +77,19 @@ def multiply_operands(
     """
     prevent_inlining()
     tile = allocate_tile(np.float32)
-    block_width = (_RIGHT_BLOCK_BYTES // (length * CODE_BYTES * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
-    for start in range(0, product.column_count, block_width):
+    start, block_width = 0, product.column_count
+    if block_width * length * CODE_BYTES > _RIGHT_BLOCK_BYTES:
+        block_width = (_RIGHT_BLOCK_BYTES // (length * CODE_BYTES * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
+    while start < product.column_count:
+        end = min(start + block_width, product.column_count)
         for row in range(0, product.row_count, _TILE_ROW_COUNT):
-            for column in range(start, min(start + block_width, product.column_count), _TILE_VECTOR_COUNT * LANE_COUNT):
+            for column in range(start, end, _TILE_VECTOR_COUNT * LANE_COUNT):
                 _multiply_tile(left, right, right_start, length, row, column, tile)
-                _write_tile(tile, product, addend, row, column)
+                if addend.row_count:
+                    _write_tile(tile, product, addend, True, row, column)
+                else:
+                    _write_tile(tile, product, addend, False, row, column)
+        start = end
 
 
 @compile_inline
@@ -88,4 +105,4 @@ def multiply_wide_operands(left: Matrix, right: Matrix, length: int, product: Ma
                     _multiply_tile(left, right, 0, length, left_slice, right_slice, tile)
                     for offset in range(0, _TILE_SIZE * LANE_COUNT, LANE_COUNT):
                         store_vector(totals, offset, load_vector(totals, offset) + load_vector(tile, offset))
-            _write_tile(totals, product, view_rows(product, 0, 0), row, column)
+            _write_tile(totals, product, product, False, row, column)

@@ -64,9 +64,24 @@ def create_operand(values: FloatArray, is_left: bool, bits: int) -> FloatArray:
         matrix = view_array(copy)
     slice_count, length = values.shape[int(not is_left)], values.shape[int(is_left)]
     operand: FloatArray = allocate_operand(count_limbs(bits) * _pad_length(slice_count), _pad_length(length))
-    quantize_matrix(matrix, view_array(operand), is_left == inner_axis, is_left, bits)
+    rows, columns = view_array(operand), view_rows(matrix, 0, 0)
+    if is_left != inner_axis:
+        rows, columns = columns, rows
+    quantize_matrix(matrix, rows, is_left, columns, is_left, bits)
     keep_alive(padded)
     return operand
+
+
+@compile_kernel(INPUT, BOOLEAN, BOOLEAN, INTEGER)
+def create_operands(
+    values: FloatArray, rows_are_left: bool, columns_are_left: bool, bits: int
+) -> tuple[FloatArray, FloatArray]:
+    """Quantize the rows and the columns of a matrix that needs no padding."""
+    row_count, column_count = values.shape
+    rows = allocate_operand(count_limbs(bits) * row_count, column_count)
+    columns = allocate_operand(count_limbs(bits) * column_count, row_count)
+    quantize_matrix(view_array(values), view_array(rows), rows_are_left, view_array(columns), columns_are_left, bits)
+    return rows, columns
 
 
 @compile_subroutine

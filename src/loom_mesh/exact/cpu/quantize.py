@@ -6,37 +6,48 @@ slices. A panel is a sequence of vectors with one lane per slice:
     steps | bias corrections (int32) | codes 0 to 3 (one word) | codes 4 to 7 | ...
 
 Where the instruction set needs right operands stored as code + 128, each sum is too large by 128 times the sum of the
-left slice's codes. That is the left operand's bias correction.
+left slice's codes. The left operand's bias correction cancels that.
 
 Codes wider than 8 bits are split into limbs: base-128 digits that carry the code's sign. The panels of all limbs are
 stacked, least significant first.
+
+While the columns of a matrix are measured, their largest magnitudes are kept in place of the steps.
 """
 
-import numpy as np
-
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
-from loom_mesh.exact.cpu.matrix import Matrix, locate_element, measure_rows, measure_vectors, read_vector, write_vector
-from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile, prefetch_line
+from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, read_vector, view_rows, write_vector
+from loom_mesh.exact.cpu.memory import allocate_matrix
+from loom_mesh.exact.cpu.quads import (
+    QUAD_SIZE,
+    Quad,
+    broadcast_rows,
+    find_row_maxima,
+    measure_quad,
+    read_quad,
+    store_quarter,
+)
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
     Pointer,
     Vector,
     fill_vector,
-    load_vector,
     prevent_inlining,
+    select_larger,
     store_vector,
     view_as_floats,
     view_as_integers,
 )
+from loom_mesh.exact.cpu.sums import update_magnitudes
 from loom_mesh.exact.cpu.words import (
     CODE_BYTES,
     CODES_PER_WORD,
     INSTRUCTION_SET,
     add_dot_products,
     encode_words,
-    transpose_codes,
+    pack_columns,
+    pack_rows,
 )
-from loom_mesh.exact.formulas import OPERAND_BITS, ROUNDING_OFFSET, SUM_BITS, compute_step, select_maximum
+from loom_mesh.exact.formulas import OPERAND_BITS, ROUNDING_OFFSET, SUM_BITS, compute_step
 from loom_mesh.exact.interface import Tensor
 
 STEPS_OFFSET, CORRECTIONS_OFFSET, CODES_OFFSET = 0, LANE_COUNT, 2 * LANE_COUNT
@@ -45,7 +56,9 @@ BY_ROW, BY_COLUMN = True, False
 LEFT, RIGHT = True, False
 _HAS_UNSIGNED_RIGHT = INSTRUCTION_SET.has_unsigned_right
 _BIAS_WORD = 0x80808080
+_LANE_BITS = LANE_COUNT.bit_length() - 1
 _LIMB_BITS = OPERAND_BITS - 1
+_NARROW_WIDTH = 256  # Up to this width, 16 rows stay in the L1 cache between their two passes.
 
 
 @compile_inline
@@ -59,74 +72,166 @@ def allocate_operand(slice_count: int, length: int) -> Tensor:
 
 
 @compile_inline
-def _pack_words(codes: Pointer, row: int) -> Vector:
-    words = fill_vector(0)
-    for byte in range(CODES_PER_WORD):
-        words |= (load_vector(codes, (row + byte) * LANE_COUNT) & 0xFF) << 8 * byte
-    return words
+def locate_slice(index: int) -> tuple[int, int]:
+    """Return the panel and the lane. `divmod` would add instructions for negative indices."""
+    return index >> _LANE_BITS, index & LANE_COUNT - 1
 
 
 @compile_inline
-def _store_codes(codes: Pointer, panel: Pointer, position: int, by_row: bool, is_left: bool) -> None:
-    """Store the low bytes of a 16 x 16 tile of `codes`."""
-    vectors = _pack_words(codes, 0), _pack_words(codes, 4), _pack_words(codes, 8), _pack_words(codes, 12)
-    if by_row:
-        vectors = transpose_codes(vectors)
-    corrections = view_as_integers(load_vector(panel, CORRECTIONS_OFFSET)) if position else fill_vector(0)
-    bias, tile_corrections = _BIAS_WORD if _HAS_UNSIGNED_RIGHT and not is_left else 0, fill_vector(0)
-    offset = CODES_OFFSET + position * ELEMENTS_PER_CODE
-    for index in range(len(vectors)):
-        encoded = encode_words(vectors[index] ^ bias)
-        for part in range(CODE_BYTES):
-            store_vector(panel, offset + (index * CODE_BYTES + part) * LANE_COUNT, view_as_floats(encoded[part]))
-        if _HAS_UNSIGNED_RIGHT:
-            tile_corrections = add_dot_products(tile_corrections, vectors[index], fill_vector(_BIAS_WORD))
-    store_vector(panel, CORRECTIONS_OFFSET, view_as_floats(corrections + tile_corrections))
+def view_slices(operand: Matrix, first_slice: int, slice_count: int) -> Matrix:
+    return view_rows(operand, first_slice // LANE_COUNT, slice_count // LANE_COUNT)
 
 
 @compile_inline
-def _store_column_steps(matrix: Matrix, operand: Matrix, bits: int) -> None:
-    for row in range(0, matrix.row_count, LANE_COUNT):
-        for panel in range(matrix.column_count // LANE_COUNT):
-            magnitudes = measure_vectors(locate_element(matrix, row, panel * LANE_COUNT), LANE_COUNT, matrix.row_stride)
-            steps = compute_step(magnitudes, bits)
-            if row:
-                steps = select_maximum(steps, read_vector(operand, panel, STEPS_OFFSET))
-            write_vector(operand, panel, STEPS_OFFSET, steps)
+def _store_bytes(codes: Quad, target: Pointer, by_row: bool, is_left: bool) -> None:
+    words = pack_rows(codes) if by_row else pack_columns(codes)
+    encoded = encode_words(words ^ (_BIAS_WORD if _HAS_UNSIGNED_RIGHT and not is_left else 0))
+    for part in range(CODE_BYTES):
+        vector = view_as_floats(encoded[part])
+        if by_row:
+            store_quarter(target, part * LANE_COUNT, vector, 0)
+            store_quarter(target, (part + CODE_BYTES) * LANE_COUNT, vector, 1)
+            store_quarter(target, (part + 2 * CODE_BYTES) * LANE_COUNT, vector, 2)
+            store_quarter(target, (part + 3 * CODE_BYTES) * LANE_COUNT, vector, 3)
+        else:
+            store_vector(target, part * LANE_COUNT, vector)
+
+
+@compile_inline
+def _extract_limb(codes: Vector, limb: int) -> Vector:
+    shifted = view_as_integers(codes) << 32 - SUM_BITS
+    signs = shifted >> 31
+    digits = ((shifted ^ signs) - signs) >> (32 - SUM_BITS + limb * _LIMB_BITS) & 0x7F
+    return view_as_floats((digits ^ signs) - signs)
+
+
+@compile_inline
+def _store_codes(matrix: Matrix, operand: Matrix, first_row: int, by_row: bool, is_left: bool, limb_count: int) -> None:
+    """`matrix` is the rows from `first_row` of the source of `operand`, whose steps must be set."""
+    limb_panel_count = operand.row_count // limb_count
+    for row in range(0, matrix.row_count, QUAD_SIZE):
+        panel, lane = locate_slice(first_row + row)
+        steps = broadcast_rows(fill_vector(0.0))
+        if by_row:
+            lanes = locate_element(operand, panel, STEPS_OFFSET + lane)
+            steps = fill_vector(lanes[0]), fill_vector(lanes[1]), fill_vector(lanes[2]), fill_vector(lanes[3])
+        for index in range(matrix.column_count // LANE_COUNT):
+            quad = read_quad(matrix, row, index * LANE_COUNT)
+            if by_row:
+                offset = index * LANE_COUNT * ELEMENTS_PER_CODE + lane
+            else:
+                offset = (first_row + row) * ELEMENTS_PER_CODE
+                panel, column_steps = index, read_vector(operand, index, STEPS_OFFSET)
+                steps = column_steps, column_steps, column_steps, column_steps
+            # The low 22 bits of each sum are the code in two's complement.
+            first, second = quad[0] + steps[0] * ROUNDING_OFFSET, quad[1] + steps[1] * ROUNDING_OFFSET
+            third, fourth = quad[2] + steps[2] * ROUNDING_OFFSET, quad[3] + steps[3] * ROUNDING_OFFSET
+            for limb in range(limb_count):
+                codes = first, second, third, fourth
+                if limb_count > 1:
+                    codes = (
+                        _extract_limb(first, limb),
+                        _extract_limb(second, limb),
+                        _extract_limb(third, limb),
+                        _extract_limb(fourth, limb),
+                    )
+                target = locate_element(operand, limb * limb_panel_count + panel, CODES_OFFSET + offset)
+                _store_bytes(codes, target, by_row, is_left)
 
 
 @compile_subroutine
-def quantize_matrix(matrix: Matrix, operand: Matrix, by_row: bool, is_left: bool, bits: int) -> None:
-    """Fill `operand` with the rows of `matrix` if `by_row`, and otherwise with its columns."""
+def store_corrections(operand: Matrix, length: int) -> None:
+    """Complete a left operand whose slices have `length` codes."""
     prevent_inlining()
-    row_offsets, codes, digits = allocate_tile(np.float32), allocate_tile(np.int32), allocate_tile(np.int32)
-    panel_count = (matrix.row_count if by_row else matrix.column_count) // LANE_COUNT
-    if not by_row:
-        _store_column_steps(matrix, operand, bits)
-    for row in range(0, matrix.row_count, LANE_COUNT):
-        if by_row:
-            steps = compute_step(measure_rows(matrix, row), bits)
-            write_vector(operand, row // LANE_COUNT, STEPS_OFFSET, steps)
-            store_vector(row_offsets, 0, steps * ROUNDING_OFFSET)
-        for column in range(0, matrix.column_count, LANE_COUNT):
-            panel, position = (row // LANE_COUNT, column) if by_row else (column // LANE_COUNT, row)
-            steps = read_vector(operand, panel, STEPS_OFFSET)
-            for index in range(LANE_COUNT):
-                offsets = fill_vector(row_offsets[index]) if by_row else steps * ROUNDING_OFFSET
-                prefetch_line(locate_element(matrix, row + LANE_COUNT + index, column))
-                # The low 22 bits of the sum are the code in two's complement.
-                store_vector(
-                    codes, index * LANE_COUNT, view_as_integers(read_vector(matrix, row + index, column) + offsets)
-                )
-            if bits <= OPERAND_BITS:
-                _store_codes(codes, locate_element(operand, panel, 0), position, by_row, is_left)
-                continue
-            for limb in range(count_limbs(bits)):
-                for index in range(LANE_COUNT):
-                    code = load_vector(codes, index * LANE_COUNT) << 32 - SUM_BITS
-                    sign = code >> 31
-                    digit = ((code ^ sign) - sign) >> (32 - SUM_BITS + limb * _LIMB_BITS) & 0x7F
-                    store_vector(digits, index * LANE_COUNT, (digit ^ sign) - sign)
-                limb_panel = locate_element(operand, limb * panel_count + panel, 0)
-                store_vector(limb_panel, STEPS_OFFSET, steps * (1 << limb * _LIMB_BITS))
-                _store_codes(digits, limb_panel, position, by_row, is_left)
+    for panel in range(operand.row_count if _HAS_UNSIGNED_RIGHT else 0):
+        corrections = fill_vector(0)
+        for start in range(0, length, AXIS_MULTIPLE):
+            totals = fill_vector(0)  # Short dependency chains overlap.
+            for position in range(0, AXIS_MULTIPLE, CODES_PER_WORD):
+                words = read_vector(operand, panel, CODES_OFFSET + (start + position) * ELEMENTS_PER_CODE)
+                totals = add_dot_products(totals, view_as_integers(words), fill_vector(_BIAS_WORD))
+            corrections -= totals
+        write_vector(operand, panel, CORRECTIONS_OFFSET, view_as_floats(corrections))
+
+
+@compile_inline
+def clear_magnitudes(magnitudes: Matrix) -> None:
+    for panel in range(magnitudes.row_count):
+        write_vector(magnitudes, panel, STEPS_OFFSET, fill_vector(0.0))
+
+
+@compile_inline
+def _accumulate_magnitudes(magnitudes: Matrix, panel: int, quad: Quad) -> None:
+    maxima = select_larger(measure_quad(quad), read_vector(magnitudes, panel, STEPS_OFFSET))
+    write_vector(magnitudes, panel, STEPS_OFFSET, maxima)
+
+
+@compile_inline
+def store_column_steps(magnitudes: Matrix, operand: Matrix, bits: int) -> None:
+    for panel in range(magnitudes.row_count):
+        write_vector(operand, panel, STEPS_OFFSET, compute_step(read_vector(magnitudes, panel, STEPS_OFFSET), bits))
+
+
+@compile_subroutine
+def quantize_rows(
+    matrix: Matrix, operand: Matrix, first_row: int, is_left: bool, bits: int, magnitudes: Matrix
+) -> None:
+    """Store the steps and codes of the slices from `first_row`. Raise the column `magnitudes` unless it has no rows."""
+    prevent_inlining()
+    band_height = LANE_COUNT if matrix.column_count <= _NARROW_WIDTH else QUAD_SIZE
+    for start in range(0, matrix.row_count, band_height):
+        band = view_rows(matrix, start, min(band_height, matrix.row_count - start))
+        for row in range(0, band.row_count, QUAD_SIZE):
+            maxima = broadcast_rows(fill_vector(0.0))
+            for index in range(matrix.column_count // LANE_COUNT):
+                quad = read_quad(band, row, index * LANE_COUNT)
+                maxima = update_magnitudes(maxima, quad)
+                if magnitudes.row_count:
+                    _accumulate_magnitudes(magnitudes, index, quad)
+            panel, lane = locate_slice(first_row + start + row)
+            store_quarter(
+                locate_element(operand, panel, lane), STEPS_OFFSET, compute_step(find_row_maxima(maxima), bits), 0
+            )
+        if bits <= OPERAND_BITS:
+            _store_codes(band, operand, first_row + start, BY_ROW, is_left, 1)
+        else:
+            _store_codes(band, operand, first_row + start, BY_ROW, is_left, count_limbs(bits))
+
+
+@compile_subroutine
+def quantize_columns(matrix: Matrix, operand: Matrix, first_row: int, is_left: bool, bits: int) -> None:
+    """Store the codes from position `first_row` of each slice. The steps must be set."""
+    prevent_inlining()
+    if bits <= OPERAND_BITS:
+        _store_codes(matrix, operand, first_row, BY_COLUMN, is_left, 1)
+    else:
+        _store_codes(matrix, operand, first_row, BY_COLUMN, is_left, count_limbs(bits))
+
+
+@compile_inline
+def _complete_operand(operand: Matrix, slice_count: int, length: int, is_left: bool) -> None:
+    for panel in range(slice_count // LANE_COUNT, operand.row_count):
+        lower_steps = read_vector(operand, panel - slice_count // LANE_COUNT, STEPS_OFFSET)
+        write_vector(operand, panel, STEPS_OFFSET, lower_steps * (1 << _LIMB_BITS))
+    if is_left:
+        store_corrections(operand, length)
+
+
+@compile_subroutine
+def quantize_matrix(
+    matrix: Matrix, rows: Matrix, rows_are_left: bool, columns: Matrix, columns_are_left: bool, bits: int
+) -> None:
+    """Fill the operands `rows` and `columns` with those of `matrix`. An operand without panels is skipped."""
+    prevent_inlining()
+    clear_magnitudes(columns)
+    if rows.row_count:
+        quantize_rows(matrix, rows, 0, rows_are_left, bits, columns)
+        _complete_operand(rows, matrix.row_count, matrix.column_count, rows_are_left)
+    else:
+        for row in range(0, matrix.row_count, QUAD_SIZE):
+            for panel in range(matrix.column_count // LANE_COUNT):
+                _accumulate_magnitudes(columns, panel, read_quad(matrix, row, panel * LANE_COUNT))
+    if columns.row_count:
+        store_column_steps(columns, columns, bits)
+        quantize_columns(matrix, columns, 0, columns_are_left, bits)
+        _complete_operand(columns, matrix.column_count, matrix.row_count, columns_are_left)

@@ -4,26 +4,22 @@ import numpy as np
 from numba import types
 
 from loom_mesh.exact import formulas
-from loom_mesh.exact.cpu.compiler import FLOAT, INDICES, INPUT, OUTPUT, WIDE_OUTPUT, compile_kernel
-from loom_mesh.exact.cpu.matrix import (
-    locate_element,
-    measure_vectors,
-    read_vector,
-    stream_vector,
-    sum_columns,
-    sum_rows,
-    view_array,
-    write_vector,
-)
-from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile
+from loom_mesh.exact.cpu.compiler import FLOAT, INDICES, INPUT, OUTPUT, WIDE_OUTPUT, compile_inline, compile_kernel
+from loom_mesh.exact.cpu.matrix import Matrix, read_vector, stream_vector, view_array, write_vector
+from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile, keep_alive
+from loom_mesh.exact.cpu.quads import QUAD_SIZE, read_quad
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
+    Pointer,
     convert_lanes,
+    fill_vector,
     find_lane_maximum,
     get_pointer,
     load_vector,
+    select_larger,
     store_vector,
 )
+from loom_mesh.exact.cpu.sums import compute_codes, measure_columns, sum_rows
 from loom_mesh.exact.formulas import ROUNDING_OFFSET, SUM_BITS, AdamWCoefficients, select_maximum
 from loom_mesh.exact.interface import FloatArray, IntegerArray, Tensor
 
@@ -32,7 +28,7 @@ from loom_mesh.exact.interface import FloatArray, IntegerArray, Tensor
 def scatter_rows(gradient: FloatArray, tokens: IntegerArray, totals: Tensor) -> None:
     source, target = view_array(gradient), view_array(totals)
     for column in range(0, source.column_count, LANE_COUNT):
-        magnitudes = measure_vectors(locate_element(source, 0, column), source.row_count, source.row_stride)
+        magnitudes = measure_columns(source, column)
         offsets = formulas.compute_step(magnitudes, SUM_BITS) * ROUNDING_OFFSET
         for row, token in enumerate(tokens):
             rounded = convert_lanes(read_vector(source, row, column) + offsets - offsets, np.float64)
@@ -44,16 +40,40 @@ def normalize_rows(inputs: FloatArray, gain: FloatArray) -> tuple[FloatArray, Fl
     outputs, inverse_rms = allocate_matrix(len(inputs), gain.size), allocate_matrix(len(inputs), 1)
     source, target, scales = view_array(inputs), view_array(outputs), get_pointer(inverse_rms)
     for start in range(0, source.row_count, LANE_COUNT):
-        for row in range(start, start + LANE_COUNT):
-            for column in range(0, source.column_count, LANE_COUNT):
-                values = read_vector(source, row, column)
-                write_vector(target, row, column, values * values)
+        for offset in range(0, LANE_COUNT * source.column_count, LANE_COUNT):
+            values = stream_vector(source, start, offset)
+            write_vector(target, start, offset, values * values)
         store_vector(scales, start, formulas.compute_inverse_rms(sum_rows(target, start), source.column_count))
-        for row in range(start, start + LANE_COUNT):
+        for row in range(start, start + LANE_COUNT, QUAD_SIZE):
             for column in range(0, source.column_count, LANE_COUNT):
-                normalized = read_vector(source, row, column) * scales[row]
-                write_vector(target, row, column, normalized * load_vector(get_pointer(gain), column))
+                quad, gains = read_quad(source, row, column), load_vector(get_pointer(gain), column)
+                for index in range(QUAD_SIZE):
+                    write_vector(target, row + index, column, quad[index] * scales[row + index] * gains)
     return outputs, inverse_rms
+
+
+@compile_inline
+def _sum_gain_gradient(source: Matrix, scales: Pointer, gradient: Matrix, results: Pointer) -> None:
+    """Replace `results`, the largest magnitudes of the columns of `gradient * (source * scales)`, with their sums."""
+    width = source.column_count
+    buffer = allocate_matrix(2, width)
+    totals = get_pointer(buffer.view(np.float64))
+    for column in range(0, width, LANE_COUNT):
+        store_vector(results, column, formulas.compute_step(load_vector(results, column), SUM_BITS))
+        store_vector(totals, column, convert_lanes(fill_vector(0), np.float64))
+    for start in range(source.row_count - LANE_COUNT, -1, -LANE_COUNT):  # The last rows are still in the cache.
+        for column in range(0, width, LANE_COUNT):
+            codes, steps = fill_vector(0), load_vector(results, column)
+            for row in range(start, start + LANE_COUNT, QUAD_SIZE):
+                quad, gradients = read_quad(source, row, column), read_quad(gradient, row, column)
+                for index in range(QUAD_SIZE):
+                    codes += compute_codes(gradients[index] * (quad[index] * scales[row + index]), steps)
+            store_vector(totals, column, load_vector(totals, column) + convert_lanes(codes, np.float64))
+    for column in range(0, width, LANE_COUNT):
+        store_vector(
+            results, column, convert_lanes(load_vector(totals, column), np.float32) * load_vector(results, column)
+        )
+    keep_alive(buffer)
 
 
 @compile_kernel(INPUT, INPUT, INPUT, INPUT, INPUT, OUTPUT)
@@ -68,56 +88,31 @@ def backpropagate_norm(
     """Return the input gradient. `residual_gradient` may be empty. `gain_gradient` must be zero on entry."""
     input_gradient = allocate_matrix(len(inputs), gain.size)
     source, gradient, target = view_array(inputs), view_array(output_gradient), view_array(input_gradient)
-    scales, gains, column_results = get_pointer(inverse_rms), get_pointer(gain), get_pointer(gain_gradient)
+    scales, gains, magnitudes = get_pointer(inverse_rms), get_pointer(gain), get_pointer(gain_gradient)
     width, projections = source.column_count, allocate_tile(np.float32)
-    for row in range(source.row_count):
-        for column in range(0, width, LANE_COUNT):
-            products = stream_vector(gradient, row, column) * (stream_vector(source, row, column) * scales[row])
-            write_vector(target, row, column, products)
-            store_vector(column_results, column, select_maximum(abs(products), load_vector(column_results, column)))
-    for column in range(0, width, LANE_COUNT):
-        store_vector(column_results, column, sum_columns(target, column, load_vector(column_results, column)))
     for start in range(0, source.row_count, LANE_COUNT):
-        for row in range(start, start + LANE_COUNT):
+        for row in range(start, start + LANE_COUNT, QUAD_SIZE):
             for column in range(0, width, LANE_COUNT):
-                scaled = read_vector(gradient, row, column) * load_vector(gains, column)
-                write_vector(target, row, column, scaled * (read_vector(source, row, column) * scales[row]))
+                gradients, maxima = read_quad(gradient, row, column), load_vector(magnitudes, column)
+                for index in range(QUAD_SIZE):
+                    normalized = stream_vector(source, row + index, column) * scales[row + index]
+                    maxima = select_larger(abs(gradients[index] * normalized), maxima)
+                    write_vector(
+                        target, row + index, column, gradients[index] * load_vector(gains, column) * normalized
+                    )
+                store_vector(magnitudes, column, maxima)
         store_vector(projections, 0, sum_rows(target, start) * (1.0 / width))
-        for row in range(start, start + LANE_COUNT):
-            scale, projection = scales[row], projections[row - start]
+        for row in range(start, start + LANE_COUNT, QUAD_SIZE):
             for column in range(0, width, LANE_COUNT):
-                scaled = read_vector(gradient, row, column) * load_vector(gains, column)
-                values = (scaled - read_vector(source, row, column) * scale * projection) * scale
-                if len(residual_gradient):
-                    values += stream_vector(view_array(residual_gradient), row, column)
-                write_vector(target, row, column, values)
+                quad, gradients = read_quad(source, row, column), read_quad(gradient, row, column)
+                for index in range(QUAD_SIZE):
+                    scale, projection = scales[row + index], projections[row + index - start]
+                    values = (gradients[index] * load_vector(gains, column) - quad[index] * scale * projection) * scale
+                    if len(residual_gradient):
+                        values += stream_vector(view_array(residual_gradient), row + index, column)
+                    write_vector(target, row + index, column, values)
+    _sum_gain_gradient(source, scales, gradient, magnitudes)
     return input_gradient
-
-
-@compile_kernel(INPUT)
-def compute_swiglu(projections: FloatArray) -> Tensor:
-    outputs = allocate_matrix(len(projections), projections.shape[1] // 2)
-    source, target = view_array(projections), view_array(outputs)
-    for row in range(target.row_count):
-        for column in range(0, target.column_count, LANE_COUNT):
-            gate, up = stream_vector(source, row, column), stream_vector(source, row, target.column_count + column)
-            write_vector(target, row, column, formulas.compute_swiglu(gate, up))
-    return outputs
-
-
-@compile_kernel(INPUT, INPUT)
-def backpropagate_swiglu(projections: FloatArray, output_gradient: FloatArray) -> Tensor:
-    result = allocate_matrix(len(projections), projections.shape[1])
-    source, gradient, target = view_array(projections), view_array(output_gradient), view_array(result)
-    for row in range(gradient.row_count):
-        for column in range(0, gradient.column_count, LANE_COUNT):
-            gate, up = stream_vector(source, row, column), stream_vector(source, row, gradient.column_count + column)
-            gate_gradient, up_gradient = formulas.compute_swiglu_gradients(
-                stream_vector(gradient, row, column), gate, up
-            )
-            write_vector(target, row, column, gate_gradient)
-            write_vector(target, row, gradient.column_count + column, up_gradient)
-    return result
 
 
 @compile_kernel(OUTPUT, INDICES, FLOAT, OUTPUT)

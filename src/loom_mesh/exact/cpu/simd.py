@@ -8,7 +8,7 @@ import operator
 from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
-from llvmlite import ir
+from llvmlite import binding, ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
@@ -38,11 +38,20 @@ FLOAT_VECTOR, INTEGER_VECTOR = VectorType(types.float32), VectorType(types.int32
 INT32 = ir.IntType(32)
 # The decorated function receives argument types, and returns a signature and a function that emits LLVM IR.
 define_intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic
+unpack_tuple: Callable[[Any, Any], list[Any]] = cgutils.unpack_tuple
 
 
 def emit_call(builder: Any, name: str, result_type: Any, arguments: Sequence[Any], **options: Any) -> Any:
     function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
     return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments, **options)
+
+
+def emit_assembly(builder: Any, instruction: str, constraints: str, arguments: Sequence[Any]) -> Any:
+    """Emit an instruction that accesses no memory and returns the type of its first argument."""
+    function_type = ir.FunctionType(arguments[0].type, [argument.type for argument in arguments])
+    return builder.call(
+        ir.InlineAsm(function_type, instruction, constraints), arguments, attrs=("readnone", "nounwind")
+    )
 
 
 def emit_shuffle(builder: Any, first: Any, second: Any, indices: Sequence[int]) -> Any:
@@ -127,6 +136,7 @@ def _define_formulas() -> None:
         compile_inline(formula)
 
 
+binding.initialize_native_asmparser()
 _define_operators()
 _define_formulas()
 
@@ -135,6 +145,20 @@ _define_formulas()
 def prevent_inlining(typing_context: Any) -> Any:
     """Keep LLVM from copying the calling subroutine into its callers, which only lengthens compilation."""
     return types.void(), lambda context, builder, signature, arguments: builder.function.attributes.add("noinline")
+
+
+@define_intrinsic
+def hide_value(typing_context: Any, value: Any) -> Any:
+    """Return a pointer or integer unchanged, as a value whose origin LLVM does not know.
+
+    LLVM otherwise keeps one induction variable per row of a tile and partially unrolls the enclosing loop. In short
+    loops, spilling and updating these takes more instructions than the arithmetic.
+    """
+
+    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return emit_assembly(builder, "", "=r,0", arguments)
+
+    return value(value), emit_code
 
 
 @define_intrinsic
@@ -196,6 +220,17 @@ def view_as_floats(typing_context: Any, values: Any) -> Any:
     return FLOAT_VECTOR(INTEGER_VECTOR), _emit_bitcast
 
 
+@define_intrinsic
+def select_larger(typing_context: Any, left: Any, right: Any) -> Any:
+    """Return the maximum of two non-negative float vectors. More execution ports compare integers than floats."""
+
+    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        bits = [builder.bitcast(vector, ir.VectorType(INT32, LANE_COUNT)) for vector in arguments]
+        return builder.bitcast(emit_call(builder, "llvm.smax.v16i32", bits[0].type, bits), arguments[0].type)
+
+    return FLOAT_VECTOR(FLOAT_VECTOR, FLOAT_VECTOR), emit_code
+
+
 def _emit_conversion(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     source, target = signature.args[0], signature.return_type
     if source == target:
@@ -218,16 +253,3 @@ def find_lane_maximum(typing_context: Any, values: Any) -> Any:
         return emit_call(builder, "llvm.vector.reduce.fmax.v16f32", ir.FloatType(), arguments, fastmath=("nnan",))
 
     return types.float32(FLOAT_VECTOR), emit_code
-
-
-@define_intrinsic
-def sum_lanes(typing_context: Any, values: Any) -> Any:
-    """Add the lanes of a float64 vector in any order. Every partial sum must be exact."""
-
-    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        zero = ir.DoubleType()(-0.0)
-        return emit_call(
-            builder, "llvm.vector.reduce.fadd.v16f64", zero.type, [zero, *arguments], fastmath=("reassoc",)
-        )
-
-    return types.float64(VectorType(types.float64)), emit_code

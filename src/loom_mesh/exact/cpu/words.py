@@ -10,7 +10,16 @@ from llvmlite import ir
 from numba import types
 
 from loom_mesh.exact.cpu.compiler import TARGET_FEATURES
-from loom_mesh.exact.cpu.simd import INT32, INTEGER_VECTOR, LANE_COUNT, define_intrinsic, emit_call, emit_shuffle
+from loom_mesh.exact.cpu.simd import (
+    INT32,
+    INTEGER_VECTOR,
+    LANE_COUNT,
+    define_intrinsic,
+    emit_assembly,
+    emit_call,
+    emit_shuffle,
+    unpack_tuple,
+)
 
 CODES_PER_WORD = 4
 
@@ -102,25 +111,27 @@ def encode_words(typing_context: Any, words: Any) -> Any:
     return types.UniTuple(INTEGER_VECTOR, CODE_BYTES)(INTEGER_VECTOR), emit_code
 
 
-@define_intrinsic
-def transpose_codes(typing_context: Any, tile: Any) -> Any:
-    """Transpose 16 x 16 codes. In the tuple `tile`, byte b of lane c of vector v is the code at [4 * v + b, c]."""
+def _emit_byte_shuffle(builder: Any, first: Any, second: Any, indices: list[int]) -> Any:
+    if "avx512vbmi" in TARGET_FEATURES:  # LLVM would choose three instructions.
+        return emit_assembly(builder, "vpermt2b $2, $1, $0", "=v,v,v,0", [first.type(indices), second, first])
+    return emit_shuffle(builder, first, second, indices)
+
+
+def _define_packing(locate_lane: Callable[[int, int], tuple[int, int]]) -> Callable[..., Any]:
+    """Return an intrinsic that packs the low bytes of four vectors. `locate_lane(word, byte)` is (vector, lane)."""
+    sources = [locate_lane(word, byte) for word in range(LANE_COUNT) for byte in range(CODES_PER_WORD)]
+    pair_order = [(vector % 2 * LANE_COUNT + lane) * CODES_PER_WORD for vector, lane in sources]
+    final_order = [vector // 2 * len(sources) + index for index, (vector, _) in enumerate(sources)]
 
     def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        # Transpose the 4 x 4 bytes within each 128-bit group, then the 4 x 4 groups by interleaving them twice.
-        byte_order = [16 * group + 4 * lane + byte for group in range(4) for byte in range(4) for lane in range(4)]
-        lane_order = [16 * source + 4 * group + lane for group in range(4) for source in range(2) for lane in range(4)]
-        vectors = []
-        for index in range(4):
-            words = builder.extract_value(arguments[0], index)
-            codes = _emit_view(builder, words, 8)
-            vectors.append(builder.bitcast(emit_shuffle(builder, codes, codes, byte_order), words.type))
-        for _ in range(2):
-            vectors = [
-                emit_shuffle(builder, vectors[index], vectors[index + 2], half)
-                for index in range(2)
-                for half in (lane_order[:LANE_COUNT], lane_order[LANE_COUNT:])
-            ]
-        return context.make_tuple(builder, tile, vectors)
+        codes = [_emit_view(builder, vector, 8) for vector in unpack_tuple(builder, arguments[0])]
+        low, high = (_emit_byte_shuffle(builder, codes[index], codes[index + 1], pair_order) for index in (0, 2))
+        return builder.bitcast(emit_shuffle(builder, low, high, final_order), ir.VectorType(INT32, LANE_COUNT))
 
-    return tile(tile), emit_code
+    return define_intrinsic(lambda typing_context, quad: (INTEGER_VECTOR(quad), emit_code))
+
+
+# Word `c` holds column `c` of a quad.
+pack_columns = _define_packing(lambda word, byte: (byte, word))
+# Word `4 * q + r` holds quarter `q` of row `r` of a quad.
+pack_rows = _define_packing(lambda word, byte: (word % CODES_PER_WORD, word - word % CODES_PER_WORD + byte))
