@@ -1,11 +1,13 @@
 """Times each command, process start included, on a small input and on one ten times as large.
 
-    python benchmarks/commands.py NODE_DIRECTORY CORPUS_DIRECTORY
+    python benchmarks/commands.py CORPUS_DIRECTORY
 
-NODE_DIRECTORY belongs to a running node of a finished run. The small chain is the first tenth of its epochs.
+The commands that read a chain use one with a single group and short tasks. The small chain is its first tenth.
 """
 
 import argparse
+import contextlib
+import itertools
 import resource
 import shutil
 import statistics
@@ -15,28 +17,70 @@ import tempfile
 import time
 from pathlib import Path
 
-from loom_mesh.api.client import RemoteArchive
 from loom_mesh.chain.genesis import create_member
 from loom_mesh.cli.files import write_json
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.node.data_directory import DataDirectory
 
+LOOM = [sys.executable, "-m", "loom_mesh"]
+SCALES = (1, 10)
 SMALL_MEMBER_COUNT = 400
+SMALL_EPOCH_COUNT = 10
+SMALL_MESH_EPOCH_COUNT = 3
+CHAIN_CONFIG = "training.local_step_count = 32\nmesh = {final_epoch = 100, uplink_bits_per_second = 1e7}"
+SCENARIO = "node_count = 16\nseed = 1\ntime_compression = 8\nnetwork.mode = 'process'"
 
 
 def time_command(command, working_directory):
     """Return wall-clock seconds and CPU seconds, those of worker processes included."""
     start_time, start_usage = time.monotonic(), resource.getrusage(resource.RUSAGE_CHILDREN)
-    arguments = [sys.executable, "-m", "loom_mesh", *map(str, command)]
-    result = subprocess.run(arguments, cwd=working_directory, capture_output=True, text=True)
+    result = subprocess.run([*LOOM, *map(str, command)], cwd=working_directory, capture_output=True, text=True)
     if result.returncode:
         sys.exit(result.stdout + result.stderr)
     return time.monotonic() - start_time, sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(start_usage[:2])
 
 
-def prepare_commands(directory, node_directory, corpus_directory, scale):
-    url = DataDirectory(node_directory).read_runtime_info().api_url
-    epoch, member_count = RemoteArchive(url).read_latest_epoch() * scale // 10, SMALL_MEMBER_COUNT * scale
+def print_timings(commands, root, repeat_count):
+    """`commands` holds the arguments by scale and name."""
+    for name in commands[SCALES[0]]:
+        samples = {scale: [] for scale in SCALES}
+        for scale in repeat_count * SCALES:
+            samples[scale].append(time_command(commands[scale][name], tempfile.mkdtemp(dir=root)))
+        cells = [
+            f"{statistics.median(wall):6.2f} {max(wall):6.2f} {statistics.median(cpu):6.1f}"
+            for wall, cpu in (zip(*pairs, strict=True) for pairs in samples.values())
+        ]
+        print(f"{name:<17}", *cells, sep=" | ", flush=True)
+
+
+def list_mesh_commands(scenario, scale):
+    epoch_count = SMALL_MESH_EPOCH_COUNT * scale
+    return {
+        "demo": ["demo", "--duration-epochs", epoch_count],
+        "cluster run": ["cluster", "run", scenario, "--duration-epochs", epoch_count, "--output-directory", "."],
+    }
+
+
+@contextlib.contextmanager
+def serve_chain(directory):
+    """Run a mesh of one node on loopback to its end, and yield its URL."""
+    directory.mkdir()
+    (directory / "run.toml").write_text(CHAIN_CONFIG)
+    time_command(["keygen", "--advertise", "127.0.0.1:17470", "--data-directory", "."], directory)
+    time_command(["init", "run.toml", "member.json"], directory)
+    command = [*LOOM, "node", "--data-directory", directory, "--api", "127.0.0.1:0"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            log = "".join(itertools.takewhile(lambda line: ": finished" not in line, process.stderr))
+            if not (info := DataDirectory(directory).read_runtime_info()):
+                sys.exit(log)
+            yield info.api_url
+        finally:
+            process.terminate()
+
+
+def prepare_commands(directory, node_directory, url, corpus_directory, scale):
+    epoch, member_count = SMALL_EPOCH_COUNT * scale, SMALL_MEMBER_COUNT * scale
     corpus, config = directory / "corpus", directory / "run.toml"
     corpus.mkdir(parents=True)
     for index, path in enumerate(sorted(filter(Path.is_file, corpus_directory.rglob("*")))[:: 10 // scale]):
@@ -65,24 +109,20 @@ def prepare_commands(directory, node_directory, corpus_directory, scale):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("node_directory", type=Path)
     parser.add_argument("corpus_directory", type=Path)
     parser.add_argument("--repeat-count", type=int, default=3)
     arguments = parser.parse_args()
-    inputs = arguments.node_directory.absolute(), arguments.corpus_directory
+    print("Median, worst and CPU seconds, for the small and for the large input")
     with tempfile.TemporaryDirectory() as root:
-        commands = {scale: prepare_commands(Path(root, str(scale)), *inputs, scale) for scale in (1, 10)}
-        for name in commands[1]:
-            samples = {scale: [] for scale in commands}
-            for scale in arguments.repeat_count * list(commands):
-                samples[scale].append(time_command(commands[scale][name], tempfile.mkdtemp(dir=root)))
-            for scale, pairs in samples.items():
-                wall_seconds, cpu_seconds = zip(*pairs, strict=True)
-                print(
-                    f"{name:<17} x{scale:<2} median {statistics.median(wall_seconds):6.2f} s, "
-                    f"worst {max(wall_seconds):6.2f} s, CPU {statistics.median(cpu_seconds):6.2f} s",
-                    flush=True,
-                )
+        scenario = Path(root, "scenario.toml")
+        scenario.write_text(SCENARIO)
+        commands = {scale: list_mesh_commands(scenario, scale) for scale in SCALES}
+        print_timings(commands, root, arguments.repeat_count)
+        node_directory = Path(root, "node")
+        with serve_chain(node_directory) as url:
+            inputs = node_directory, url, arguments.corpus_directory
+            commands = {scale: prepare_commands(Path(root, str(scale)), *inputs, scale) for scale in SCALES}
+            print_timings(commands, root, arguments.repeat_count)
 
 
 if __name__ == "__main__":
