@@ -86,7 +86,9 @@ def test_successor_run_starts_from_the_exported_weights(run_loom, stored_chain):
     assert run_loom("init run.toml default/member.json").exit_status == 0
     Path("data").rename("copy")
     learner = create_learner(read_json(Path("genesis.json"), Genesis), "copy", "numpy")
-    np.testing.assert_equal(learner.create_initial_checkpoint().weights, stored_chain.tip.checkpoint.weights)
+    np.testing.assert_equal(
+        dict(learner.create_initial_checkpoint().weights), dict(stored_chain.tip.checkpoint.weights)
+    )
 
 
 def test_status_explains_a_stall_and_escapes_control_characters(run_loom, create_stored_chain, start_api):

@@ -23,7 +23,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # By default the largest count that is safe, available and affordable.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
     # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.
-    max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 0
+    max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 4
     # Most groups that one gossip round joins.
     max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 4
     # Epochs in flight. With 2, an epoch trains while its predecessor is exchanged and finalized.

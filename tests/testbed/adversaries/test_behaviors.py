@@ -16,9 +16,9 @@ from loom_mesh.testbed.simulator.random_scenarios import SMALL_MESH, create_smal
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-def run_attack(adversary):
+def run_attack(adversary, **mesh_settings):
     """Return the violations and the messages of the hostile nodes, which include a leader and an aggregator."""
-    mesh_settings = {"audit_fraction": 1.0, "group_count": 2, "max_hostile_fraction": 0.18}
+    mesh_settings |= {"audit_fraction": 1.0, "group_count": 2, "max_hostile_fraction": 0.18}
     simulation, messages = Simulation(create_small_config(mesh_settings, faults=(Fault(10, "join"),))), []
     assignment = simulation.monitor.latest_state.assignments[-1]
     for host in (simulation.hosts[node_id] for node_id in (assignment.leader, *assignment.relays[:2])):
@@ -33,11 +33,18 @@ def honest_messages():
     return run_attack(AdversaryConfig(()))[1]
 
 
-@pytest.mark.parametrize("name", BEHAVIOR_NAMES)
+@pytest.mark.parametrize("name", [name for name in BEHAVIOR_NAMES if name != "forge_merge"])
 def test_behavior_changes_messages_but_breaks_no_invariant(name, honest_messages):
     violations, messages = run_attack(AdversaryConfig((name,)))
     assert violations == []
     assert messages != honest_messages
+
+
+@pytest.mark.parametrize("name", ["forge_merge", "forge", "withhold", "equivocate"])
+def test_behavior_breaks_no_invariant_in_a_gossip_round(name):
+    violations, messages = run_attack(AdversaryConfig((name,)), max_direct_group_count=0)
+    assert violations == []
+    assert messages != run_attack(AdversaryConfig(()), max_direct_group_count=0)[1]
 
 
 @pytest.mark.parametrize("settings", [{"start_epoch": 20}, {"active_fraction": 0.0}])

@@ -10,6 +10,7 @@ import time
 from multiprocessing.sharedctypes import RawArray
 from typing import Any
 
+from loom_mesh.audit.merges import recompute_slice
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.interface import WeightedSlice
@@ -46,11 +47,10 @@ class NodeImage:
         start_time = time.process_time()
         update = learner.compute_update(base, create_task(self.rules.create_initial_state(), 1, 0), None)
         task_seconds = time.process_time() - start_time
-        merged = [
-            WeightedSlice(learner.merge_slices(1, index, [WeightedSlice(payload, 1)] * 3), 3)
-            for index, payload in enumerate(update.slices)
-        ]
-        learner.apply_delta(base, 1, merged)
+        plan = self.rules.genesis.plan
+        sketches = dict.fromkeys(range(plan.group_count), update.slices)
+        slices = [recompute_slice(learner, plan.fan_ins, 1, index, sketches) or b"" for index in sketches]
+        learner.apply_delta(base, 1, [WeightedSlice(payload, len(update.slices)) for payload in slices])
         return round(task_seconds, 3)
 
     def run_node(self, slot: int, options: NodeOptions) -> None:
