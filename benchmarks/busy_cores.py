@@ -24,6 +24,7 @@ from loom_mesh.learning.training_config import TrainingConfig
 MODEL = ModelConfig()
 PRODUCT_SIZE = 384  # Both operands and the result fit in the L2 cache.
 STREAM_BYTES = 2**25  # About the activations of one step.
+SKETCH_BYTES = 21_000
 UNITS = {"product": "G multiply-adds/s", "memory": "GB/s read and rewritten"}
 
 
@@ -42,7 +43,9 @@ def build_workload(name, sequence_count):
         return lambda: np.negative(values, out=values), STREAM_BYTES / 1e9
     if name == "task":
         training = TrainingConfig(local_step_count=32, sequences_per_step=sequence_count)
-        learner = SketchLearner(MODEL, training, SketchLayout(2, 2, 6000, 6000), dataset, backend)
+        learner = SketchLearner(
+            MODEL, training, SketchLayout(2, 2, SKETCH_BYTES, SKETCH_BYTES, is_direct=True), dataset, backend
+        )
         base, task = learner.create_initial_checkpoint(), Task(1, b"seed", ())
         return lambda: learner.compute_change(base, task), training.get_task_token_count(MODEL)
     run_step = build_trainer(name, MODEL, 0)[0]

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from loom_mesh.exact.backends import select_backend
+from loom_mesh.exact.chain_products import bind_factors
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, AdamWCoefficients
 from loom_mesh.exact.rotary import build_rotary_tables
+from loom_mesh.learning.matrix_functions import orthogonalize_matrices
 
 
 def generate_matrix(seed, row_count, column_count, scale=1.0):
@@ -74,6 +76,36 @@ def test_largest_codes_do_not_overflow(length):
 def test_invalid_products_are_refused(device, dtype, length, bits, message):
     with pytest.raises(ValueError, match=message):
         select_backend(device).multiply_matrices(np.ones((2, length), dtype), np.ones((4096, 2), dtype), bits, bits)
+
+
+@pytest.mark.parametrize("right_first", [False, True])
+@pytest.mark.parametrize("lengths", [(96, 64, 32, 160), (64, 21, 38, 32), (33, 64, 5, 70), (1, 1, 1, 1), (0, 3, 3, 3)])
+def test_chain_products(lengths, right_first):
+    left, middle, right = (generate_matrix(index, *lengths[index : index + 2]) for index in range(3))
+    addend = generate_matrix(3, lengths[0], lengths[3])
+
+    def compute_results(backend):
+        for order in "CF":
+            factors = [np.asarray(matrix, order=order) for matrix in (left, middle, right)]
+            multiply_factors = bind_factors(backend, factors[0], factors[2], right_first=right_first)
+            target = addend.copy(order)
+            multiply_factors(factors[1], target)
+            yield from (target, multiply_factors(factors[1], None))
+
+    assert_backends_agree(compute_results)
+
+
+def test_chain_product_refuses_a_middle_factor_of_the_wrong_shape():
+    matrix = generate_matrix(0, 32, 32)
+    with pytest.raises(ValueError, match=r"shape=\(64, 32\); expected \(32, 32\)"):
+        bind_factors(select_backend("cpu"), matrix, matrix, right_first=True)(generate_matrix(1, 64, 32), None)
+
+
+@pytest.mark.parametrize("shape", [(3, 38, 21), (2, 64, 160), (2, 96, 96), (1, 1, 1)])
+def test_fused_newton_schulz_iterations(shape):
+    stack = generate_matrix(0, shape[0] * shape[1], shape[2]).reshape(shape)
+    views = [stack, stack.mT, stack[0], stack[0].T, stack[:, ::2], stack * 0]
+    assert_backends_agree(lambda backend: [orthogonalize_matrices(backend, view, 4, 1, 8) for view in views])
 
 
 @pytest.mark.parametrize("gradient_bits", [8, 15, 22])

@@ -6,7 +6,7 @@ it; that function may be called once, and the arguments must not change before t
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
@@ -25,6 +25,8 @@ LinearBackward: TypeAlias = Callable[[Tensor], tuple[Tensor, Tensor]]
 NormBackward: TypeAlias = Callable[[Tensor, Tensor | None], tuple[Tensor, Tensor]]
 # (output gradient) -> (input gradient, gate_up gradient, down gradient)
 FeedForwardBackward: TypeAlias = Callable[[Tensor], tuple[Tensor, Tensor, Tensor]]
+# (middle factor, target or None) -> the product, or the target after the product was added to it in place
+ChainProduct: TypeAlias = Callable[[Tensor, Tensor | None], Tensor]
 
 
 class Backend(Protocol):
@@ -83,3 +85,14 @@ class FusedOperations(ABC):
         self, inputs: Tensor, gate_up: Tensor, down: Tensor, residual: Tensor
     ) -> tuple[Tensor, FeedForwardBackward] | None:
         """Apply the linear layer `gate_up`, SwiGLU, and the linear layer `down` with `residual`."""
+
+    @abstractmethod
+    def bind_factors(self, left: Tensor, right: Tensor, right_first: bool) -> ChainProduct | None:
+        """See `chain_products.bind_factors`."""
+
+    @abstractmethod
+    def iterate_newton_schulz(self, values: Tensor, schedule: Sequence[tuple[float, float, float]]) -> Tensor | None:
+        """For each (a, b, c), replace `X` with `X @ (G @ G * c + G * b) + X * a`, where `G = X.mT @ X`, at 8 bits.
+
+        `values` is a matrix or a stack of matrices with no more columns than rows.
+        """

@@ -75,10 +75,10 @@ class ThreadedBackend(CpuBackend):
             self.multiply_matrices(gradient.T, inputs, gradient_bits),
         )
 
-    def apply_feed_forward(
-        self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray
-    ) -> None:
-        """The fused kernel runs on one thread, so the decoder must use the separate operations."""
+    def _decline_fusion(self, *arguments: Any, **options: Any) -> None:
+        """The fused kernels run on one thread, so callers must use the separate operations."""
+
+    apply_feed_forward = bind_factors = iterate_newton_schulz = _decline_fusion
 
     def apply_attention(
         self, projections: FloatArray, tables: FloatArray, head_count: int

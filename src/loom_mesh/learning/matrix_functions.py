@@ -8,7 +8,8 @@ import math
 
 import numpy as np
 
-from loom_mesh.exact.interface import Backend, FloatArray, Tensor
+from loom_mesh.exact.formulas import OPERAND_BITS
+from loom_mesh.exact.interface import Backend, FloatArray, FusedOperations, Tensor
 from loom_mesh.exact.reductions import sum_axis
 
 PRECISE_BITS = 15
@@ -33,7 +34,12 @@ def orthogonalize_matrices(backend: Backend, values: Tensor, growth_count: int, 
     if values.shape[-2] < values.shape[-1]:
         return orthogonalize_matrices(backend, values.mT, growth_count, final_count, bits).mT
     values = values * backend.upload_array(np.float32(1) / compute_norms(backend, values))
-    for linear, cubic, quintic in [_GROWTH] * growth_count + [_FINAL] * final_count:
+    schedule = [_GROWTH] * growth_count + [_FINAL] * final_count
+    if isinstance(backend, FusedOperations) and bits == OPERAND_BITS:
+        result = backend.iterate_newton_schulz(values, schedule)
+        if result is not None:
+            return result
+    for linear, cubic, quintic in schedule:
         gram = backend.multiply_matrices(values.mT, values, bits, bits)
         polynomial = backend.multiply_matrices(gram, gram, bits, bits) * quintic + gram * cubic
         values = backend.multiply_matrices(values, polynomial, bits, bits) + values * linear

@@ -5,19 +5,28 @@ run on the reference backend when an axis is not such a multiple.
 """
 
 import math
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
 
-from loom_mesh.exact.cpu import attention, feed_forward, row_kernels
+from loom_mesh.exact.cpu import attention, feed_forward, newton_schulz, row_kernels
 from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE
 from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_row, configure_allocator
-from loom_mesh.exact.cpu.products import compute_product, create_operands, multiply_stacks
+from loom_mesh.exact.cpu.products import (
+    compute_product,
+    create_operand,
+    create_operands,
+    multiply_chain,
+    multiply_stacks,
+    pad_length,
+)
 from loom_mesh.exact.cpu.quantize import LEFT, RIGHT
 from loom_mesh.exact.cpu.words import INSTRUCTION_SET
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS, AdamWCoefficients
 from loom_mesh.exact.interface import (
     Backward,
+    ChainProduct,
     FeedForwardBackward,
     FloatArray,
     FusedOperations,
@@ -84,6 +93,42 @@ class CpuBackend(NumpyBackend, FusedOperations):
         return multiply_stacks(_ensure_unit_stride(left), _ensure_unit_stride(right), left_bits, right_bits).reshape(
             shape
         )
+
+    def bind_factors(self, left: FloatArray, right: FloatArray, right_first: bool) -> ChainProduct | None:
+        shape, middle_shape = (len(left), right.shape[1]), (left.shape[1], len(right))
+        if not all(0 < length <= MAX_REDUCTION_LENGTH for length in shape + middle_shape):
+            return None
+        left_operand = create_operand(_ensure_unit_stride(left), LEFT, OPERAND_BITS)
+        right_operand = create_operand(_ensure_unit_stride(right), RIGHT, OPERAND_BITS)
+        padded_shape = pad_length(shape[0]), pad_length(shape[1])
+
+        def multiply_factors(middle: FloatArray, target: FloatArray | None) -> Tensor:
+            if middle.shape != middle_shape:
+                raise ValueError(f"the middle factor has shape={middle.shape}; expected {middle_shape}")
+            factors = left_operand, _ensure_unit_stride(middle), right_operand
+            if target is not None and target.shape == shape == padded_shape and target.flags.c_contiguous:
+                multiply_chain(*factors, right_first, target, target)
+                return target
+            padded = allocate_row(math.prod(padded_shape)).reshape(padded_shape)
+            multiply_chain(*factors, right_first, padded, EMPTY_MATRIX)
+            product = padded[: shape[0], : shape[1]]
+            return product if target is None else np.add(target, product, out=target)
+
+        return multiply_factors
+
+    def iterate_newton_schulz(
+        self, values: FloatArray, schedule: Sequence[tuple[float, float, float]]
+    ) -> Tensor | None:
+        if not values.size or not values.shape[-1] <= values.shape[-2] <= MAX_REDUCTION_LENGTH:
+            return None
+        is_transposed = values.strides[-2] < values.strides[-1]
+        stack = np.ascontiguousarray(values.mT if is_transposed else values)
+        coefficients = np.array(schedule, np.float32).reshape(-1, 3)
+        rows = stack.reshape(-1, stack.shape[-1])
+        result = newton_schulz.iterate_newton_schulz(rows, stack.shape[-2], is_transposed, coefficients).reshape(
+            stack.shape
+        )
+        return result.mT if is_transposed else result
 
     def apply_linear(
         self,

@@ -4,6 +4,7 @@ from loom_mesh.exact.cpu.compiler import (
     BOOLEAN,
     INPUT,
     INTEGER,
+    OUTPUT,
     STRIDED_INPUT,
     STRIDED_STACK,
     compile_inline,
@@ -23,16 +24,17 @@ from loom_mesh.exact.cpu.quantize import (
     quantize_matrix,
 )
 from loom_mesh.exact.cpu.simd import LANE_COUNT, fill_vector, get_pointer, prevent_inlining
+from loom_mesh.exact.formulas import OPERAND_BITS
 from loom_mesh.exact.interface import FloatArray
 
 
 @compile_inline
-def _pad_length(length: int) -> int:
+def pad_length(length: int) -> int:
     return length + -length % AXIS_MULTIPLE
 
 
 @compile_subroutine
-def _copy_block(source: Matrix, target: Matrix) -> None:
+def copy_block(source: Matrix, target: Matrix) -> None:
     """Copy the rows and columns that both matrices have."""
     column_count = min(source.column_count, target.column_count)
     for row in range(min(source.row_count, target.row_count)):
@@ -40,14 +42,14 @@ def _copy_block(source: Matrix, target: Matrix) -> None:
 
 
 @compile_inline
-def _pad_matrix(source: Matrix) -> FloatArray:
-    result: FloatArray = allocate_matrix(_pad_length(source.row_count), _pad_length(source.column_count))
+def pad_matrix(source: Matrix) -> FloatArray:
+    result: FloatArray = allocate_matrix(pad_length(source.row_count), pad_length(source.column_count))
     target = view_array(result)
     for row in range(target.row_count):
         start = source.column_count // LANE_COUNT * LANE_COUNT if row < source.row_count else 0
         for column in range(start, target.column_count, LANE_COUNT):
             write_vector(target, row, column, fill_vector(0.0))
-    _copy_block(source, target)
+    copy_block(source, target)
     return result
 
 
@@ -60,10 +62,10 @@ def create_operand(values: FloatArray, is_left: bool, bits: int) -> FloatArray:
     matrix = Matrix(get_pointer(values), row_count, column_count, values.strides[1 - inner_axis] // values.itemsize)
     padded = None
     if row_count % AXIS_MULTIPLE or column_count % AXIS_MULTIPLE:
-        padded = copy = _pad_matrix(matrix)
+        padded = copy = pad_matrix(matrix)
         matrix = view_array(copy)
     slice_count, length = values.shape[int(not is_left)], values.shape[int(is_left)]
-    operand: FloatArray = allocate_operand(count_limbs(bits) * _pad_length(slice_count), _pad_length(length))
+    operand: FloatArray = allocate_operand(count_limbs(bits) * pad_length(slice_count), pad_length(length))
     rows, columns = view_array(operand), view_rows(matrix, 0, 0)
     if is_left != inner_axis:
         rows, columns = columns, rows
@@ -111,13 +113,28 @@ def multiply_stacks(left: FloatArray, right: FloatArray, left_bits: int, right_b
     row_count, column_count = left.shape[1], right.shape[2]
     result: FloatArray = allocate_matrix(len(left) * row_count, column_count)
     needs_padding = row_count % AXIS_MULTIPLE or column_count % AXIS_MULTIPLE
-    padded = allocate_matrix(_pad_length(row_count), _pad_length(column_count)) if needs_padding else result
+    padded = allocate_matrix(pad_length(row_count), pad_length(column_count)) if needs_padding else result
     for index in range(len(left)):
         target = view_rows(view_array(result), index * row_count, row_count)
         product = view_array(padded) if needs_padding else target
         left_operand = create_operand(left[index], LEFT, left_bits)
         _write_product(left_operand, create_operand(right[index], RIGHT, right_bits), product, view_rows(product, 0, 0))
         if needs_padding:
-            _copy_block(product, target)
+            copy_block(product, target)
     keep_alive(padded)
     return result
+
+
+@compile_kernel(INPUT, STRIDED_INPUT, INPUT, BOOLEAN, OUTPUT, INPUT)
+def multiply_chain(
+    left: FloatArray, middle: FloatArray, right: FloatArray, right_first: bool, product: FloatArray, addend: FloatArray
+) -> None:
+    """Write `left @ middle @ right`, plus `addend` unless it is empty. `left` and `right` are 8-bit operands."""
+    if right_first:
+        inner = allocate_matrix(pad_length(len(middle)), product.shape[1])
+        _write_product(create_operand(middle, LEFT, OPERAND_BITS), right, view_array(inner), view_array(addend[:0]))
+        _write_product(left, create_operand(inner, RIGHT, OPERAND_BITS), view_array(product), view_array(addend))
+    else:
+        inner = allocate_matrix(len(product), pad_length(middle.shape[1]))
+        _write_product(left, create_operand(middle, RIGHT, OPERAND_BITS), view_array(inner), view_array(addend[:0]))
+        _write_product(create_operand(inner, LEFT, OPERAND_BITS), right, view_array(product), view_array(addend))
