@@ -112,6 +112,9 @@ class StoredChain:
             self.archive.write_snapshot(self.learner, tip)
         self.tips.append(tip)
 
+    def fetch_delta(self, entry):
+        """A stored chain has no peers."""
+
     def _certify_block(self, manifest, weights_root):
         state, run_id, epoch = self.tip.state, self.genesis.run_id, self.tip.state.epoch + 1
         beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(run_id, epoch))

@@ -51,7 +51,7 @@ def test_altered_weights_leave_no_file(create_stored_chain, start_api, tmp_path,
 
 
 def test_remote_blob_must_match_its_digest(create_stored_chain, start_api):
-    chain = create_stored_chain()
+    chain = create_stored_chain().append_epochs(4)
     chain.archive.store.read_blob = lambda digest: b"other bytes"
     with pytest.raises(ChainError, match=r"epoch 4: .*does not match"):
         RemoteArchive(start_api(chain)).read_blob(4, bytes(32))

@@ -65,9 +65,24 @@ def test_node_that_is_catching_up_serves_only_numbered_epochs(stored_chain, star
         assert send_request(url, path)[0] == 200
 
 
-def test_missing_delta_is_reported_with_its_epoch(stored_chain, start_api):
-    stored_chain.archive.store.delete_blobs([stored_chain.archive.read_entry(2).manifest[0].digests[0]])
-    status, body = send_request(start_api(stored_chain), "/v1/checkpoints/3/weights")
+def test_missing_deltas_are_recomputed(stored_chain, start_api):
+    archive, url = stored_chain.archive, start_api(stored_chain)
+    digests = {epoch: archive.read_entry(epoch).manifest[0].digests[0] for epoch in (2, 3, 6)}
+    expected_part = archive.read_blob(6, digests[6])
+    archive.store.delete_blobs(digests.values())
+    assert send_request(url, f"/v1/blobs/{digests[6].hex()}")[0] == 404
+    assert send_request(url, f"/v1/checkpoints/6/parts/{digests[6].hex()}") == (200, expected_part)
+    archive.store.delete_blobs(digests.values())
+    expected_weights = b"".join(stored_chain.learner.serialize_checkpoint(stored_chain.tips[3].checkpoint))
+    assert send_request(url, "/v1/checkpoints/3/weights") == (200, expected_weights)
+
+
+def test_missing_delta_that_does_not_replay_is_reported_with_its_epoch(create_stored_chain, start_api):
+    chain = create_stored_chain().append_epochs(1)
+    chain.append_epoch(forged_group=0)
+    chain.append_epochs(2)
+    chain.archive.store.delete_blobs([chain.archive.read_entry(2).manifest[0].digests[0]])
+    status, body = send_request(start_api(chain), "/v1/checkpoints/3/weights")
     assert (status, json.loads(body)["error"][:8]) == (503, "epoch 2:")
 
 

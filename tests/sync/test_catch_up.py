@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import ModelConfig
-from loom_mesh.network.messages import BlobRequest, PollReply, decode_message
+from loom_mesh.network.messages import PollReply, decode_message
 from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.sync.history import list_replica_nodes
 from loom_mesh.sync.ledger import UntrustedChainError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.campaign import run_seed
@@ -29,6 +30,13 @@ def wait_for_credit(simulation, host):
 def has_all_slices(simulation, host, last_epoch):
     manifests = (simulation.monitor.chain[epoch].entry.manifest for epoch in range(1, last_epoch + 1))
     return all(digest in host.disk.blobs for manifest in manifests for digest in list_part_digests(manifest))
+
+
+def has_assigned_slices(simulation, host, last_epoch):
+    core, state = host.process.core, simulation.monitor.latest_state
+    entries = [simulation.monitor.chain[epoch].entry for epoch in range(1, last_epoch + 1)]
+    assigned = [entry for entry in entries if core.context.node_id in list_replica_nodes(state, entry)]
+    return assigned and not any(map(core.archive.list_missing_parts, assigned))
 
 
 @pytest.mark.parametrize(
@@ -67,6 +75,13 @@ def test_node_recovers_from_a_corrupt_record_or_corrupt_slices(lost_key):
     assert simulation.monitor.records.violations == []
 
 
+def test_corrupt_entry_before_the_last_snapshot_is_fetched_again():
+    simulation = Simulation(create_small_config(node_count=5))
+    simulation.run_to_epoch(7)
+    del simulation.hosts[0].disk.records["entry/2"]
+    assert simulation.run_until(lambda: "entry/2" in simulation.hosts[0].disk.records)
+
+
 def test_history_outlives_all_genesis_nodes():
     simulation = Simulation(create_small_config(node_count=5))
     simulation.run_to_epoch(3)
@@ -75,7 +90,7 @@ def test_history_outlives_all_genesis_nodes():
         assert simulation.run_until(lambda: not simulation.list_lagging_hosts(3))
         simulation.stop_process(original)
         assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 5)
-    assert has_all_slices(simulation, joiner, 3)
+    assert simulation.run_until(lambda: has_all_slices(simulation, joiner, 3))
     assert simulation.monitor.records.violations == []
 
 
@@ -119,7 +134,7 @@ def test_joiner_resyncs_from_a_snapshot_despite_corrupt_chunks_and_backfills_his
     assert simulation.run_until(lambda: joiner.process.core.tip.state.epoch > 0)
     assert joiner.process.core.tip.state.epoch >= 16 and not has_all_slices(simulation, joiner, 16)
     assert wait_for_credit(simulation, joiner)
-    assert simulation.run_until(lambda: has_all_slices(simulation, joiner, 16))
+    assert simulation.run_until(lambda: has_assigned_slices(simulation, joiner, 16))
     assert simulation.monitor.records.violations == []
 
 
@@ -134,21 +149,10 @@ def test_joiner_uses_deltas_if_no_peer_holds_the_last_snapshot():
     assert simulation.run_until(lambda: joiner.process.core.tip.state.epoch == 16)
 
 
-def test_node_that_requests_old_slices_without_end_cannot_block_a_joiner(monkeypatch):
-    monkeypatch.setattr("loom_mesh.sync.requesters.MAX_PREFERRED_WINDOWS", 32)
-    simulation = Simulation(create_small_config(node_count=8))
+def test_nodes_that_request_old_slices_without_end_cannot_block_a_joiner():
+    adversary = AdversaryConfig(("drain_servers",))
+    simulation = Simulation(create_small_config(node_count=8, hostile_fraction=0.25, adversary=adversary))
     simulation.run_to_epoch(20)
-    context = simulation.hosts[0].process.core.context
-    digests = [
-        digest for epoch in range(1, 9) for digest in list_part_digests(simulation.monitor.chain[epoch].entry.manifest)
-    ]
-
-    def send_requests():
-        for digest in context.random.sample(digests, 4):
-            context.send_message(context.state.registry, BlobRequest(digest))
-        context.clock.call_later(3, send_requests)
-
-    send_requests()
     joiner = simulation.admit_host()
     assert simulation.run_until(lambda: joiner.index not in simulation.list_lagging_hosts(20))
 

@@ -11,7 +11,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from loom_mesh.api.http_client import DEFAULT_TIMEOUT_SECONDS, MissingDataError, fetch_json, stream_response
+from loom_mesh.api.http_client import MissingDataError, fetch_json, stream_response
 from loom_mesh.api.views import CheckpointView, CreditsView, describe_checkpoint, describe_credits
 from loom_mesh.audit.ledger import create_initial_tip, iterate_ledger
 from loom_mesh.chain.checkpoints import Tip
@@ -24,7 +24,7 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.files import open_atomic_file
 
-WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply many deltas before it sends the first byte.
+WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply or restore many deltas before it sends the first byte.
 STATE_TENSOR_PREFIX = "state/"
 
 
@@ -48,8 +48,9 @@ class RemoteArchive:
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         plan = self.rules.genesis.plan
         max_bytes = max(plan.delta_part_bytes, plan.chunk_bytes)
+        path = f"/v1/checkpoints/{epoch}/parts/{digest.hex()}"
         try:
-            blob = b"".join(stream_response(self.url, f"/v1/blobs/{digest.hex()}", max_bytes, DEFAULT_TIMEOUT_SECONDS))
+            blob = b"".join(stream_response(self.url, path, max_bytes, WEIGHTS_TIMEOUT_SECONDS))
         except MissingDataError as error:
             raise ChainError(epoch, f"a delta slice is missing or corrupt: {error}") from None
         if hash_bytes(blob) != digest:

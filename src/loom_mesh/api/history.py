@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from loom_mesh.api.status import NodeStatus
+from loom_mesh.audit.restore import restore_deltas
 from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.storage.archive import Archive
@@ -31,6 +33,9 @@ class NodeView(Protocol):
 
     def get_status(self) -> NodeStatus: ...
 
+    def fetch_delta(self, entry: LedgerEntry) -> None:
+        """Start to download the missing parts of an old delta into the archive."""
+
 
 class ValidatingLearner(Learner, Protocol):
     def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, FloatArray]: ...
@@ -43,6 +48,7 @@ class History:
         self._node, self._learner = node, learner
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
         self._cached_tip: Tip | None = None  # With it, reading the epochs in order costs one delta each.
+        self._restoration, self._restored_epoch = restore_deltas(node.archive, learner), 0
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
@@ -51,12 +57,30 @@ class History:
     async def run_job(self, job: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job, *arguments)
 
-    async def load_tip(self, epoch: int) -> Tip:
+    async def list_missing_parts(self, entry: LedgerEntry) -> list[bytes]:
+        return await self.run_job(self._node.archive.list_missing_parts, entry)
+
+    async def restore_delta(self, entry: LedgerEntry) -> None:
+        """Store the delta of `entry`, from peers or by replay, whichever is faster."""
+        self._node.fetch_delta(entry)
+        while await self.list_missing_parts(entry):
+            await self.run_job(self._continue_restoration, entry)
+
+    def _continue_restoration(self, entry: LedgerEntry) -> None:
+        archive, is_passed = self._node.archive, self._restored_epoch >= entry.block.epoch
+        if is_passed and archive.list_missing_parts(entry):  # The replay has failed, or a part was damaged since.
+            self._restoration = restore_deltas(archive, self._learner)
+        self._restored_epoch = next(self._restoration, entry.block.epoch)
+
+    async def load_tip(self, epoch: int, may_restore: bool = True) -> Tip:
         """Return the tip of a finalized epoch. Each delta is a job of its own, so cancellation takes effect soon."""
         if epoch == self._node.tip.state.epoch:
             return self._node.tip
         tip = await self.run_job(self._load_nearest_tip, epoch, self._cached_tip)
         while tip.state.epoch < epoch:
+            entry = await self.run_job(self._node.archive.read_entry, tip.state.epoch + 1)
+            if may_restore and await self.list_missing_parts(entry):
+                await self.restore_delta(entry)
             tip = await self.run_job(self._node.archive.advance_tip, self._learner, tip)
         self._cache_tip(tip)
         return tip
@@ -118,11 +142,11 @@ class LossCurve:
             for epoch in self._list_missing_epochs():
                 if asyncio.get_running_loop().time() > self._deadline:
                     break
-                weights = self._learner.get_weights((await self._history.load_tip(epoch)).checkpoint)
+                weights = self._learner.get_weights((await self._history.load_tip(epoch, may_restore=False)).checkpoint)
                 compute_loss = self._learner.compute_validation_loss
                 self._record_loss(epoch, await self._history.run_job(compute_loss, weights, self._sequence_count))
             self._error = None
-        except (ValueError, OSError) as error:  # History that is not back-filled yet, or an unreachable data mirror.
+        except (ValueError, OSError) as error:  # Deltas that this node lacks, or an unreachable data mirror.
             self._error = str(error)
 
     def _record_loss(self, epoch: int, loss: float) -> None:

@@ -3,9 +3,11 @@
 from collections.abc import Mapping, Sequence
 
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.records import Manifest
+from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.records import LedgerEntry, Manifest
 from loom_mesh.chain.topology import list_partners
-from loom_mesh.learning.interface import Learner, WeightedSlice
+from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.learning.interface import Learner, Update, WeightedSlice
 
 
 def list_merged_groups(manifest: Manifest) -> tuple[int, ...]:
@@ -30,3 +32,17 @@ def recompute_slice(
 
     output = compute_output(len(fan_ins), slice_index)
     return None if output is None else output.payload
+
+
+def recompute_parts(
+    learner: Learner, plan: Plan, entry: LedgerEntry, slice_index: int, updates: Mapping[int, Update]
+) -> list[bytes] | None:
+    """Return the parts of a slice of `entry`, or None unless the `updates` of all groups reproduce its digests."""
+    item = entry.manifest[slice_index]
+    if item is None or (mask := decode_mask(item.contributors)) >> len(updates):
+        return None
+    sketches = {group: update.slices for group, update in updates.items() if mask >> group & 1}
+    payload = recompute_slice(learner, plan.fan_ins, entry.block.epoch, slice_index, sketches)
+    if payload is None or tuple(map(hash_bytes, parts := plan.split_slice(payload))) != item.digests:
+        return None
+    return parts

@@ -20,13 +20,12 @@ from loom_mesh.audit.ledger import (
     load_verified_state,
     load_verified_tip,
 )
-from loom_mesh.audit.merges import list_merged_groups, recompute_slice
+from loom_mesh.audit.merges import list_merged_groups, recompute_parts
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
 
 
@@ -177,12 +176,8 @@ def _compare_epoch(learner: Learner, plan: Plan, entry: LedgerEntry, updates: Ma
     if failures:  # The merges of an invalid update differ too.
         return failures
     for index, item in enumerate(entry.manifest):
-        if item is None:
-            continue
-        mask = decode_mask(item.contributors)
-        sketches = {group: update.slices for group, update in updates.items() if mask >> group & 1}
-        payload = recompute_slice(learner, plan.fan_ins, epoch, index, sketches)
-        if payload is None or mask >> len(updates) or tuple(map(hash_bytes, plan.split_slice(payload))) != item.digests:
-            reason = f"delta slice {index} is not the merge of the sketches of groups {list(sketches)}"
+        if item and recompute_parts(learner, plan, entry, index, updates) is None:
+            groups = [group for group in updates if decode_mask(item.contributors) >> group & 1]
+            reason = f"delta slice {index} is not the merge of the sketches of groups {groups}"
             failures.append(Failure(epoch, index, reason))
     return failures

@@ -34,6 +34,7 @@ class NodeContext:
         self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
         self._record_event = record_event
         self.storage_error: str | None = None  # The latest failed write since the last finalization.
+        self.introduce_self: Callable[[Peer], None] = lambda peer: None  # Called while this node has no account.
         self.set_state(state)
 
     def set_state(self, state: ChainState) -> None:
@@ -74,6 +75,8 @@ class NodeContext:
     def send_to_peer(
         self, peer: Peer, message: Message, priority: Priority = Priority.CONTROL, tag: Hashable = None
     ) -> None:
+        if self.node_id is None:
+            self.introduce_self(peer)
         self.transport.send_message(
             peer, msgspec.msgpack.encode(message), priority, tag=tag, introduce=self.node_id is None
         )

@@ -49,6 +49,7 @@ class Endpoint:
         self._token_key = hmac.digest(secret_key, b"loom-mesh address token" + run_id, "sha256")
         self._send_datagram = send_datagram
         self._on_message = on_message
+        self._on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
         self._limits = limits
         self._counters: Counter[str] = Counter()
         self._sessions = SessionTable(
@@ -98,6 +99,9 @@ class Endpoint:
 
     def get_window_bytes(self) -> int:
         return self._meter.get_window().used_bytes
+
+    def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
+        self._on_over_quota_message = handler
 
     def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
         if session := self._sessions.open_session(transport_key):
@@ -164,6 +168,8 @@ class Endpoint:
         admission = self._meter.admit_message(session, is_registered, byte_count)
         if admission is Admission.REFUSED:
             self._counters["over_quota_messages"] += 1
+            if not is_registered:
+                self._on_over_quota_message(Peer(session.transport_key, session.source_address), payload)
             return None
         self._meter.charge_received(admission, byte_count)
         return payload

@@ -61,5 +61,8 @@ class Transport(Protocol):
     def get_window_bytes(self) -> int:
         """Return the IP bytes sent and received in this window, less what peers sent beyond their quota."""
 
+    def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
+        """`handler` receives the one-datagram messages of unknown keys that are otherwise dropped for lack of quota."""
+
     def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
         """Raise a peer's inbound quota by a message of up to `byte_count` payload bytes that was requested from it."""

@@ -1,6 +1,5 @@
 """The messages that nodes exchange. The genesis gives their version, and transport keys are bound to it."""
 
-from enum import IntEnum
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -13,8 +12,10 @@ from loom_mesh.chain.records import (
     Certificate,
     Digest,
     Index,
+    NodeAddress,
     Operation,
     OptionalDigest,
+    PublicKey,
     Record,
     Signature,
     Statement,
@@ -22,7 +23,7 @@ from loom_mesh.chain.records import (
 )
 
 BODY_STAGE = 127
-MAX_RANK = 6
+MAX_BATCH_BLOBS = 16
 FINGERPRINT_BYTES = 4
 
 BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger entry.
@@ -103,22 +104,65 @@ class PollReply(Record, frozen=True, tag=10):
     age_milliseconds: Index | None  # Upper bound on the time since `latest_epoch` was finalized, if one is known.
 
 
-class Urgency(IntEnum):
-    LIVE = 0  # The receiver replies soon or declines.
-    CATCH_UP = 1  # It uses idle time of its uplink.
-    BACKFILL = 2  # It does so only with budget that no other request has used.
-
-
 class BlobRequest(Record, frozen=True, tag=11):
+    """From a node that takes part in the current epoch. The receiver replies soon or declines."""
+
     key: BlobKey
-    urgency: Urgency = Urgency.CATCH_UP
     is_cancelled: bool = False
 
 
 class BlobReply(Record, frozen=True, tag=12):
     key: BlobKey
     blob: bytes | None  # None if the sender lacks the blob or the traffic budget.
-    rank: Annotated[int, Meta(ge=0, le=MAX_RANK)] = 0  # Positive if the sender serves other nodes first.
+
+
+class TicketProof(Record, frozen=True, tag=32):
+    public_key: PublicKey
+    admission: Signature
+
+
+class Contact(Record, frozen=True):
+    transport_key: Digest
+    address: NodeAddress
+
+
+class Subscription(Record, frozen=True, tag=33):
+    """Asks for a BatchOffer whenever the receiver has capacity."""
+
+    snapshot_epoch: Index = 0  # The snapshot that the sender is downloading, if any.
+    is_repair: bool = False  # The sender is caught up, and needs only old history.
+    is_reachable: bool = False
+    start_epoch: Index = 0  # The mesh's epoch when the sender began to catch up. All servers order by it.
+
+
+class BatchOffer(Record, frozen=True, tag=34):
+    byte_count: Index
+
+
+class BatchRequest(Record, frozen=True, tag=35):
+    """Accepts an offer. Without keys, it ends the subscription."""
+
+    nonce: Index = 0
+    keys: Annotated[tuple[BlobKey, ...], Meta(max_length=MAX_BATCH_BLOBS)] = ()
+    index_digest: OptionalDigest = b""  # If set, the keys are positions among the children of this index blob.
+    snapshot_epoch: Index = 0
+    needs_peer: bool = False  # The registry that the sender knows is old.
+
+
+class BatchReply(Record, frozen=True, tag=36):
+    nonce: Index
+    # Compressed blobs for a prefix of the keys, and None for each one that the sender lacks.
+    blobs: Annotated[tuple[bytes | None, ...], Meta(max_length=MAX_BATCH_BLOBS)]
+    contact: Contact | None = None  # A current relay.
+
+
+class ReferralRequest(Record, frozen=True, tag=37):
+    """An outbound-only node asks for a subscriber that it could serve."""
+
+
+class Referral(Record, frozen=True, tag=38):
+    contact: Contact
+    start_epoch: Index
 
 
 class Keepalive(Record, frozen=True, tag=13):
@@ -138,6 +182,17 @@ class FloodRequest(Record, frozen=True, tag=21):
     topic: Topic
 
 
+SyncMessage: TypeAlias = (
+    BlobRequest
+    | BlobReply
+    | TicketProof
+    | Subscription
+    | BatchOffer
+    | BatchRequest
+    | BatchReply
+    | ReferralRequest
+    | Referral
+)
 TransferMessage: TypeAlias = Offer | Request | Cancellation | Part | SignedBody
 Message: TypeAlias = (
     Certificate
@@ -149,8 +204,7 @@ Message: TypeAlias = (
     | Submission
     | Poll
     | PollReply
-    | BlobRequest
-    | BlobReply
+    | SyncMessage
     | Keepalive
 )
 

@@ -22,8 +22,6 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     Announcement,
-    BlobReply,
-    BlobRequest,
     Contribution,
     FloodRequest,
     Keepalive,
@@ -33,6 +31,7 @@ from loom_mesh.network.messages import (
     PollReply,
     Proposal,
     Submission,
+    SyncMessage,
     decode_message,
 )
 from loom_mesh.node.assembler import BlockAssembler
@@ -46,11 +45,10 @@ from loom_mesh.node.trainer import Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
+from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS
 from loom_mesh.sync.poller import Poller
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Recency
-from loom_mesh.sync.server import SyncServer
+from loom_mesh.sync.service import SyncService
 
 RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late credit claims are still collected.
 SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
@@ -69,23 +67,23 @@ class NodeCore:
         self._timers = Timers(clock)
         self._votes = VoteStore(self.archive, settings.key.transport_key)
         self._recency = Recency(context)
-        self.ledger = Ledger(
-            context,
-            self.archive,
-            settings.ticket,
-            settings.bootstrap_peers,
-            self._votes.inspect_entry,
-            self._handle_entries,
-        )
-        self._poller = Poller(context, self.ledger, self._recency, self)
-        self._fetcher = BlobFetcher(context, environment.store, self.ledger.fetcher)
-        self._server = SyncServer(context, self.archive, self._recency)
         checkpoint_bytes = sum(
             memoryview(part).nbytes for part in environment.learner.serialize_checkpoint(self.tip.checkpoint)
         )
-        self._resync = Resync(
-            context, environment, self.archive, self.ledger, self._fetcher, checkpoint_bytes, self._handle_snapshot
+        self._sync = SyncService(
+            context,
+            self.archive,
+            self._recency,
+            ticket=settings.ticket,
+            bootstrap_peers=settings.bootstrap_peers,
+            is_reachable=settings.advertised_address is not None,
+            checkpoint_bytes=checkpoint_bytes,
+            inspect_entry=self._votes.inspect_entry,
+            on_entries=self._handle_entries,
         )
+        self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
+        self._poller = Poller(context, self.ledger, self._recency, self)
+        self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
         self._distributor = Distributor(context)
         self._pool = OperationPool(rules)
         self._submitter = Submitter(context, settings, self._pool)
@@ -103,6 +101,7 @@ class NodeCore:
         self._trainer.add_tip(self.tip)
         self._start_next_epoch()
         self._poller.start(is_first_start=not self._votes.has_log())
+        self._sync.history.start()
 
     def leave_mesh(self) -> None:
         self._trainer.stop()
@@ -111,7 +110,11 @@ class NodeCore:
 
     def find_transport_keys(self, key_prefix: bytes) -> list[bytes]:
         state = self.ledger.state
-        return [state.accounts[node_id].identity.transport_key for node_id in state.find_node_ids(key_prefix)]
+        keys = [state.accounts[node_id].identity.transport_key for node_id in state.find_node_ids(key_prefix)]
+        return keys + self._sync.tickets.find_holders(key_prefix)
+
+    def fetch_delta(self, entry: LedgerEntry) -> None:
+        self._sync.history.fetch_delta(entry)
 
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch)
@@ -132,10 +135,8 @@ class NodeCore:
                 self._answer_poll(peer, message)
             case PollReply():
                 self._poller.handle_reply(peer, message)
-            case BlobRequest():
-                self._server.answer_blob_request(peer, message)
-            case BlobReply():
-                self.ledger.fetcher.handle_reply(peer, message)
+            case _ if isinstance(message, SyncMessage):
+                self._sync.handle_message(peer, message)
             case Submission() if self.ledger.state.find_node_id(peer.transport_key) is None:
                 self._pool.add_join(peer.transport_key, message.operation)
             case Submission():
@@ -150,7 +151,7 @@ class NodeCore:
     def _answer_poll(self, peer: Peer, poll: Poll) -> None:
         consensus = self._consensus if poll.latest_epoch == self.tip.state.epoch else None
         messages = consensus.list_missing_messages(poll) if consensus else []
-        self._server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
+        self._sync.server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
 
     # ExchangeHost
 
@@ -317,12 +318,13 @@ class NodeCore:
         tip = Tip(state, assembled.checkpoint)
         interval = self.context.config.snapshot_interval_epochs
         if self.archive.is_snapshot_due(state) and self.ledger.state.epoch - state.epoch < 2 * interval:
-            self.environment.jobs.submit_job(JobQueue.SNAPSHOT, lambda: self._write_snapshot(tip), lambda _: None)
+            job = functools.partial(self._write_snapshot, tip, self._sync.batch_server.list_requested_snapshots())
+            self.environment.jobs.submit_job(JobQueue.SNAPSHOT, job, lambda _: None)
         self._advance_tip(tip, certificate.topic.index, is_live and is_latest)
 
-    def _write_snapshot(self, tip: Tip) -> None:
+    def _write_snapshot(self, tip: Tip, requested_epochs: Sequence[int]) -> None:
         with contextlib.suppress(StorageError):  # A snapshot can be recomputed from the deltas.
-            self.archive.write_snapshot(self.environment.learner, tip)
+            self.archive.write_snapshot(self.environment.learner, tip, requested_epochs)
 
     def _handle_snapshot(self, tip: Tip | None) -> None:
         if tip and tip.state.epoch > self.tip.state.epoch:
@@ -345,8 +347,8 @@ class NodeCore:
             received_bytes=transport.received_bytes,
             payload_bytes=self._distributor.payload_bytes,
         )
+        self._sync.handle_finalization(is_live)
         transport.start_window()
-        self._server.start_window()
         self._poller.handle_finalization()
         self._close_consensus()
         for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - RETAINED_SESSION_COUNT]:
@@ -386,7 +388,6 @@ class NodeCore:
             self._trainer.start_next_task()
             # By then the newest body has usually arrived, and shows which earlier submissions need no repeat.
             self._timers.schedule("submit", SUBMISSION_DELAY * context.timing.latency_seconds, self._submit_operations)
-            self._resync.backfill_history()
         self._timers.schedule("early", 0, self._route_early_messages)
 
     def _route_early_messages(self) -> None:

@@ -1,4 +1,4 @@
-"""Chooses between deltas and a snapshot when the weights are behind the ledger, and back-fills skipped history."""
+"""Chooses between deltas and a snapshot when the weights are behind the ledger."""
 
 import contextlib
 from collections.abc import Callable
@@ -9,14 +9,14 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.batches import get_max_round_seconds
 from loom_mesh.sync.downloads import SliceDownload, SnapshotDownload
-from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.service import SyncService
 
-MAX_PARALLEL_FETCHES = 96
-FETCHES_PER_PEER = 2  # A peer serves only while its uplink is idle, so requests must already be queued there.
-BACKFILL_SCAN_EPOCHS = 3  # Per finalization.
+MAX_PENDING_CHUNKS = 1024
+MAX_PENDING_PARTS = 256
 SNAPSHOT_TIMEOUT_WINDOWS = 8  # Without a chunk or an entry for this long, deltas are used until the next entry.
+TRANSFERRED_SNAPSHOT_SHARE = 0.35  # After compression. It only chooses between a snapshot and deltas.
 
 
 class Resync:
@@ -25,44 +25,40 @@ class Resync:
         context: NodeContext,
         environment: Environment,
         archive: Archive,
-        ledger: Ledger,
-        fetcher: BlobFetcher,
+        sync: SyncService,
         checkpoint_bytes: int,
         on_snapshot: Callable[[Tip | None], None],
     ) -> None:
         """`on_snapshot` receives the downloaded snapshot, or None if the node must use deltas after all."""
         self._context, self._environment, self._archive = context, environment, archive
-        self._ledger, self._fetcher, self._on_snapshot = ledger, fetcher, on_snapshot
+        self._ledger, self._fetcher, self._on_snapshot = sync.ledger, sync.fetcher, on_snapshot
         self._checkpoint_bytes = checkpoint_bytes
-        self._slices = SliceDownload(archive, fetcher, self._handle_progress)
+        self._slices = SliceDownload(archive, sync.fetcher, self._handle_progress)
         self._snapshot: SnapshotDownload | None = None
         self._is_loading_snapshot = self._has_snapshot_failed = False
         self._progress_time, self._progress_epoch, self._is_snapshot_overdue = context.clock.time(), 0, False
-        self._backfill = SliceDownload(archive, fetcher, lambda: None)
-        self._backfill.next_epoch = context.random.randint(1, max(1, context.state.epoch))
 
     def continue_download(self) -> bool:
         """Request more of what the ledger is ahead by. Return whether deltas should be applied meanwhile."""
-        interval = self._context.config.snapshot_interval_epochs
         tip_epoch, latest_epoch = self._context.state.epoch, self._ledger.state.epoch
-        fetch_count = min(MAX_PARALLEL_FETCHES, FETCHES_PER_PEER * len(self._ledger.state.assignments[-1].relays))
         if self._is_loading_snapshot:
             return False
-        if self._snapshot and latest_epoch >= self._snapshot.epoch + self._archive.served_snapshot_count * interval:
-            self._end_snapshot(None)  # Its holders have deleted it: this mesh cannot serve one in time.
-            return False
         self._check_snapshot_timeout()
-        if self._snapshot is None:
-            snapshot_epoch = self._select_snapshot(latest_epoch)
-            if snapshot_epoch != self._select_snapshot(max(latest_epoch, self._ledger.reported_epoch)):
-                return False  # Entries that are still to come change the choice.
-            if snapshot_epoch is None:
-                self._slices.next_epoch = max(self._slices.next_epoch, tip_epoch + 2)
-                self._slices.request_slices(latest_epoch, fetch_count)
-                return True
-            self._snapshot = SnapshotDownload(self._archive, self._fetcher, snapshot_epoch, self._handle_progress)
-        snapshot = self._snapshot
-        snapshot.request_chunks(fetch_count)
+        snapshot_epoch = self._select_snapshot(latest_epoch)
+        if snapshot_epoch == self._select_snapshot(max(latest_epoch, self._ledger.reported_epoch)):
+            if snapshot_epoch is not None:
+                self._discard_snapshot()
+                self._slices.cancel()
+                self._snapshot = SnapshotDownload(self._archive, self._fetcher, snapshot_epoch, self._handle_progress)
+                self._ledger.fetcher.subscriber.snapshot_epoch = snapshot_epoch
+        elif self._snapshot is None:
+            return False  # Entries that are still to come change the choice.
+        if (snapshot := self._snapshot) is None:
+            self._request_slices(tip_epoch + 2)  # The block assembler fetches the next epoch.
+            return True
+        snapshot.request_chunks(MAX_PENDING_CHUNKS)
+        if snapshot.has_requested_all():
+            self._request_slices(snapshot.epoch + 1)
         if snapshot.is_complete():
             self._is_loading_snapshot = True
             self._environment.jobs.submit_job(
@@ -70,30 +66,30 @@ class Resync:
             )
         return False
 
-    def backfill_history(self) -> None:
-        """Scan the history in a cycle for a slice that is corrupt or that a snapshot skipped, and fetch it."""
-        epoch = self._context.state.epoch
-        if self._backfill.next_epoch >= epoch:
-            self._backfill.next_epoch = 1
-        last_epoch = min(epoch, self._backfill.next_epoch + BACKFILL_SCAN_EPOCHS - 1)
-        self._backfill.request_slices(last_epoch, 1, is_backfill=True)
+    def _request_slices(self, first_epoch: int) -> None:
+        self._slices.next_epoch = max(self._slices.next_epoch, first_epoch)
+        self._slices.request_slices(self._ledger.state.epoch, MAX_PENDING_PARTS)
 
     def _check_snapshot_timeout(self) -> None:
         """Peers may all lack a snapshot, and in a paused or finished run no later one replaces it."""
-        now, timeout = self._context.clock.time(), SNAPSHOT_TIMEOUT_WINDOWS * self._context.plan.nominal_epoch_seconds
+        now, timeout = self._context.clock.time(), SNAPSHOT_TIMEOUT_WINDOWS * get_max_round_seconds(self._context.plan)
         if self._progress_epoch != self._ledger.state.epoch:
             self._progress_time, self._progress_epoch, self._is_snapshot_overdue = now, self._ledger.state.epoch, False
         elif self._snapshot and now - self._progress_time > max(timeout, 2 * self._context.timing.latency_seconds):
             self._snapshot.cancel()  # Its chunks stay in the store, so the download can resume.
+            self._slices.cancel()
             self._snapshot, self._is_snapshot_overdue = None, True
 
     def _select_snapshot(self, latest_epoch: int) -> int | None:
-        """Return the epoch of the last snapshot up to `latest_epoch`, if it is smaller than the deltas it replaces."""
-        context = self._context
-        epoch = latest_epoch - latest_epoch % context.config.snapshot_interval_epochs
-        delta_bytes = (epoch - context.state.epoch) * context.plan.group_count * context.plan.delta_slice_bytes
+        """Return the epoch of the last snapshot up to `latest_epoch`, if starting it leaves the least to download."""
+        plan, epoch = self._context.plan, self._archive.get_served_snapshot_epoch(latest_epoch)
+        if self._snapshot:
+            base_epoch, snapshot_bytes = self._snapshot.epoch, len(self._snapshot.stored_digests) * plan.chunk_bytes
+        else:
+            base_epoch, snapshot_bytes = self._context.state.epoch, self._checkpoint_bytes
+        delta_bytes = (epoch - base_epoch) * plan.group_count * plan.delta_slice_bytes
         is_available = not (self._has_snapshot_failed or self._is_snapshot_overdue)
-        return epoch if delta_bytes > self._checkpoint_bytes and is_available else None
+        return epoch if delta_bytes > TRANSFERRED_SNAPSHOT_SHARE * snapshot_bytes and is_available else None
 
     def _handle_progress(self) -> None:
         self._progress_time = self._context.clock.time()
@@ -110,10 +106,16 @@ class Resync:
             return None
         return tip
 
-    def _end_snapshot(self, tip: Tip | None) -> None:
+    def _discard_snapshot(self) -> None:
         if self._snapshot:
             self._snapshot.cancel()
             with contextlib.suppress(StorageError):
                 self._archive.store.delete_blobs(self._snapshot.stored_digests)
-        self._snapshot, self._is_loading_snapshot, self._has_snapshot_failed = None, False, tip is None
+        self._snapshot, self._ledger.fetcher.subscriber.snapshot_epoch = None, 0
+
+    def _end_snapshot(self, tip: Tip | None) -> None:
+        self._discard_snapshot()
+        if tip is None:
+            self._slices.cancel()
+        self._is_loading_snapshot, self._has_snapshot_failed = False, tip is None
         self._on_snapshot(tip)

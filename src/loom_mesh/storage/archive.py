@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -15,11 +15,11 @@ from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chu
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.interface import Store
 
-RETAINED_SNAPSHOT_COUNT = 2  # Of those at the run's snapshot interval, which peers may fetch.
-# Snapshots of small models are cheap, so more of them are written to shorten a restart.
+RETAINED_SNAPSHOT_COUNT = 2  # The latest of those that peers may fetch.
+MAX_REQUESTED_SNAPSHOT_COUNT = 3  # Further ones that are retained while peers download them.
+# Snapshots of small models are cheap, so more of them are written to shorten a restart and a download.
 MAX_SMALL_PARAMETER_COUNT = 50_000_000
 SMALL_SNAPSHOT_INTERVAL_EPOCHS = 4
-RETAINED_SMALL_SNAPSHOT_COUNT = 6  # A mesh of 16 nodes needs about 100 epochs to serve one.
 
 Value = TypeVar("Value")
 
@@ -31,7 +31,6 @@ class Archive:
         self.rules, self.store = rules, store
         self._interval = rules.genesis.config.mesh.snapshot_interval_epochs
         self._is_small = rules.genesis.config.model.parameter_count <= MAX_SMALL_PARAMETER_COUNT
-        self.served_snapshot_count = RETAINED_SMALL_SNAPSHOT_COUNT if self._is_small else RETAINED_SNAPSHOT_COUNT
 
     def read_value(self, key: str, value_type: type[Value]) -> Value | None:
         try:
@@ -53,6 +52,9 @@ class Archive:
             values[f"state/{state.epoch}"] = state
         self.write_values(values)
 
+    def replace_entry(self, entry: LedgerEntry) -> None:
+        self.write_values({f"entry/{entry.block.epoch}": entry})
+
     def read_entry(self, epoch: int) -> LedgerEntry:
         entry = self.read_value(f"entry/{epoch}", LedgerEntry)
         if entry is None:
@@ -64,6 +66,13 @@ class Archive:
         if blob is None:
             raise ChainError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt")
         return blob
+
+    def list_missing_parts(self, entry: LedgerEntry) -> list[bytes]:
+        return [digest for digest in list_part_digests(entry.manifest) if self.store.read_blob(digest) is None]
+
+    def read_encoded(self, key: bytes | int) -> bytes | None:
+        """Return a blob by its digest, or an encoded entry by its epoch."""
+        return self.store.read_blob(key) if isinstance(key, bytes) else self.store.read_record(f"entry/{key}")
 
     def read_state(self, epoch: int) -> ChainState:
         starts = range(epoch - epoch % self._interval, 0, -self._interval)
@@ -110,21 +119,34 @@ class Archive:
                 yield tip
             tip = self.advance_tip(learner, tip)
 
+    def get_served_snapshot_epoch(self, epoch: int) -> int:
+        """Return the latest epoch up to `epoch` of which all nodes write a snapshot."""
+        intervals = (self._interval, SMALL_SNAPSHOT_INTERVAL_EPOCHS) if self._is_small else (self._interval,)
+        return epoch - min(epoch % interval for interval in intervals)
+
     def is_snapshot_due(self, state: ChainState) -> bool:
-        is_useful = state.epoch % SMALL_SNAPSHOT_INTERVAL_EPOCHS == 0 or state.epoch == self._get_era_base_epoch(state)
-        return state.epoch % self._interval == 0 or (self._is_small and is_useful)
+        is_era_base = self._is_small and state.epoch == self._get_era_base_epoch(state)
+        return is_era_base or state.epoch == self.get_served_snapshot_epoch(state.epoch)
 
     def _get_era_base_epoch(self, state: ChainState) -> int:
         """Return the epoch from which a residual of the latest era is recomputed."""
         return state.assignments[-1].era.start_epoch - self.rules.genesis.config.mesh.pipeline_depth
 
-    def write_snapshot(self, learner: Learner, tip: Tip) -> None:
-        """Store a snapshot and delete old ones. Every older epoch remains computable from the deltas."""
+    def write_snapshot(self, learner: Learner, tip: Tip, requested_epochs: Sequence[int] = ()) -> None:
+        """Store a snapshot, and delete old ones but the first `requested_epochs`. The deltas can reproduce them."""
         chunk_bytes = self.rules.genesis.plan.chunk_bytes
         chunks = map(bytes, split_chunks(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes))
         index_blobs = build_index_blobs(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes)
         self.store.write_snapshot(tip.state.epoch, itertools.chain(chunks, index_blobs))
         stored = self.store.list_snapshots()
-        served = [epoch for epoch in stored if epoch % self._interval == 0][-self.served_snapshot_count :]
-        for epoch in set(stored) - {*served, stored[-1], self._get_era_base_epoch(tip.state)}:
+        served = [epoch for epoch in stored if epoch == self.get_served_snapshot_epoch(epoch)]
+        retained = {*served[-RETAINED_SNAPSHOT_COUNT:], stored[-1]}
+        # Residuals and pending audits are replayed from the start of their eras.
+        depth, state = self.rules.genesis.config.mesh.pipeline_depth, tip.state
+        oldest_cases = sorted(case.era_start_epoch - depth for case in state.audits.pending)[:1]
+        previous_bases = [merged.assignment.era.start_epoch - depth for merged in state.recent[:1]]
+        for base_epoch in (self._get_era_base_epoch(state), *previous_bases, *oldest_cases):
+            retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])
+        requested = [epoch for epoch in requested_epochs if epoch in stored and epoch not in retained]
+        for epoch in set(stored) - {*retained, *requested[:MAX_REQUESTED_SNAPSHOT_COUNT]}:
             self.store.delete_snapshot(epoch)

@@ -17,15 +17,18 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.batches import estimate_entry_bytes
+from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
+from loom_mesh.sync.subscriber import Fetch
 
 MIN_PARALLEL_ENTRY_COUNT = 8
-MAX_PARALLEL_ENTRY_COUNT = 64
+MAX_PARALLEL_ENTRY_COUNT = 1024
+WINDOW_GROWTH = 4
 MAX_URGENT_LAG_EPOCHS = 2
 MAX_REGISTRATION_LAG_EPOCHS = 5
 RELAY_LIFETIME_EPOCHS = 16  # Most relays of a state this recent are still there.
-ENTRY_HEADER_BYTES = 500
 
 
 class UntrustedChainError(ValueError):
@@ -37,6 +40,7 @@ class Ledger:
         self,
         context: NodeContext,
         archive: Archive,
+        budget: SpareBudget,
         ticket: Ticket | None,
         bootstrap_peers: Sequence[Peer],
         inspect_entry: Callable[[ChainState, LedgerEntry], None],
@@ -46,9 +50,11 @@ class Ledger:
         self._context, self._archive, self._ticket = context, archive, ticket
         self._inspect_entry, self._on_download = inspect_entry, on_download
         self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
-        self._downloads: dict[int, LedgerEntry | None] = {}  # By epoch. They can only be verified in order.
+        self._fetches: dict[int, Fetch] = {}  # By epoch, until the entry is verified.
+        self._downloads: dict[int, LedgerEntry] = {}  # They can only be verified in order.
         self._highest_claim = 0
-        self.fetcher = Fetcher(context, self._select_sources, self._is_participating)
+        self._repaired_epoch: int | None = None
+        self.fetcher = Fetcher(context, self, budget)
         self.state = context.state
         with contextlib.suppress(ChainError):  # The entries from a corrupt one on are fetched again.
             while self.state.epoch < archive.read_latest_epoch():
@@ -83,14 +89,33 @@ class Ledger:
         self.reported_epoch, self._highest_claim = median_epoch, highest_epoch
         self._append_downloads()
 
-    def _select_sources(self, count: int) -> list[Peer]:
-        return self._peers.select_peers(
-            self.state, self.reported_epoch <= self.state.epoch + RELAY_LIFETIME_EPOCHS, count
-        )
+    def select_sources(self, count: int) -> list[Peer]:
+        return self._peers.select_peers(self.state, self.has_recent_registry(), count)
 
-    def _is_participating(self) -> bool:
+    def has_recent_registry(self) -> bool:
+        return self.reported_epoch <= self.state.epoch + RELAY_LIFETIME_EPOCHS
+
+    def is_participating(self) -> bool:
         is_near = max(self.state.epoch, self.reported_epoch) <= self._context.state.epoch + MAX_URGENT_LAG_EPOCHS
         return is_near and self._context.node_id is not None
+
+    def repair_entry(self, epoch: int) -> None:
+        """Fetch the entry of an applied epoch again, because its record is corrupt."""
+        size = estimate_entry_bytes(self._context.plan)
+        if self._repaired_epoch is None:
+            self._repaired_epoch = epoch
+            self.fetcher.start_fetch(Fetch(epoch, size, functools.partial(self._accept_old_entry, epoch)))
+
+    def _accept_old_entry(self, epoch: int, data: bytes) -> bool:
+        try:
+            entry = msgspec.msgpack.decode(data, type=LedgerEntry)
+            self._context.rules.verify_entry(self._archive.read_state(epoch - 1), entry)
+            self._archive.replace_entry(entry)
+        except (msgspec.DecodeError, UnicodeDecodeError, ChainError, StorageError):
+            pass  # An earlier entry may be corrupt too. The next scan repeats the request.
+        self.fetcher.cancel_fetch(epoch)
+        self._repaired_epoch = None
+        return True
 
     def _accept_entry(self, epoch: int, data: bytes) -> bool:
         try:
@@ -109,6 +134,7 @@ class Ledger:
                 self.append_entry(entry)
             except ChainError:
                 del self._downloads[epoch]
+                self.fetcher.report_invalid_blob(self._fetches.pop(epoch))
             except StorageError as error:
                 self._context.report_storage_error(error)
                 break
@@ -123,12 +149,16 @@ class Ledger:
         claimed_epoch = max(self.reported_epoch, min(self._highest_claim, self.certified_epoch + 1))
         last_epoch = claimed_epoch if claimed_epoch > self.certified_epoch else 0
         # The window grows with each verified entry, so that false claims cause few requests.
-        window = min(MAX_PARALLEL_ENTRY_COUNT, MIN_PARALLEL_ENTRY_COUNT + self.state.epoch - self._context.state.epoch)
-        epochs = range(first_epoch, last_epoch + 1)[:window]
-        for epoch in [epoch for epoch in self._downloads if not first_epoch <= epoch <= self._highest_claim]:
-            del self._downloads[epoch]
+        window = MIN_PARALLEL_ENTRY_COUNT + WINDOW_GROWTH * (self.state.epoch - self._context.state.epoch)
+        if self._ticket:
+            window = max(window, self._ticket.trusted_epoch - self.state.epoch)
+        epochs = range(first_epoch, last_epoch + 1)[: min(MAX_PARALLEL_ENTRY_COUNT, window)]
+        for epoch in [epoch for epoch in self._fetches if not first_epoch <= epoch <= self._highest_claim]:
+            del self._fetches[epoch]
+            self._downloads.pop(epoch, None)
             self.fetcher.cancel_fetch(epoch)
-        size = ENTRY_HEADER_BYTES + plan.node_count // 8 + plan.manifest_bytes + plan.body_bytes
+        size = estimate_entry_bytes(plan)
         for epoch in epochs:
-            if self._downloads.setdefault(epoch) is None:
-                self.fetcher.start_fetch(epoch, size, functools.partial(self._accept_entry, epoch))
+            if epoch not in self._fetches:
+                self._fetches[epoch] = Fetch(epoch, size, functools.partial(self._accept_entry, epoch))
+                self.fetcher.start_fetch(self._fetches[epoch])

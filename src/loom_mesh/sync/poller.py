@@ -14,6 +14,7 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, PollReply
+from loom_mesh.sync.batches import get_round_seconds
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.recency import Observation, Recency
 
@@ -125,12 +126,14 @@ class Poller:
     def _handle_tick(self) -> None:
         context, ledger, now = self._context, self._ledger, self._context.clock.time()
         latency, state = context.timing.latency_seconds, context.state
-        self._timers.schedule("tick", TICK_INTERVAL * latency, self._handle_tick)
+        is_behind = ledger.reported_epoch > state.epoch
+        self._timers.schedule(
+            "tick", TICK_INTERVAL * (get_round_seconds(context) if is_behind else latency), self._handle_tick
+        )
         epoch_seconds = context.timing.epoch_seconds if state.epoch else latency
         is_overdue = now - self.finalization_time > OVERDUE_EPOCH_COUNT * epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
-            # Polls would compete with the download for the small quota that peers grant unregistered nodes.
-            if now - self._poll_time >= latency:
+            if now - self._poll_time >= get_round_seconds(context) / 2:
                 self._poll_peers(1)
         elif not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
             self._poll_peers(

@@ -1,49 +1,114 @@
-"""Orders the nodes that are catching up. All servers use the same order: shared equally, capacity lets none finish."""
+"""Orders the subscribers of a server. Shared equally, its capacity would let none of them finish.
 
-import math
-from collections import Counter
+All servers use the same order, and serve each for one turn: this server's share of a whole download. Used turns are
+forgiven slowly, so a key that requests without end delays the others once, and then waits behind them.
+"""
+
+from dataclasses import dataclass
 
 from loom_mesh.gossip.context import NodeContext
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Subscription
+from loom_mesh.sync.admission import TicketExchange
+from loom_mesh.sync.batches import (
+    MAX_SERVER_COUNT,
+    SUBSCRIPTION_ROUNDS,
+    estimate_entry_bytes,
+    get_max_round_seconds,
+)
 
-REQUESTER_MEMORY_EPOCHS = 4
-RELAYS_PER_REQUESTER = 12
-# A requester that has been first for this many windows is ranked last, so that a hostile one cannot block the rest.
-MAX_PREFERRED_WINDOWS = 128
+MAX_SUBSCRIBER_COUNT = 256
+MAX_UNKNOWN_SUBSCRIBER_COUNT = 8
+TURN_DELTA_COUNT = 32  # A turn covers a checkpoint, the ledger and this many deltas.
+FORGIVENESS_WINDOWS = 256  # Per turn.
+MAX_TURN_COUNT = 4
+# A subscriber that has waited gets a growing share of the cap, even if that slows the epochs.
+GRACE_WINDOWS = 8
+GUARANTEED_SHARE_PER_WINDOW = 0.005
+REGISTERED_SHARE = 0.06  # A registered node counts towards the quorum, so it gets this at once.
+MAX_GUARANTEED_SHARE = 0.25
 
 
-class RequesterRanking:
-    def __init__(self, context: NodeContext) -> None:
-        self._context = context
-        self._request_epochs: dict[bytes, int] = {}  # By key, the tip at its last request.
-        # Both by node id. All keys without an account count as one requester, None.
-        self._preferred_window_counts: Counter[int | None] = Counter()
-        self._demotion_times: dict[int | None, float] = {}
+@dataclass
+class Requester:
+    peer: Peer
+    subscription: Subscription
+    last_time: float
+    is_subscribed: bool = True
+    is_referred: bool = False  # It has not addressed this node itself.
+    waited_windows: int = 0
+    offered_bytes: int = 0  # Of the open offer.
+    unanswered_count: int = 0
+    next_offer_time: float = 0
 
-    def start_window(self, is_paused: bool) -> None:
-        state = self._context.state
-        if self._request_epochs:
-            node_id = state.find_node_id(min(self._request_epochs, key=self._get_sort_key))
-            self._preferred_window_counts[node_id] += 1
-            if self._preferred_window_counts[node_id] >= MAX_PREFERRED_WINDOWS:
-                del self._preferred_window_counts[node_id]
-                self._demotion_times[node_id] = self._context.clock.time()
-        first_epoch = state.epoch + 1 - (0 if is_paused else REQUESTER_MEMORY_EPOCHS)
-        self._request_epochs = {key: epoch for key, epoch in self._request_epochs.items() if epoch >= first_epoch}
 
-    def is_current(self, node_id: int | None) -> bool:
-        """Return whether the chain shows recent heartbeats of a node, so that it cannot be far behind."""
-        state = self._context.state
-        registries = (state.registry, *(merged.assignment.registry for merged in state.recent[:1]))
-        return node_id not in state.missed_heartbeats and all(node_id in registry for registry in registries)
+class RequesterQueue:
+    def __init__(self, context: NodeContext, tickets: TicketExchange, checkpoint_bytes: int) -> None:
+        self._context, self._tickets, self._checkpoint_bytes = context, tickets, checkpoint_bytes
+        self._requesters: dict[bytes, Requester] = {}
+        self._used_turns: dict[bytes, float] = {}  # Only for accounts and ticket holders.
 
-    def rank_requester(self, transport_key: bytes) -> int:
-        """Record a request, and return its sender's rank, which is 0 for the first."""
-        self._request_epochs[transport_key] = self._context.state.epoch
-        sort_key = self._get_sort_key(transport_key)
-        # A small mesh can serve few nodes at a useful rate.
-        weight = math.ceil(RELAYS_PER_REQUESTER / len(self._context.state.assignments[-1].relays))
-        return weight * sum(self._get_sort_key(other) < sort_key for other in self._request_epochs)
+    def start_window(self) -> None:
+        decay = 1 / FORGIVENESS_WINDOWS
+        self._used_turns = {key: turns - decay for key, turns in self._used_turns.items() if turns > decay}
+        oldest_time = self._context.clock.time() - 2 * SUBSCRIPTION_ROUNDS * get_max_round_seconds(self._context.plan)
+        self._requesters = {key: item for key, item in self._requesters.items() if item.last_time > oldest_time}
+        for requester in self._requesters.values():
+            requester.waited_windows += 1
 
-    def _get_sort_key(self, transport_key: bytes) -> tuple[float, bool, bytes]:
-        node_id = self._context.state.find_node_id(transport_key)
-        return self._demotion_times.get(node_id, -math.inf), node_id is None, transport_key
+    def add_subscription(self, peer: Peer, subscription: Subscription, is_referred: bool = False) -> None:
+        """A requester that has paused briefly keeps its waiting time."""
+        key, now = peer.transport_key, self._context.clock.time()
+        requester = Requester(peer, subscription, now, is_referred=is_referred, next_offer_time=now)
+        previous = self._requesters.get(key)
+        if previous and previous.subscription.is_repair == subscription.is_repair:
+            requester.waited_windows = previous.waited_windows
+        if previous:
+            requester.offered_bytes, requester.next_offer_time = previous.offered_bytes, previous.next_offer_time
+        self._requesters[key] = requester
+        unknown = [item for item in self._requesters.values() if not self.is_known(item.peer.transport_key)]
+        if len(unknown) > MAX_UNKNOWN_SUBSCRIBER_COUNT:
+            del self._requesters[min(unknown, key=lambda item: item.last_time).peer.transport_key]
+        elif len(self._requesters) > MAX_SUBSCRIBER_COUNT:
+            del self._requesters[max(self._requesters.values(), key=self._get_sort_key).peer.transport_key]
+
+    def get_requester(self, transport_key: bytes) -> Requester | None:
+        return self._requesters.get(transport_key)
+
+    def list_requesters(self) -> list[Requester]:
+        """Return the recent requesters in the order of service."""
+        return sorted(self._requesters.values(), key=self._get_sort_key)
+
+    def is_known(self, transport_key: bytes) -> bool:
+        return self._context.state.find_node_id(transport_key) is not None or self._tickets.is_holder(transport_key)
+
+    def count_turns(self, transport_key: bytes) -> int:
+        """Return the whole turns that a key has used. Keys without an account or a ticket have used the most."""
+        return int(self._used_turns.get(transport_key, 0)) if self.is_known(transport_key) else MAX_TURN_COUNT + 1
+
+    def is_overdrawn(self, transport_key: bytes) -> bool:
+        return self.count_turns(transport_key) >= MAX_TURN_COUNT - 1
+
+    def charge_bytes(self, transport_key: bytes, byte_count: int) -> None:
+        if not self.is_known(transport_key):
+            return
+        plan, state = self._context.plan, self._context.state
+        download_bytes = (
+            self._checkpoint_bytes
+            + state.epoch * estimate_entry_bytes(plan)
+            + TURN_DELTA_COUNT * plan.group_count * plan.delta_slice_bytes
+        )
+        turns = byte_count * min(MAX_SERVER_COUNT, len(state.assignments[-1].relays)) / download_bytes
+        self._used_turns[transport_key] = min(MAX_TURN_COUNT, self._used_turns.get(transport_key, 0) + turns)
+
+    def get_guaranteed_share(self, requester: Requester) -> float:
+        key, state = requester.peer.transport_key, self._context.state
+        if self.is_overdrawn(key) or requester.subscription.is_repair:
+            return 0
+        share = GUARANTEED_SHARE_PER_WINDOW * max(0, requester.waited_windows - GRACE_WINDOWS)
+        return min(MAX_GUARANTEED_SHARE, share + REGISTERED_SHARE * (state.find_node_id(key) in state.registry))
+
+    def _get_sort_key(self, requester: Requester) -> tuple[int, bool, int, bytes]:
+        key, state = requester.peer.transport_key, self._context.state
+        is_needed = state.find_node_id(key) in state.registry and not requester.subscription.is_repair
+        return self.count_turns(key), not is_needed, requester.subscription.start_epoch, key

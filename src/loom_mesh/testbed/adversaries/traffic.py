@@ -5,9 +5,23 @@ from collections.abc import Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.records import Operation, Presence
+from loom_mesh.chain.records import Operation, Presence, list_part_digests
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobReply, BlobRequest, ItemId, Message, Offer, Part, Poll, PollReply, Request
+from loom_mesh.network.messages import (
+    BatchOffer,
+    BatchReply,
+    BatchRequest,
+    BlobReply,
+    BlobRequest,
+    ItemId,
+    Message,
+    Offer,
+    Part,
+    Poll,
+    PollReply,
+    Request,
+    Subscription,
+)
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.testbed.adversaries.behavior import Behavior, OperationSender
 from loom_mesh.testbed.adversaries.mutation import mutate_message
@@ -24,6 +38,8 @@ class CorruptData(Behavior):
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
         if isinstance(message, BlobReply) and message.blob:
             return [replace(message, blob=message.blob[::-1])]
+        if isinstance(message, BatchReply):
+            return [replace(message, blobs=tuple(blob and blob[:1] + blob[:0:-1] for blob in message.blobs))]
         if isinstance(message, Part):
             return [replace(message, slices=tuple(payload[::-1] for payload in message.slices))]
         return [message]
@@ -95,11 +111,22 @@ class DrainServers(Behavior):
     """Keeps requesting a slice that it holds, to use up the budget with which peers serve nodes that are behind."""
 
     def handle_tick(self) -> None:
-        context, state = self.context, self.context.state
-        if state.epoch and (item := next(filter(None, self.core.archive.read_entry(state.epoch).manifest), None)):
-            servers = context.random.choices(state.assignments[0].relays, k=DRAINED_SERVERS_PER_TICK)
-            context.send_message(servers, BlobRequest(item.digests[0]))
+        context = self.context
+        for digest in self._list_digests():
+            servers = context.random.choices(context.state.assignments[0].relays, k=DRAINED_SERVERS_PER_TICK)
+            context.send_message(servers[1:], BlobRequest(digest))
+            context.send_message(servers[:1], Subscription(is_reachable=True))
             context.transport.start_window()  # It ignores its own traffic cap.
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        if not isinstance(message, BatchOffer):
+            return True
+        self.context.send_to_peer(peer, BatchRequest(0, self._list_digests()))
+        return False
+
+    def _list_digests(self) -> tuple[bytes, ...]:
+        epoch = self.context.state.epoch
+        return tuple(list_part_digests(self.core.archive.read_entry(epoch).manifest)[:1]) if epoch else ()
 
 
 class FillBlockBodies(OperationSender):

@@ -5,7 +5,16 @@ from collections.abc import Sequence
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.consensus.hotstuff import VOTE_KINDS
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import BlobReply, Contribution, Message, Part, PollReply, Proposal, SignedBody
+from loom_mesh.network.messages import (
+    BatchReply,
+    BlobReply,
+    Contribution,
+    Message,
+    Part,
+    PollReply,
+    Proposal,
+    SignedBody,
+)
 from loom_mesh.testbed.adversaries.behavior import Behavior
 
 
@@ -33,7 +42,7 @@ class WithholdVotes(Withholding):
 class WithholdData(Withholding):
     """Offers slices but never delivers them, and serves no node that is behind."""
 
-    withheld_types = (Part, SignedBody, BlobReply, PollReply)
+    withheld_types = (Part, SignedBody, BlobReply, BatchReply, PollReply)
 
 
 class WithholdBeacon(Withholding):

@@ -3,8 +3,12 @@
 import hashlib
 from collections.abc import Iterable, Iterator, Sequence
 
+import numpy as np
+
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_values
 from loom_mesh.learning.interface import SketchLayout, Task, Update, WeightedSlice
+
+WEIGHT_BITS = 10  # A snapshot then compresses about as well as one of the real learner.
 
 
 def _expand_hash(byte_count: int, domain: str, *values: object) -> bytes:
@@ -37,7 +41,9 @@ class HashLearner:
 
     def serialize_checkpoint(self, checkpoint: bytes) -> Iterator[bytes | memoryview]:
         yield checkpoint
-        yield _expand_hash(self._checkpoint_bytes - DIGEST_BYTES, "weights", checkpoint)
+        byte_count = self._checkpoint_bytes - DIGEST_BYTES
+        levels = np.frombuffer(_expand_hash(2 * (byte_count // 4 + 1), "weights", checkpoint), "<i2")
+        yield (levels >> 16 - WEIGHT_BITS).astype("<f4").tobytes()[:byte_count]
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> bytes:
         data = b"".join(chunks)

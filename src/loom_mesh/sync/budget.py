@@ -1,0 +1,70 @@
+"""The part of a node's traffic cap that its own epochs leave for catch-up and for the repair of history."""
+
+import statistics
+from collections import deque
+from collections.abc import Callable
+
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE
+from loom_mesh.network.interface import Priority
+from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.sync.batches import get_batch_bytes
+
+WINDOW_COUNT = 4
+# Shares of the traffic cap.
+TARGET_SHARE = 0.78  # Spare traffic fills a typical window up to this.
+IDLE_SHARE = 0.5  # Is spare while the run is finished or paused.
+REPAIR_SHARE = 0.02  # A node downloads this much history per window even without spare traffic.
+
+
+class SpareBudget:
+    def __init__(self, context: NodeContext, on_window: Callable[[], None]) -> None:
+        self._context, self._on_window = context, on_window
+        self._own_bytes: deque[int] = deque(maxlen=WINDOW_COUNT)  # Of the latest epochs, without `charged_bytes`.
+        self.charged_bytes = self.window_index = 0
+        self._open_window(is_idle=False)
+
+    def start_window(self, is_live: bool) -> None:
+        """Call at each finalization, before the transport starts its own window."""
+        if is_live and not self.is_idle():
+            self._own_bytes.append(max(0, self._context.transport.get_window_bytes() - self.charged_bytes))
+        self._open_window(is_idle=False)
+
+    def is_idle(self) -> bool:
+        """Return whether the run is finished, or paused for longer than one window."""
+        self.renew_window()
+        return self._is_idle
+
+    def renew_window(self) -> None:
+        if self._context.clock.time() >= self._end_time:
+            self._open_window(is_idle=True)
+
+    def charge_bytes(self, payload_bytes: int) -> None:
+        self.charged_bytes += compute_wire_bytes(payload_bytes, self._context.plan.datagram_bytes)
+
+    def get_spare_bytes(self, min_share: float = 0) -> float:
+        """Return what is left of this window's spare traffic or, if that is more, of `min_share` of the cap."""
+        cap_bytes = self._context.plan.traffic_cap_bytes
+        if self.is_idle():
+            return IDLE_SHARE * cap_bytes - self.charged_bytes
+        own_bytes = statistics.fmean(self._own_bytes or [TARGET_SHARE * sum(self._context.plan.budget_bytes.values())])
+        return max(min_share * cap_bytes, TARGET_SHARE * cap_bytes - own_bytes) - self.charged_bytes
+
+    def allows_repair(self) -> bool:
+        batch_bytes = get_batch_bytes(self._context.plan)
+        period = 1 + int(batch_bytes / (REPAIR_SHARE * self._context.plan.traffic_cap_bytes))
+        is_due = self.window_index % period == 0 and not self.charged_bytes
+        return (self.get_spare_bytes() >= batch_bytes or is_due) and self.fits_window(2 * batch_bytes)
+
+    def fits_window(self, payload_bytes: int) -> bool:
+        transport, plan = self._context.transport, self._context.plan
+        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND)
+        return used + compute_wire_bytes(payload_bytes, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes
+
+    def _open_window(self, is_idle: bool) -> None:
+        context = self._context
+        self._is_idle = is_idle or context.state.epoch == context.config.final_epoch
+        self._end_time = context.clock.time() + context.plan.nominal_epoch_seconds
+        self.charged_bytes = 0
+        self.window_index += 1
+        self._on_window()

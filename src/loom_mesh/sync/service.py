@@ -1,0 +1,85 @@
+"""Connects the parts of catch-up, and routes their messages."""
+
+from collections.abc import Callable, Sequence
+
+from loom_mesh.chain.genesis import Ticket
+from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.state import ChainState
+from loom_mesh.gossip.context import NodeContext
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import (
+    BatchOffer,
+    BatchReply,
+    BatchRequest,
+    BlobReply,
+    BlobRequest,
+    Referral,
+    ReferralRequest,
+    Subscription,
+    SyncMessage,
+    TicketProof,
+)
+from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.admission import TicketExchange
+from loom_mesh.sync.batch_server import BatchServer
+from loom_mesh.sync.budget import SpareBudget
+from loom_mesh.sync.fetcher import BlobFetcher
+from loom_mesh.sync.history import HistoryRepair
+from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.recency import Recency
+from loom_mesh.sync.requesters import RequesterQueue
+from loom_mesh.sync.server import SyncServer
+
+
+class SyncService:
+    def __init__(
+        self,
+        context: NodeContext,
+        archive: Archive,
+        recency: Recency,
+        *,
+        ticket: Ticket | None,
+        bootstrap_peers: Sequence[Peer],
+        is_reachable: bool,
+        checkpoint_bytes: int,
+        inspect_entry: Callable[[ChainState, LedgerEntry], None],
+        on_entries: Callable[[], None],
+    ) -> None:
+        self.tickets = TicketExchange(context, ticket)
+        self._queue = RequesterQueue(context, self.tickets, checkpoint_bytes)
+        self._budget = SpareBudget(context, self._queue.start_window)
+        self.ledger = Ledger(context, archive, self._budget, ticket, bootstrap_peers, inspect_entry, on_entries)
+        self.ledger.fetcher.subscriber.is_reachable = is_reachable
+        self.fetcher = BlobFetcher(context, archive.store, self.ledger.fetcher)
+        self.server = SyncServer(context, archive, recency, self._budget, self._queue)
+        self.batch_server = BatchServer(context, archive, self.ledger, self._budget, self._queue)
+        self.history = HistoryRepair(context, archive, self.ledger, self.fetcher)
+
+    def handle_finalization(self, is_live: bool) -> None:
+        """Call before the transport starts its next window."""
+        self._budget.start_window(is_live)
+        if is_live:
+            self.ledger.fetcher.subscriber.start_epoch = 0
+            self.batch_server.request_referral()
+
+    def handle_message(self, peer: Peer, message: SyncMessage) -> None:
+        match message:
+            case BlobRequest():
+                self.server.answer_blob_request(peer, message)
+            case BlobReply():
+                self.ledger.fetcher.handle_reply(peer, message)
+            case TicketProof():
+                self.tickets.handle_proof(peer, message)
+            case Subscription():
+                self.batch_server.handle_subscription(peer, message)
+            case BatchOffer():
+                self.ledger.fetcher.subscriber.handle_offer(peer, message)
+            case BatchRequest():
+                self.batch_server.handle_request(peer, message)
+            case BatchReply():
+                self.ledger.fetcher.subscriber.handle_reply(peer, message)
+            case ReferralRequest():
+                if self._queue.is_known(peer.transport_key) and (referral := self.batch_server.create_referral()):
+                    self.server.reply_within_quota(peer, referral)
+            case Referral():
+                self.batch_server.handle_referral(peer, message)

@@ -1,0 +1,109 @@
+import functools
+
+import msgspec
+import pytest
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.messages import BatchReply, Subscription, TicketProof
+from loom_mesh.node.environment import create_transport_limits
+from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.modelled_crypto import create_null_ciphers
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def wait_for_registration(simulation, host):
+    epoch = simulation.monitor.latest_state.epoch
+    return simulation.run_until(lambda: host.index not in simulation.list_lagging_hosts(epoch))
+
+
+def exhaust_unregistered_quota(simulation, host):
+    """Before each datagram that `host` receives, new keys subscribe until its transport refuses them."""
+    clock, endpoint = host.process.clock, host.process.endpoint
+    limits, peer = create_transport_limits(simulation.genesis.plan), Peer(endpoint.transport_key, host.link.address)
+
+    def receive_datagram(data, address):
+        refusal_count = endpoint.get_statistics().get("over_quota_messages", 0)
+        while endpoint.get_statistics().get("over_quota_messages", 0) == refusal_count:
+            secret, run_id = hash_values("stranger", endpoint.received_bytes), simulation.genesis.run_id
+            stranger = Endpoint(
+                clock,
+                secret,
+                run_id,
+                lambda datagram, _: endpoint.receive_datagram(datagram, host.link.address),
+                None,
+                lambda prefix: [],
+                limits,
+                create_ciphers=create_null_ciphers,
+            )
+            stranger.send_message(peer, msgspec.msgpack.encode(Subscription()), Priority.CONTROL, introduce=True)
+        endpoint.receive_datagram(data, address)
+
+    host.link.receiver = clock, receive_datagram
+
+
+def test_keys_without_a_ticket_cannot_block_a_joiner():
+    simulation = Simulation(create_small_config(node_count=5))
+    simulation.run_to_epoch(12)
+    for host in simulation.hosts:
+        exhaust_unregistered_quota(simulation, host)
+    assert wait_for_registration(simulation, simulation.admit_host())
+
+
+def test_ticket_of_another_key_gives_no_priority():
+    simulation = Simulation(create_small_config(node_count=4))
+    settings, core = simulation.admit_host().settings, simulation.hosts[0].process.core
+    payload = msgspec.msgpack.encode(TicketProof(settings.ticket.public_key, settings.ticket.admission))
+    for key, is_holder in [(bytes(range(32)), False), (settings.key.transport_key, True)]:
+        core.handle_message(Peer(key, None), payload)
+        assert (key in core.find_transport_keys(key[:KEY_PREFIX_BYTES])) == is_holder
+
+
+def test_snapshot_is_retained_while_it_is_requested():
+    simulation = Simulation(create_small_config(node_count=4))
+    server, requester, bystander = simulation.hosts[:3]
+    for epoch in range(5, 26):
+        simulation.run_to_epoch(epoch)
+        requester.process.core.context.send_message([server.index], Subscription(snapshot_epoch=4))
+    assert 4 in server.disk.list_snapshots() and 4 not in bystander.disk.list_snapshots()
+    assert simulation.run_until(lambda: 4 not in server.disk.list_snapshots())
+
+
+def test_outbound_only_nodes_serve_a_joiner():
+    simulation, servers = Simulation(create_small_config(node_count=12, outbound_only_fraction=0.25)), set()
+    simulation.run_to_epoch(40)
+
+    def record_server(host, message_type, message, byte_count):
+        if isinstance(message, BatchReply) and any(message.blobs):
+            servers.add(host)
+
+    for host in simulation.hosts:
+        host.process.endpoint.on_datagram_sent = functools.partial(record_server, host)
+    joiners = [simulation.admit_host() for _ in range(3)]
+    assert all(wait_for_registration(simulation, joiner) for joiner in joiners)
+    assert any(host.link.is_outbound_only for host in servers)
+
+
+def test_node_with_an_inflated_latency_estimate_catches_up():
+    simulation = Simulation(create_small_config(node_count=8, loss_fraction=0.05))
+    simulation.run_to_epoch(30)
+    joiner = simulation.admit_host()
+    joiner.process.core.context.timing.record_training(seconds=200)  # A task that spanned a pause.
+    assert wait_for_registration(simulation, joiner)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_founder_of_four_is_evicted_while_it_serves_a_joiner(seed):
+    run = RunConfig(mesh=MeshConfig(max_direct_group_count=4))
+    simulation = Simulation(SimulationConfig(seed=seed, node_count=4, run=run, checkpoint_bytes=5_000_000))
+    simulation.run_to_epoch(5)
+    joiner = simulation.admit_host()
+    simulation.hosts[0].process.clock.resume_time = simulation.scheduler.now + 15  # It misses a delta.
+    assert wait_for_registration(simulation, joiner)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 12)
+    assert all(item.state.registry[:4] == (0, 1, 2, 3) for item in simulation.monitor.chain.values())
+    assert simulation.monitor.records.violations == []
