@@ -63,8 +63,8 @@ def is_quorum(node_count, registry):
     return 3 * node_count > 2 * len(registry)
 
 
-def list_slice_outcomes(record, purpose):
-    """Return, by epoch and node, whether the node served every slice. Nodes that did not answer are left out."""
+def list_part_outcomes(record, purpose):
+    """Return, by epoch and node, whether the node served the whole delta. Nodes that did not answer are left out."""
     outcomes = defaultdict(dict)
     for request in record.select_requests(purpose):
         if request["code"]:
@@ -74,7 +74,7 @@ def list_slice_outcomes(record, purpose):
 
 
 def check_durability(record):
-    new_slices, old_slices = (list_slice_outcomes(record, purpose) for purpose in ("new_slice", "old_slice"))
+    new_parts, old_parts = (list_part_outcomes(record, purpose) for purpose in ("new_part", "old_part"))
     for epoch in range(1, len(record.epoch_times) - 1):  # The recording may end before all nodes have the last one.
         checkpoint = record.checkpoints[epoch]
         registry = record.find_nearest_registry(epoch - 1)
@@ -83,10 +83,10 @@ def check_durability(record):
             signers = [node for index, node in enumerate(registry) if mask >> index & 1]
             if not is_quorum(len(signers), registry):
                 yield f"{epoch=} has {len(signers)} signers of {len(registry)}"
-            if failed_signers := [node for node in signers if new_slices[epoch].get(node) is False]:
+            if failed_signers := [node for node in signers if new_parts[epoch].get(node) is False]:
                 yield f"{failed_signers=} did not serve the delta of {epoch=}"
-        holder_count = sum(old_slices[epoch].values())
-        if any(checkpoint["slice_digests"]) and holder_count <= (len(registry) - 1) // 3:
+        holder_count = sum(old_parts[epoch].values())
+        if any(checkpoint["part_digests"]) and holder_count <= (len(registry) - 1) // 3:
             yield f"{epoch=} has {holder_count=} at the end, of {len(registry)} registered nodes"
     for node, statuses in record.statuses.items():
         for earlier, later in itertools.pairwise(statuses):

@@ -26,7 +26,7 @@ class Recorder:
     def __init__(self, addresses, file):
         self.stop_requested = threading.Event()
         self._addresses, self._file, self._lock = addresses, file, threading.Lock()
-        self._slice_digests = {}  # By epoch, from the first node that reported it.
+        self._part_digests = {}  # By epoch, from the first node that reported it.
 
     def send_request(self, node, path, purpose, epoch=None, timeout_seconds=TIMEOUT_SECONDS):
         """Record one request, and return its JSON body, the SHA-256 of another body, or None after a failure."""
@@ -54,19 +54,19 @@ class Recorder:
                     self._fetch_checkpoint(node, epoch)
                 fetched_epoch = status["finalized_epoch"]
             # Every node is asked as soon as any node calls an epoch final.
-            while probed_epoch + 1 in self._slice_digests:
+            while probed_epoch + 1 in self._part_digests:
                 probed_epoch += 1
                 if status:
-                    self._fetch_slices(node, probed_epoch, "new_slice")
+                    self._fetch_parts(node, probed_epoch, "new_part")
         if self.send_request(node, "/v1/status", "status"):
-            for epoch in sorted(self._slice_digests):
+            for epoch in sorted(self._part_digests):
                 if self._fetch_checkpoint(node, epoch):
-                    self._fetch_slices(node, epoch, "old_slice")
+                    self._fetch_parts(node, epoch, "old_part")
 
     def sample_weights(self):
         generator = random.Random(0)
         while not self.stop_requested.wait(WEIGHTS_INTERVAL_SECONDS):
-            if epochs := sorted(self._slice_digests)[:-1]:
+            if epochs := sorted(self._part_digests)[:-1]:
                 epoch = generator.choice(epochs if generator.random() < 0.2 else epochs[-RECENT_EPOCH_COUNT:])
                 for node in generator.sample(range(len(self._addresses)), 2):
                     path = f"/v1/checkpoints/{epoch}/weights"
@@ -74,11 +74,11 @@ class Recorder:
 
     def _fetch_checkpoint(self, node, epoch):
         if checkpoint := self.send_request(node, f"/v1/checkpoints/{epoch}", "checkpoint", epoch):
-            self._slice_digests.setdefault(epoch, list(filter(None, checkpoint["slice_digests"])))
+            self._part_digests.setdefault(epoch, list(filter(None, checkpoint["part_digests"])))
         return checkpoint
 
-    def _fetch_slices(self, node, epoch, purpose):
-        for digest in self._slice_digests[epoch]:
+    def _fetch_parts(self, node, epoch, purpose):
+        for digest in self._part_digests[epoch]:
             self.send_request(node, f"/v1/blobs/{digest}", purpose, epoch)
 
 
