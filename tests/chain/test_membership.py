@@ -100,8 +100,10 @@ def test_nodes_that_keep_leaving_and_returning_block_neither_joins_nor_evictions
 
 def test_unknown_keys_cannot_fill_the_operation_pool(chain):
     pool, presence = OperationPool(chain.rules), create_presence(chain, 3)
-    invalid_join = create_join(chain, "joiner", admission_key=chain.keys[0])
+    join = create_join(chain, "joiner")
     for index in range(MAX_SENDER_COUNT):
-        pool.add_join(index.to_bytes(32), invalid_join)
+        key = index.to_bytes(32)
+        pool.add_join(key, join if index % 2 else replace(join, identity=replace(join.identity, transport_key=key)))
+    pool.add_join(join.identity.transport_key, join)
     pool.add_operation(chain.keys[3].transport_key, presence)
-    assert pool.select_body(chain.state, ()) == (presence,)
+    assert pool.select_body(chain.state, ()) == (presence, join)

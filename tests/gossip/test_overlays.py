@@ -39,7 +39,7 @@ def test_leaf_knows_the_relays_that_send_to_it(relay_count):
         assert sum(leaf in graph.pushed_leaves for graph in graphs) == 1
 
 
-@pytest.mark.parametrize("committee_size", [1, 40, 41, 128, 129, 353, 1025, 10_000])
+@pytest.mark.parametrize("committee_size", [1, 72, 73, 128, 129, 353, 1025, 10_000])
 def test_child_ranges_partition_their_parent(committee_size):
     tree = AggregationTree(committee_size, range(committee_size), TOPIC)
     assert tree.get_range(tree.root_level, 0) == range(committee_size)

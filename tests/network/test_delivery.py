@@ -147,3 +147,12 @@ def test_key_prefix_collision_is_resolved_by_authentication(network):
     sender.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
     network.advance_time(1)
     assert receiver.senders == [sender.peer]
+
+
+def test_duplicate_that_a_nack_caused_counts_in_the_window(network):
+    sender, receiver = network.add_host(), network.add_host()
+    network.get_delays = lambda packet: [5 if packet is network.packets[0] else 0.05]
+    send_requested(sender, receiver, bytes(1800))
+    network.advance_time(5.01)
+    assert receiver.payloads == [bytes(1800)] and receiver.get_counter("discarded_bytes") > 0
+    assert receiver.endpoint.get_window_bytes() == receiver.endpoint.sent_bytes + receiver.endpoint.received_bytes

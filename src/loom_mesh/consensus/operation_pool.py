@@ -6,6 +6,7 @@ from collections.abc import Iterable
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.genesis import build_admission_message
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS
 from loom_mesh.chain.records import Attendance, Body, Join, Operation, Presence, Receipt
 from loom_mesh.chain.state import ChainState
@@ -13,7 +14,7 @@ from loom_mesh.chain.transition import ChainRules
 
 MAX_OPERATIONS_PER_SENDER = 12
 MAX_SENDER_COUNT = 1024
-MAX_JOINER_COUNT = 256  # Anyone can create keys, so those without an account have a separate limit.
+MAX_JOINER_COUNT = 256
 ARRAY_HEADER_BYTES = 5
 
 
@@ -62,8 +63,13 @@ class OperationPool:
         self._joins: dict[bytes, Join] = {}
 
     def add_join(self, sender_key: bytes, operation: Operation) -> None:
-        """A key without an account can submit only one Join."""
-        if isinstance(operation, Join) and len(self._joins) < MAX_JOINER_COUNT:
+        """A key without an account can submit only its own Join, and only with a valid ticket."""
+        if not isinstance(operation, Join) or operation.identity.transport_key != sender_key:
+            return
+        genesis = self._rules.genesis
+        if len(self._joins) < MAX_JOINER_COUNT and self._rules.scheme.verify_signature(
+            [genesis.admission_key], build_admission_message(genesis.run_id, operation.identity), operation.admission
+        ):
             self._joins[sender_key] = operation
 
     def add_operation(self, sender_key: bytes, operation: Operation) -> None:

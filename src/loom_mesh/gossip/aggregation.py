@@ -11,7 +11,7 @@ from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import estimate_crossing_seconds
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.flood_graph import ROOT_COUNT
-from loom_mesh.gossip.timing import Timers
+from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
 from loom_mesh.network.messages import Contribution
 
 MAX_DIGESTS_PER_SENDER = 3
@@ -63,7 +63,7 @@ class Aggregation:
         self._own_vote: Contribution | None = None
         self._attempt = 0
         self._has_retries = has_retries or on_certificate is not None
-        self._timers = Timers(context.clock)
+        self._timers, self._start_time = Timers(context.clock), context.clock.time()
 
     def close(self) -> None:
         self._timers.close()
@@ -183,7 +183,8 @@ class Aggregation:
     def _schedule_retry(self) -> None:
         if self._has_retries and (self._on_certificate or self._attempt < MAX_UNCERTIFIED_ATTEMPTS):
             delay = self._context.timing.latency_seconds * min(0.6, 0.3 + 0.05 * self._attempt)
-            self._timers.schedule("retry", delay, self._retry_contributions)
+            backoff = compute_backoff_seconds(self._context.plan, self._context.clock.time() - self._start_time)
+            self._timers.schedule("retry", max(delay, backoff), self._retry_contributions)
 
     def _retry_contributions(self) -> None:
         self._schedule_retry()

@@ -28,6 +28,7 @@ MAX_OFFERS_PER_SOURCE = 3  # Per item.
 MAX_REFUSALS_PER_PEER = 4  # Per epoch. Further unsolicited requests that cannot be served get no answer.
 MIN_SOURCE_SPEED = 0.4  # Share of the typical uplink below which a source is replaced, and a node makes no offers.
 DISTRUST_EPOCHS = 32
+MAX_QUICK_REQUESTS = 6
 
 
 @dataclass
@@ -67,7 +68,7 @@ class Distributor:
         self._next_offer_time = 0.0
         self._distrusted: dict[int, int] = {}  # Sources that failed to deliver, with the epoch.
         self._refusal_counts: Counter[int] = Counter()
-        self._epoch_start_bytes = 0
+        self._epoch_start_bytes, self._epoch_start_time = 0, context.clock.time()
         self.payload_bytes = 0
 
     def hold_item(self, message: Part | SignedBody, size: int) -> None:
@@ -122,6 +123,7 @@ class Distributor:
         """
         last_stage = len(self._context.plan.fan_ins)
         self._refusal_counts.clear()
+        self._epoch_start_time = self._context.clock.time()
         self._epoch_start_bytes = self._context.transport.sent_bytes + self._context.transport.received_bytes
         for item in [item for item in self._uploads if (item.epoch, item.stage) < (epoch, last_stage)]:
             for receiver in self._uploads.pop(item).served:
@@ -216,14 +218,7 @@ class Distributor:
 
     def _serve_request(self, receiver: int, item: ItemId) -> None:
         upload = self._uploads.get(item)
-        if (
-            upload is None
-            or upload.served[receiver] >= (MAX_OFFERED_TRANSFERS if receiver in upload.offered else 1)
-            or (
-                receiver not in upload.offered
-                and len(upload.served.keys() - set(upload.offered)) >= MAX_UNSOLICITED_REQUESTS
-            )
-        ):
+        if upload is None or not self._may_serve(upload, receiver):
             self._refuse_request(receiver, item)
             return
         priority = upload.offered.get(receiver, Priority.BULK)
@@ -241,6 +236,15 @@ class Distributor:
         if self._open_offer == (item, receiver):
             self._next_offer_time = 0
             self._send_offers()
+
+    def _may_serve(self, upload: _Upload, receiver: int) -> bool:
+        """The limits renew while finalization is overdue, since a bare quorum needs every node to hold the item."""
+        context = self._context
+        factor = 1 + int((context.clock.time() - self._epoch_start_time) / context.timing.epoch_seconds)
+        if receiver in upload.offered:
+            return upload.served[receiver] < factor * MAX_OFFERED_TRANSFERS
+        unsolicited_count = len(upload.served.keys() - set(upload.offered))
+        return upload.served[receiver] < factor and unsolicited_count < factor * MAX_UNSOLICITED_REQUESTS
 
     def _refuse_request(self, receiver: int, item: ItemId) -> None:
         self._refusal_counts[receiver] += 1
@@ -263,7 +267,10 @@ class Distributor:
             source = min(download.offers, key=self._distrusted.__contains__)
             download.offers.remove(source)
         else:
-            source = context.random.choice(download.holders)
+            suspects = context.state.missed_heartbeats.keys() | self._distrusted
+            source = context.random.choice(
+                [node for node in download.holders if node not in suspects] or download.holders
+            )
         transport_key = context.get_peer(source).transport_key
         download.source, download.start_time, download.last_progress = source, context.clock.time(), 0
         download.start_progress = context.transport.get_inbound_progress(transport_key)
@@ -291,6 +298,8 @@ class Distributor:
         # Switching discards the bytes received so far.
         is_cheap = 2 * progress < download.size
         is_overdue = elapsed > context.timing.latency_seconds * (0.25 if is_cheap else 0.5)
+        # A holder that was asked at random and has neither declined nor sent a byte is probably offline.
+        is_overdue |= bool(download.holders) and not progress and download.request_count <= MAX_QUICK_REQUESTS
         if (is_stalled or progress < expected) and (is_overdue or (download.offers and is_cheap)):
             context.send_message([download.source], Cancellation(item))
             self._distrusted[download.source] = item.epoch

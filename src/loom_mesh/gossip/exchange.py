@@ -245,6 +245,8 @@ class Exchange:
                 decode_mask(part.statement.contributors) for part in self.parts.values() if part.item.stage == stage
             ]
             missing = [group for group in missing if any(mask >> group & 1 for mask in masks)]
+        elif self._context.state.incomplete_streak:
+            missing = list(filter(self._can_attest, missing))
         proceed = self._end_wait if stage == self._last_stage else functools.partial(self._merge_outputs, stage)
         if not missing:
             delay = max(0.0, self._earliest_end_time - self._context.clock.time())
@@ -254,6 +256,12 @@ class Exchange:
             self._timers.schedule(("pursuit", stage), pursuit_delay * self._context.timing.latency_seconds, pursue)
             share = DELTA_DEADLINE if stage == self._last_stage else INPUT_DEADLINE
             self._timers.schedule(("deadline", stage), self._get_deadline(pursuit_delay + share), proceed)
+
+    def _can_attest(self, group: int) -> bool:
+        """Return False if too few attesters sent their last heartbeat, and no part of `group` has arrived."""
+        era, absent = self._assignment.era, self._context.state.missed_heartbeats
+        present_count = sum(node_id not in absent for node_id in era.get_attesters(group))
+        return present_count >= era.threshold or any(item.group == group for item in self.parts)
 
     def _pursue_items(self, items: Sequence[ItemId]) -> None:
         for item in items:

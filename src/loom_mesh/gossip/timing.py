@@ -16,12 +16,18 @@ MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts
 HOPS_PER_LATENCY = 64  # With up to 64 nodes.
 HOPS_PER_DOUBLING = 6
 INCOMPLETE_GROWTH = 1.2
+MAX_RETRIES_PER_WINDOW = 8
 MAX_GROWTH_EXPONENT = 8
 
 
 def compute_deadline_factor(incomplete_streak: int) -> float:
     """Incomplete blocks give no latency sample, so deadlines grow while they last."""
     return INCOMPLETE_GROWTH ** min(incomplete_streak, MAX_GROWTH_EXPONENT)
+
+
+def compute_backoff_seconds(plan: Plan, stalled_seconds: float) -> float:
+    """Return the shortest interval between retries. With short epochs, they would outrun the allowance of a pause."""
+    return min(stalled_seconds / 2, plan.nominal_epoch_seconds / MAX_RETRIES_PER_WINDOW)
 
 
 class LatencyEstimator:

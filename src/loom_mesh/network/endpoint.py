@@ -22,6 +22,7 @@ from loom_mesh.network.wire import Kind
 
 AMPLIFICATION_FACTOR = 3  # Bytes sent to an unvalidated address per byte received, as in QUIC.
 _MAX_DEFERRED_MESSAGES = 32
+_MAX_DUPLICATE_ALLOWANCE = 8
 _RESYNC_INTERVAL_SECONDS = 1.0
 
 
@@ -146,7 +147,7 @@ class Endpoint:
             if fragment and (message := self._reassembler.get_message(session, sequence)):
                 payload = self._add_fragment(message, fragment, byte_count)
             elif not session.accept_sequence(sequence, address):
-                self._counters["discarded_bytes"] += byte_count
+                self._discard_duplicate(session, byte_count, is_fragment)
                 if kind != Kind.RESYNC and not (fragment and fragment.fragment_index):
                     self._send_resync(session, address)
             else:
@@ -188,10 +189,17 @@ class Endpoint:
 
     def _add_fragment(self, message: PartialMessage, fragment: wire.Fragment, byte_count: int) -> bytes | None:
         if not message.is_missing(fragment):
-            self._counters["discarded_bytes"] += byte_count
+            self._discard_duplicate(message.session, byte_count, is_fragment=True)
             return None
         self._meter.charge_received(message.admission, byte_count)
         return self._reassembler.add_fragment(message, fragment)
+
+    def _discard_duplicate(self, session: Session, byte_count: int, is_fragment: bool) -> None:
+        """A fragment that was only delayed arrives twice after a NACK. Unlike a replay, this node asked for it."""
+        self._counters["discarded_bytes"] += byte_count
+        if is_fragment and session.duplicate_allowance:
+            session.duplicate_allowance -= 1
+            self._meter.charge_received(Admission.UNREQUESTED, byte_count)
 
     def _receive_maintenance(
         self, session: Session, is_registered: bool, kind: int, body: bytes, address: Address, byte_count: int
@@ -263,6 +271,9 @@ class Endpoint:
 
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
         if address := message.session.source_address:
+            nack = wire.decode_nack(body)
+            allowance = message.session.duplicate_allowance + nack.tail_count + len(nack.lost_indices)
+            message.session.duplicate_allowance = min(allowance, _MAX_DUPLICATE_ALLOWANCE)
             is_requested = message.admission is Admission.REQUESTED
             self._send_maintenance(message.session, address, Kind.NACK, body, is_requested)
 

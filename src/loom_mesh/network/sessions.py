@@ -48,6 +48,7 @@ class Session:
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
 
     inbound_progress_bytes: int = 0
+    duplicate_allowance: int = 0  # Duplicate fragments that this node's own NACKs may still cause.
     fragment_interval_seconds: float | None = None
     repair_seconds: float = 0.15  # From a NACK to the first fragment that it asked for.
     reorder_seconds: float = 0.02  # How long a skipped fragment may still arrive by itself.

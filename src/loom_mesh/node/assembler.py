@@ -33,7 +33,7 @@ from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
 
 BLOCK_BYTES = 300
-FIRST_LENIENT_VIEW = 2
+FIRST_LENIENT_VIEW = 1  # After an outage nodes hold different slices, and each refusal costs a view.
 # Shares of the epoch latency for which the exchange may still deliver a block's data by itself.
 PROPOSED_GRACE = 0.25
 CERTIFIED_GRACE = 0.25
@@ -164,7 +164,7 @@ class BlockAssembler:
             return
         block = msgspec.msgpack.decode(encoded, type=Block)
         mask = decode_mask(block.slices)
-        # In the first views, a leader may leave out only slices whose deadline has also expired here.
+        # In view 0, a leader may leave out only slices whose deadline has also expired here.
         is_strict = (
             not target.is_certified and block.view < FIRST_LENIENT_VIEW and mask.bit_count() < len(self._entries)
         )

@@ -100,7 +100,7 @@ class NodeCore:
     def start(self) -> None:
         self._trainer.add_tip(self.tip)
         self._start_next_epoch()
-        self._poller.start(is_first_start=not self._votes.has_log())
+        self._poller.start(is_first_start=not self._votes.has_votes(), has_vote_log=self._votes.has_log())
         self._sync.history.start()
 
     def leave_mesh(self) -> None:

@@ -54,6 +54,9 @@ class VoteStore:
     def has_log(self) -> bool:
         return self._log is not None
 
+    def has_votes(self) -> bool:
+        return self._log not in (None, VoteLog(1))
+
     def enable_signing(self, mesh_epoch: int, is_voter: bool, is_after_start: bool) -> None:
         """Peers have confirmed `mesh_epoch`. `is_after_start`: it was finalized after this process had started."""
         if self._first_signable_epoch is not None:

@@ -11,7 +11,7 @@ from typing import Protocol
 
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import Timers
+from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, PollReply
 from loom_mesh.sync.batches import get_round_seconds
@@ -19,8 +19,8 @@ from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.recency import Observation, Recency
 
 CONFIRMATION_COUNT = 3
-# Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry, or this many.
-MAX_GENESIS_CONFIRMATION_COUNT = 12
+# Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry to confirm it.
+MAX_FOUNDER_CONFIRMATION_COUNT = 12  # For a node whose vote log proves that it has not lost its disk.
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
 # Shares of the epoch latency.
@@ -46,11 +46,12 @@ class Poller:
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
         self._confirmations: dict[bytes, Observation] = {}
-        self._is_first_start = False
+        self._is_first_start = self._has_vote_log = False
         self.finalization_time = self._poll_time = context.clock.time()
 
-    def start(self, is_first_start: bool) -> None:
-        self._is_first_start = is_first_start
+    def start(self, is_first_start: bool, has_vote_log: bool) -> None:
+        """`is_first_start`: the store records no vote."""
+        self._is_first_start, self._has_vote_log = is_first_start, has_vote_log
         self.finalization_time = self._context.clock.time()
         self._handle_tick()
 
@@ -94,7 +95,8 @@ class Poller:
         state = self._ledger.state
         if state.epoch or self._ledger.is_caught_up:
             return CONFIRMATION_COUNT
-        return max(CONFIRMATION_COUNT, min(MAX_GENESIS_CONFIRMATION_COUNT, (len(state.registry) + 2) // 3))
+        count = max(CONFIRMATION_COUNT, (len(state.registry) + 2) // 3)
+        return min(count, MAX_FOUNDER_CONFIRMATION_COUNT) if self._has_vote_log else count
 
     def _count_confirmations(self) -> None:
         context, ledger, state = self._context, self._ledger, self._ledger.state
@@ -126,19 +128,17 @@ class Poller:
     def _handle_tick(self) -> None:
         context, ledger, now = self._context, self._ledger, self._context.clock.time()
         latency, state = context.timing.latency_seconds, context.state
-        is_behind = ledger.reported_epoch > state.epoch
-        self._timers.schedule(
-            "tick", TICK_INTERVAL * (get_round_seconds(context) if is_behind else latency), self._handle_tick
-        )
+        interval = TICK_INTERVAL * (get_round_seconds(context) if ledger.reported_epoch > state.epoch else latency)
+        backoff = compute_backoff_seconds(context.plan, now - self.finalization_time) / 2
+        self._timers.schedule("tick", max(interval, backoff), self._handle_tick)
         epoch_seconds = context.timing.epoch_seconds if state.epoch else latency
         is_overdue = now - self.finalization_time > OVERDUE_EPOCH_COUNT * epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
             if now - self._poll_time >= get_round_seconds(context) / 2:
                 self._poll_peers(1)
         elif not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
-            self._poll_peers(
-                1 if ledger.reported_epoch > ledger.certified_epoch else self._get_confirmation_count() * 4 // 3
-            )
+            count = min(self._get_confirmation_count(), MAX_FOUNDER_CONFIRMATION_COUNT) * 4 // 3
+            self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else count)
         elif state.epoch != context.config.final_epoch and (
             (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
             or max(self._claims, default=0) > ledger.certified_epoch

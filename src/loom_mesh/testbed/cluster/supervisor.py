@@ -17,6 +17,7 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.options import NodeOptions
+from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.files import write_atomic_file
 from loom_mesh.testbed.checker.history import NodePaused, NodeStarted, NodeStopped, ResourcesSampled, StopReason
 from loom_mesh.testbed.cluster.disks import apply_disk_state, back_up_store
@@ -52,8 +53,8 @@ class Node:
 
 
 class Supervisor:
-    def __init__(self, image: NodeImage, node_directory: Path) -> None:
-        self._image, self._node_directory = image, node_directory
+    def __init__(self, image: NodeImage, node_directory: Path, is_resumed: bool) -> None:
+        self._image, self._node_directory, self._is_resumed = image, node_directory, is_resumed
         self._population, self._network, self._history = image.population, image.network, image.history
         self.nodes = {
             slot: Node(slot, image.population.is_hostile(slot), image.population.get_name(slot, 0))
@@ -112,6 +113,9 @@ class Supervisor:
             ticket = create_ticket(run_id, population.admission_key, identity, state.epoch, state.block_hash)
             write_atomic_file(directory.ticket_path, msgspec.json.encode(ticket))
         create_key_file(directory.key_path, population.derive_secret(node.slot, node.generation))
+        if not self._is_resumed:  # As `loom keygen` does. A replacement machine derives keys that may have voted.
+            with directory.open_store() as store:
+                create_initial_log(store)
 
     def kill_nodes(self, nodes: Iterable[Node], reason: StopReason = "killed") -> None:
         """Kill all of `nodes` at one moment, and then reap them."""

@@ -17,6 +17,7 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, create_transport_limits
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.testbed.adversaries.catalog import BEHAVIORS, create_hostile_core
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import SimulationConfig
@@ -162,6 +163,7 @@ class Mesh:
         duration_factor = self._random.lognormvariate(0, config.cpu_sigma) * (config.slow_factor if is_slow else 1)
         settings = NodeSettings(self._create_key(name), name, None if is_outbound_only else address)
         self.hosts.append(Host(index, settings, link, duration_factor, self._draw_adversary() if is_hostile else None))
+        create_initial_log(self.hosts[-1].disk)
         self.network.add_link(link)
         return self.hosts[-1]
 
