@@ -12,6 +12,20 @@ from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 
 torch = pytest.importorskip("torch")
+# These move data or round once. Others can differ on CUDA: `sum` reorders, and `div` by a scalar uses its reciprocal.
+EXACT_ARITHMETIC = {"add", "sub", "rsub", "mul", "neg", "abs", "max", "amax", "clamp", "round", "floor"}
+VIEWS = {"alias", "detach", "view", "unsafe_view", "slice", "select", "permute", "transpose", "expand", "unsqueeze"}
+COPIES = {"copy", "clone", "fill", "index", "index_put", "lift_fresh", "local_scalar_dense", "scalar_tensor"}
+
+
+class OperatorRecorder(torch.utils._python_dispatch.TorchDispatchMode):
+    def __init__(self):
+        super().__init__()
+        self.names = set()
+
+    def __torch_dispatch__(self, operator, types, arguments=(), options=None):
+        self.names.add(operator.overloadpacket.__name__.strip("_"))
+        return operator(*arguments, **options or {})
 
 
 def wrap_in_tensors(value):
@@ -47,7 +61,10 @@ def run_epochs(backend, **options):
 
 
 def test_torch_tensors_give_the_same_checkpoints():
-    assert run_epochs(TorchTensorBackend(), recompute_activations=True) == run_epochs(select_backend("numpy"))
+    with OperatorRecorder() as recorder:
+        results = run_epochs(TorchTensorBackend(), recompute_activations=True)
+    assert results == run_epochs(select_backend("numpy"))
+    assert {"mul"} <= recorder.names <= EXACT_ARITHMETIC | VIEWS | COPIES
 
 
 @pytest.mark.skipif(not count_cuda_devices(), reason="no NVIDIA GPU")
