@@ -5,6 +5,7 @@ AdamW state across epochs and averages float32 weight changes without delay. Pri
 """
 
 import argparse
+import functools
 import json
 import math
 import time
@@ -30,7 +31,7 @@ from loom_mesh.learning.training_config import TrainingConfig
 MODELS = MODEL_PRESETS | {"100m": replace(MODEL_PRESETS["100m"], vocabulary_size=256, layer_count=14)}
 
 
-def train_loom(arguments, decoder, dataset, training):
+def train_loom(arguments, decoder, dataset, training, pool):
     """Yield the weights after each epoch. Every group count gets the sketch size that the planner gives 4 groups."""
     plan, count = (
         create_plan(RunConfig(model=decoder.config, mesh=MeshConfig(group_count=4)), 256),
@@ -40,26 +41,27 @@ def train_loom(arguments, decoder, dataset, training):
         count, arguments.pipeline_depth, 4 * plan.sketch_slice_bytes // count, 4 * plan.delta_slice_bytes // count
     )
     learner = SketchLearner(decoder.config, training, layout, dataset, decoder.backend)
-    with ThreadPoolExecutor(arguments.thread_count) as pool:
-        for _, checkpoint in run_epochs(learner, layout, arguments.epoch_count, map_groups=pool.map):
-            yield decoder.upload_weights(checkpoint.weights)
+    for _, checkpoint in run_epochs(learner, layout, arguments.epoch_count, seed=training.seed, map_groups=pool.map):
+        yield decoder.upload_weights(checkpoint.weights)
 
 
-def train_diloco(arguments, decoder, dataset, training):
+def train_diloco(arguments, decoder, dataset, training, pool):
     model, step_count = decoder.config, training.local_step_count
     initial_weights = create_initial_weights(model, training)
     shared, *peers = (decoder.upload_weights(initial_weights) for _ in range(arguments.group_count + 1))
     optimizers, momentum = [AdamW(decoder.backend, weights) for weights in peers], dict.fromkeys(shared, 0.0)
     peak_rate = training.learning_rate_scale * 0.004 * math.sqrt(128 / model.width)
+
+    def train_peer(epoch, peer):
+        for step in range(epoch * step_count, (epoch + 1) * step_count):
+            progress = (step + 0.5) / (arguments.epoch_count * step_count)
+            rate = peak_rate * min(progress / 0.1, (1 - progress) / 0.9)
+            seed = b"%d/%d/%d" % (training.seed, peer, step)
+            tokens = dataset.sample_batch(seed, training.sequences_per_step, model.sequence_length)
+            decoder.stream_gradients(peers[peer], tokens, optimizers[peer].begin_step(rate))
+
     for epoch in range(arguments.epoch_count):
-        for peer, (weights, optimizer) in enumerate(zip(peers, optimizers, strict=True)):
-            for step in range(epoch * step_count, (epoch + 1) * step_count):
-                progress = (step + 0.5) / (arguments.epoch_count * step_count)
-                rate = peak_rate * min(progress / 0.1, (1 - progress) / 0.9)
-                tokens = dataset.sample_batch(
-                    b"%d/%d" % (peer, step), training.sequences_per_step, model.sequence_length
-                )
-                decoder.stream_gradients(weights, tokens, optimizer.begin_step(rate))
+        list(pool.map(functools.partial(train_peer, epoch), range(len(peers))))
         for name, values in shared.items():
             change = sum(weights[name] - values for weights in peers) * (1 / len(peers))
             momentum[name] = momentum[name] * arguments.outer_momentum + change
@@ -80,22 +82,29 @@ def main():
     parser.add_argument("--sequence-length", type=int, default=128)
     parser.add_argument("--local-step-count", type=int, default=32)
     parser.add_argument("--learning-rate-scale", type=float, default=1.0)
-    parser.add_argument("--thread-count", type=int, default=1, help="of loom")
+    parser.add_argument("--thread-count", type=int, default=1, help="groups or peers that train at once")
+    parser.add_argument("--backend-thread-count", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--pipeline-depth", type=int, default=2, help="of loom")
     parser.add_argument("--outer-learning-rate", type=float, default=1.0, help="of diloco")
     parser.add_argument("--outer-momentum", type=float, default=0.3, help="of diloco")
     arguments = parser.parse_args()
     model = replace(MODELS[arguments.model], sequence_length=arguments.sequence_length)
-    decoder, start = Decoder(model, select_backend(arguments.device)), time.perf_counter()
+    decoder, start = (
+        Decoder(model, select_backend(arguments.device, arguments.backend_thread_count)),
+        time.perf_counter(),
+    )
     dataset = open_dataset(DataConfig("directory", arguments.source_directory), decoder.config.vocabulary_size)
     tokens = dataset.get_validation_batch(128, decoder.config.sequence_length)
     training = TrainingConfig(
         local_step_count=arguments.local_step_count,
         sequences_per_step=4,
         learning_rate_scale=arguments.learning_rate_scale,
+        seed=arguments.seed,
     )
     train_model = train_loom if arguments.method == "loom" else train_diloco
-    for epoch, weights in enumerate(train_model(arguments, decoder, dataset, training), 1):
+    pool = ThreadPoolExecutor(arguments.thread_count)
+    for epoch, weights in enumerate(train_model(arguments, decoder, dataset, training, pool), 1):
         if epoch % 4 == 0:
             loss = round(decoder.compute_loss(weights, tokens), 4)
             result = {"epoch": epoch, "loss": loss, "seconds": round(time.perf_counter() - start)}
