@@ -31,6 +31,7 @@ from loom_mesh.testbed.checker.history import (
     NodeLoaded,
     NodeStarted,
     NodeStopped,
+    RestorationProbed,
     SignerProbed,
     TaskStarted,
     read_history,
@@ -141,6 +142,19 @@ def test_altered_record_breaks_its_promise(history, observation_type, changes, e
     without_first = History(item for item in history.observations if item is not first)
     altered = replace_last(history, observation_type, **changes) if changes else without_first
     assert list_broken_promises(altered) == [expected_promise]
+
+
+@pytest.mark.parametrize(
+    ("copy_count", "restoration_outcomes", "expected"),
+    [(1, [True], []), (1, [], ["P1"]), (1, [True, False], ["P1"]), (0, [True], ["P1"])],
+)
+def test_node_without_a_delta_counts_for_p1_only_if_it_can_obtain_a_copy(
+    history, copy_count, restoration_outcomes, expected
+):
+    for holdings in history.select_all(HoldingsProbed)[copy_count:]:
+        history = replace_observation(history, holdings, epoch_ranges=(), block_only_ranges=holdings.epoch_ranges)
+    probes = [RestorationProbed(0.0, "node3", 1, is_served) for is_served in restoration_outcomes]
+    assert list_broken_promises(History([*history.observations, *probes])) == expected
 
 
 @pytest.mark.parametrize(("excess_bytes", "flood_bytes", "expected"), [(-1, 0, []), (0, 0, ["P5"]), (0, 1, [])])

@@ -119,10 +119,19 @@ class SignerProbed(Observation, frozen=True):
 
 
 class HoldingsProbed(Observation, frozen=True):
-    """The epochs whose block and delta a node served at the end of the run, as inclusive ranges."""
+    """What a node served from its disk at the end of the run, as inclusive ranges of epochs."""
 
     node: str
-    epoch_ranges: tuple[tuple[int, int], ...]
+    epoch_ranges: tuple[tuple[int, int], ...]  # The block and the delta.
+    block_only_ranges: tuple[tuple[int, int], ...] = ()
+
+
+class RestorationProbed(Observation, frozen=True):
+    """Whether a node obtained and served a delta that it had not stored."""
+
+    node: str
+    epoch: int
+    is_served: bool
 
 
 class FaultChanged(Observation, frozen=True):
@@ -164,6 +173,7 @@ AnyObservation: TypeAlias = (
     | EntryFetched
     | SignerProbed
     | HoldingsProbed
+    | RestorationProbed
     | FaultChanged
     | ResourcesSampled
     | ChainEvaluated

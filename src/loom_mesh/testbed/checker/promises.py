@@ -16,6 +16,7 @@ from loom_mesh.testbed.checker.history import (
     NodePaused,
     NodeStarted,
     NodeStopped,
+    RestorationProbed,
     SignerProbed,
     TaskStarted,
 )
@@ -34,6 +35,16 @@ def _is_quorum(node_count: int, registry_size: int) -> bool:
     return 3 * node_count > 2 * registry_size
 
 
+def count_holders(history: History) -> tuple[collections.Counter[int], collections.Counter[int]]:
+    """Count, by epoch, the probed honest nodes that store its block, and those that also store its delta."""
+    blocks: set[tuple[str, int]] = set()
+    deltas: set[tuple[str, int]] = set()
+    for holdings in history.select_honest(HoldingsProbed):
+        for held, ranges in ((deltas, holdings.epoch_ranges), (blocks, holdings.block_only_ranges)):
+            held.update((holdings.node, epoch) for first, last in ranges for epoch in range(first, last + 1))
+    return collections.Counter(epoch for _, epoch in blocks | deltas), collections.Counter(epoch for _, epoch in deltas)
+
+
 def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
     """P1: whatever an honest node called final has a quorum's signatures, and f + 1 nodes serve it at the end."""
     yield from chain.errors
@@ -43,18 +54,19 @@ def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
     for probe in history.select_honest(SignerProbed):
         if not probe.is_served:
             yield f"{probe.node} signed epoch {probe.epoch} but did not serve its delta"
-    holders = collections.defaultdict(set)
-    for holdings in history.select_honest(HoldingsProbed):
-        for first_epoch, last_epoch in holdings.epoch_ranges:
-            for epoch in range(first_epoch, last_epoch + 1):
-                holders[epoch].add(holdings.node)
+    for restoration in (restorations := history.select_honest(RestorationProbed)):
+        if not restoration.is_served:
+            yield f"{restoration.node} did not obtain the delta of epoch {restoration.epoch}"
+    block_counts, delta_counts = count_holders(history)
     for epoch, entry in enumerate(chain.entries, start=1):
         registry_size = len(chain.states[epoch - 1].registry)
         signer_count = decode_mask(entry.certificate.aggregate.signers).bit_count()
         if not _is_quorum(signer_count, registry_size):
             yield f"epoch {epoch} has {signer_count=} of {registry_size=}"
-        if len(holders[epoch]) <= (fault_bound := (registry_size - 1) // 3):
-            yield f"epoch {epoch} is served by {len(holders[epoch])} honest nodes, expected at least {fault_bound + 1}"
+        # A node with only the block counts if a copy of the delta exists and probes show that such nodes obtain one.
+        server_count = block_counts[epoch] if restorations and delta_counts[epoch] else delta_counts[epoch]
+        if server_count <= (fault_bound := (registry_size - 1) // 3):
+            yield f"epoch {epoch} is served by {server_count} honest nodes, expected at least {fault_bound + 1}"
     for evaluation in history.select_all(ChainEvaluated):
         if evaluation.weights_failure:
             yield evaluation.weights_failure

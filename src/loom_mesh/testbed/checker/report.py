@@ -21,7 +21,7 @@ from loom_mesh.testbed.checker.history import (
     ResourcesSampled,
     TaskFinished,
 )
-from loom_mesh.testbed.checker.promises import find_violations
+from loom_mesh.testbed.checker.promises import count_holders, find_violations
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
 from loom_mesh.testbed.checker.traffic import list_traffic_windows
 
@@ -132,11 +132,13 @@ def _summarize_traffic(history: History) -> Report:
 def _summarize_membership(history: History, chain: RecordedChain) -> Report:
     state, starts = chain.states[-1], history.select_all(NodeStarted)
     banned = {state.accounts[node_id].identity.name for node_id in state.banned}
+    _, delta_counts = count_holders(history)
     first_starts = {start.slot: start for start in reversed(starts)}
     return {
         "final_registry_size": len(state.registry),
         "min_registry_size": min(len(earlier.registry) for earlier in chain.states),
         "genesis_identities_remaining": sum(node_id < len(history.genesis.members) for node_id in state.registry),
+        "min_delta_copy_count": min((delta_counts[entry.block.epoch] for entry in chain.entries), default=None),
         "restart_counts": dict(
             collections.Counter(item.disk for item in starts if item is not first_starts[item.slot])
         ),

@@ -14,14 +14,22 @@ from loom_mesh.chain.records import LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
+from loom_mesh.testbed.checker.history import (
+    EntryFetched,
+    HashReported,
+    HoldingsProbed,
+    RestorationProbed,
+    SignerProbed,
+)
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.population import create_random
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
 
 LIVE_TIMEOUT_SECONDS = 2.0
 FINAL_TIMEOUT_SECONDS = 60.0
+RESTORATION_TIMEOUT_SECONDS = 600.0
 PROBED_SIGNER_COUNT = 2
+PROBED_RESTORATION_COUNT = 3
 
 
 class Observer:
@@ -74,17 +82,28 @@ class Observer:
         return status
 
     def probe_holdings(self, required_holder_count: int) -> Node | None:
-        """Ask nodes for every epoch until enough serve each. Return the node that serves the most."""
+        """Ask nodes for every epoch until enough store each. Return the node that stores the most."""
         holder_counts, held_counts = [0] * len(self.entries), {}
+        gaps: list[tuple[Node, int]] = []
         for node in sorted(self._supervisor.list_honest_nodes(), key=lambda node: node.start_epoch):
             self.fetch_status(node)
-            epochs = []
+            epochs, block_only_epochs = [], []
             for index, entry in enumerate(self.entries):
-                if holder_counts[index] < required_holder_count and self._is_epoch_served(node, entry):
+                if holder_counts[index] >= required_holder_count or not self._is_block_served(node, entry):
+                    continue
+                if self._probe_delta(node, entry, "/v1/blobs", FINAL_TIMEOUT_SECONDS):
                     holder_counts[index] += 1
                     epochs.append(entry.block.epoch)
+                else:
+                    block_only_epochs.append(entry.block.epoch)
             held_counts[node.slot] = len(epochs)
-            self._history.append_observation(HoldingsProbed(self._history.get_time(), node.name, _build_ranges(epochs)))
+            gaps += [(node, epoch) for epoch in block_only_epochs]
+            ranges = _build_ranges(epochs), _build_ranges(block_only_epochs)
+            self._history.append_observation(HoldingsProbed(self._history.get_time(), node.name, *ranges))
+        for node, epoch in self._random.sample(gaps, min(len(gaps), PROBED_RESTORATION_COUNT)):
+            route = f"/v1/checkpoints/{epoch}/parts"
+            is_served = bool(self._probe_delta(node, self.entries[epoch - 1], route, RESTORATION_TIMEOUT_SECONDS))
+            self._history.append_observation(RestorationProbed(self._history.get_time(), node.name, epoch, is_served))
         return self._supervisor.nodes[max(held_counts, key=held_counts.__getitem__)] if held_counts else None
 
     def _set_state(self, state: ChainState) -> None:
@@ -103,30 +122,32 @@ class Observer:
         nodes = [node for node in self._supervisor.list_honest_nodes() if node.start_epoch < max(1, epoch - 2)]
         signers = [node for node in nodes if node.name in names]
         for node in self._random.sample(signers, min(len(signers), PROBED_SIGNER_COUNT)):
-            with contextlib.suppress(ApiError), self.connect_node(node) as url:
-                is_served = self._is_delta_served(url, entry, LIVE_TIMEOUT_SECONDS)
+            if (is_served := self._probe_delta(node, entry, "/v1/blobs", LIVE_TIMEOUT_SECONDS)) is not None:
                 self._history.append_observation(SignerProbed(self._history.get_time(), node.name, epoch, is_served))
 
-    def _is_epoch_served(self, node: Node, entry: LedgerEntry) -> bool:
+    def _is_block_served(self, node: Node, entry: LedgerEntry) -> bool:
         try:
             with self.connect_node(node) as url:
                 view = fetch_json(url, f"/v1/checkpoints/{entry.block.epoch}", CheckpointView, FINAL_TIMEOUT_SECONDS)
-                if view.hash == hash_block(entry.block).hex():
-                    return self._is_delta_served(url, entry, FINAL_TIMEOUT_SECONDS)
         except ApiError:
             return False
-        self._record_hash(node, entry.block.epoch, view.hash)
-        return False
+        if not (is_expected := view.hash == hash_block(entry.block).hex()):
+            self._record_hash(node, entry.block.epoch, view.hash)
+        return is_expected
 
-    def _is_delta_served(self, url: str, entry: LedgerEntry, timeout_seconds: float) -> bool:
+    def _probe_delta(self, node: Node, entry: LedgerEntry, route: str, timeout_seconds: float) -> bool | None:
+        """Return whether the node served every part below `route`, or None if it did not answer."""
         max_bytes = self._image.population.genesis.plan.delta_part_bytes
         try:
-            for digest in list_part_digests(entry.manifest):
-                chunks = stream_response(url, f"/v1/blobs/{digest.hex()}", max_bytes, timeout_seconds)
-                if hash_bytes(b"".join(chunks)) != digest:
-                    return False
+            with self.connect_node(node) as url:
+                for digest in list_part_digests(entry.manifest):
+                    chunks = stream_response(url, f"{route}/{digest.hex()}", max_bytes, timeout_seconds)
+                    if hash_bytes(b"".join(chunks)) != digest:
+                        return False
         except MissingDataError:
             return False
+        except ApiError:
+            return None
         return True
 
 
