@@ -132,7 +132,7 @@ def test_record_with_a_forged_certificate_breaks_p1(history):
         (HashReported, {"hash": "00" * 32}, "P2"),
         (ChainEvaluated, {"replay_failures": ("epoch 3: mismatch",)}, "P3"),
         (ChainEvaluated, None, "P3"),
-        (TaskStarted, {"epoch": 3, "base_epoch": 1}, "P4"),
+        (TaskStarted, {"epoch": 7, "base_epoch": 5, "time": 1e6}, "P4"),
         (TaskStarted, {"epoch": 8, "base_epoch": 4, "time": 0.0}, "P4"),
     ],
 )
