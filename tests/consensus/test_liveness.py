@@ -2,7 +2,7 @@ import pytest
 
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.testbed.simulator.campaign import run_seed
-from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -52,3 +52,13 @@ def test_smallest_meshes_finalize(node_count):
 @pytest.mark.parametrize("seed", range(12))
 def test_random_faults_with_f_hostile_nodes(seed):
     assert run_seed("consensus", seed).violations == []
+
+
+@pytest.mark.parametrize(("action", "node_count"), [("crash", 16), ("drop_outbound", 8), ("partition", 8)])
+def test_finalization_resumes_within_three_epoch_durations(action, node_count):
+    fault = Fault(70, action, tuple(range(node_count)), duration_seconds=100)
+    simulation = Simulation(SimulationConfig(node_count=16, faults=(fault,)))
+    simulation.advance_time(170)
+    chain, epoch = simulation.monitor.chain, simulation.monitor.latest_state.epoch
+    assert simulation.run_to_epoch(epoch + 1)
+    assert chain[epoch + 1].time - 170 < 3 * (chain[3].time - chain[1].time) / 2

@@ -206,3 +206,9 @@ def test_polls_of_unknown_keys_leave_reply_budget_for_voters(mesh):
     voter_key = mesh.peers[0].settings.key.transport_key
     process.core.handle_message(Peer(voter_key, None), msgspec.msgpack.encode(poll))
     assert voter_key in receivers
+
+
+def test_proposal_that_conflicts_with_the_lock_causes_a_timeout_vote(mesh):
+    lock = mesh.create_certificate(Kind.PREPARE, 0, mesh.create_block(0))
+    mesh.deliver_messages(lock, mesh.create_certificate(Kind.TIMEOUT, 0), mesh.create_proposal(1, mesh.create_block(1)))
+    assert mesh.has_voted(Kind.TIMEOUT, 1, None)

@@ -239,7 +239,7 @@ class Consensus:
             return  # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         # A later view leaves time for the retries that a bare quorum needs.
         is_voting = self.has_proposal() or self.log.lock_view == view
-        share = COMMIT_TIMEOUT * (1 + min(view, 4)) if is_voting else PROPOSAL_TIMEOUT
+        share = COMMIT_TIMEOUT * (2 if view else 1) if is_voting else PROPOSAL_TIMEOUT
         timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
         timeout = max(timeout, MIN_TIMEOUT_BITMAP_COUNT * (1 + is_voting) * bitmap_seconds)

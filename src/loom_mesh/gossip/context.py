@@ -35,6 +35,7 @@ class NodeContext:
         self._record_event = record_event
         self.storage_error: str | None = None  # The latest failed write since the last finalization.
         self.introduce_self: Callable[[Peer], None] = lambda peer: None  # Called while this node has no account.
+        self.start_epoch = state.epoch  # The tip when this process started.
         self.set_state(state)
 
     def set_state(self, state: ChainState) -> None:

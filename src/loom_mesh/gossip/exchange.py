@@ -30,6 +30,7 @@ LATE_PURSUIT_DELAY = 0.1  # ...or, if that was earlier, this long after the prev
 # From the start of those requests:
 INPUT_DEADLINE = 0.5
 DELTA_DEADLINE = 0.75
+INTERRUPTED_DEADLINE = 0.25
 LEADER_SOURCE_COUNT = 5
 
 
@@ -69,7 +70,9 @@ class Exchange:
         for items in self._inputs:
             for item in items:
                 distributor.expect_item(item, get_part_size(context.plan, item.stage), self._accept_part)
-        self._restart_idle_timer(1 if self.members else 2)
+        # After a restart of all nodes, none has the residual to train for the epochs that were in flight.
+        is_interrupted = 0 < context.start_epoch >= assignment.base_epoch - 1
+        self._restart_idle_timer(INTERRUPTED_DEADLINE if is_interrupted else 1 if self.members else 2)
 
     def close(self) -> None:
         self._timers.close()

@@ -33,7 +33,8 @@ from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
 
 BLOCK_BYTES = 300
-FIRST_LENIENT_VIEW = 1  # After an outage nodes hold different slices, and each refusal costs a view.
+FIRST_LENIENT_VIEW = 2
+REFUSAL_DURATION = 0.25  # Share of the epoch latency. If the view has not ended by then, too few nodes refused.
 # Shares of the epoch latency for which the exchange may still deliver a block's data by itself.
 PROPOSED_GRACE = 0.25
 CERTIFIED_GRACE = 0.25
@@ -54,6 +55,7 @@ class _Target:
 
     digest: bytes
     is_certified: bool = False
+    is_tolerated: bool = False  # Although it lacks slices that this node holds.
     may_fetch: bool = False
     is_applying: bool = False
     callbacks: list[BlockCallback] = field(default_factory=list)
@@ -164,11 +166,16 @@ class BlockAssembler:
             return
         block = msgspec.msgpack.decode(encoded, type=Block)
         mask = decode_mask(block.slices)
-        # In view 0, a leader may leave out only slices whose deadline has also expired here.
+        # In the first views, a leader may leave out only slices whose deadline has also expired here.
         is_strict = (
-            not target.is_certified and block.view < FIRST_LENIENT_VIEW and mask.bit_count() < len(self._entries)
+            not (target.is_certified or target.is_tolerated)
+            and block.view < FIRST_LENIENT_VIEW
+            and mask.bit_count() < len(self._entries)
         )
         is_censored = is_strict and mask.bit_count() < sum(map(bool, self._entries))
+        if is_censored:
+            tolerate = functools.partial(self._tolerate_block, target, target.callbacks)
+            self._timers.schedule(target.digest, REFUSAL_DURATION * self._context.timing.latency_seconds, tolerate)
         if mask >> len(self._entries) or block.slices != encode_mask(mask) or is_censored:
             self._report_result(target, None)
         elif is_strict and self._session and not self._session.exchange.is_delta_ready:
@@ -181,6 +188,11 @@ class BlockAssembler:
             self._session.exchange.pursue_delta(mask, delay)
             if block.body_digest:
                 self._session.pursue_body(delay / 4)
+
+    def _tolerate_block(self, target: _Target, callbacks: list[BlockCallback]) -> None:
+        target.is_tolerated = True
+        target.callbacks += callbacks
+        self.continue_assembly()
 
     def _gather_content(self, target: _Target, block: Block) -> tuple[Body, Manifest] | None:
         """Without a certificate, only attested slices and the leader's signed body from the session qualify."""
