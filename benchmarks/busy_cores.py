@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import statistics
 import time
+from functools import partial
 
 import numpy as np
 from threadpoolctl import threadpool_limits
@@ -32,11 +33,12 @@ def build_workload(name, sequence_count):
     """Return a function without parameters, and the units of work that one call does."""
     backend, dataset = select_backend("cpu"), open_dataset(DataConfig(), MODEL.vocabulary_size)
     if name == "product":
+        from loom_mesh.exact.cpu.linear import compute_product
         from loom_mesh.exact.cpu.memory import EMPTY_MATRIX
-        from loom_mesh.exact.cpu.products import compute_product, create_operand
+        from loom_mesh.exact.cpu.products import create_operand
 
         operand = create_operand(np.ones((PRODUCT_SIZE, PRODUCT_SIZE), np.float32), True, 8)
-        arguments = operand, operand, PRODUCT_SIZE, PRODUCT_SIZE, EMPTY_MATRIX
+        arguments = operand, operand, PRODUCT_SIZE, EMPTY_MATRIX
         return lambda: compute_product(*arguments), PRODUCT_SIZE**3 / 1e9
     if name == "memory":
         values = backend.create_zeros((STREAM_BYTES // 4,))
@@ -53,9 +55,9 @@ def build_workload(name, sequence_count):
     return lambda: run_step(tokens, 1e-5), sequence_count * MODEL.sequence_length
 
 
-def measure_rate(name, sequence_count, duration_seconds, barrier, rates):
+def measure_rate(create_workload, duration_seconds, barrier, rates):
     threadpool_limits(1)
-    run_workload, unit_count = build_workload(name, sequence_count)
+    run_workload, unit_count = create_workload()
     run_workload()
     barrier.wait()
     start_time, call_count = time.perf_counter(), 0
@@ -65,17 +67,17 @@ def measure_rate(name, sequence_count, duration_seconds, barrier, rates):
     rates.put(call_count * unit_count / elapsed_seconds)
 
 
-def measure_rates(name, sequence_count, duration_seconds, process_count):
+def measure_rates(create_workload, duration_seconds, process_count):
     context = multiprocessing.get_context("fork")
     barrier, rates = context.Barrier(process_count), context.SimpleQueue()
-    arguments = name, sequence_count, duration_seconds, barrier, rates
+    arguments = create_workload, duration_seconds, barrier, rates
     processes = [context.Process(target=measure_rate, args=arguments) for _ in range(process_count)]
     for process in processes:
         process.start()
     for process in processes:
         process.join()
         if process.exitcode:
-            raise SystemExit(f"workload {name!r} failed with exit code {process.exitcode}")
+            raise SystemExit(f"a workload process failed with exit code {process.exitcode}")
     return [rates.get() for _ in processes]
 
 
@@ -96,7 +98,7 @@ def main():
     for name in arguments.workloads:
         for sequence_count in [0] if name in UNITS else arguments.sequences_per_step:
             for process_count in arguments.process_counts:
-                rates = measure_rates(name, sequence_count, arguments.seconds, process_count)
+                rates = measure_rates(partial(build_workload, name, sequence_count), arguments.seconds, process_count)
                 unit = UNITS.get(name, f"tokens/s at {sequence_count} sequences per step")
                 print(
                     f"{name:10} {process_count:3} processes: {statistics.median(rates):8,.1f} "

@@ -10,13 +10,11 @@ from functools import partial
 
 import numpy as np
 
-from loom_mesh.exact.cpu import attention, feed_forward, newton_schulz, row_kernels
+from loom_mesh.exact.cpu import attention, feed_forward, linear, newton_schulz, row_kernels
 from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE
 from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_row, configure_allocator
 from loom_mesh.exact.cpu.products import (
-    compute_product,
     create_operand,
-    create_operands,
     multiply_chain,
     multiply_stacks,
     pad_length,
@@ -38,8 +36,6 @@ from loom_mesh.exact.interface import (
 from loom_mesh.exact.numpy_backend import NumpyBackend
 
 _FLOAT32 = np.dtype(np.float32)
-# The sides on which the rows and the columns of each matrix of a linear layer enter its products.
-_INPUT_SIDES, _WEIGHT_SIDES, _GRADIENT_SIDES = (LEFT, RIGHT), (RIGHT, RIGHT), (LEFT, LEFT)
 
 
 def _has_remainder(*lengths: int) -> bool:
@@ -48,12 +44,6 @@ def _has_remainder(*lengths: int) -> bool:
 
 def _ensure_unit_stride(values: FloatArray) -> FloatArray:
     return values if values.itemsize in values.strides[-2:] and values.flags.aligned else values.copy()
-
-
-def _quantize_array(
-    values: FloatArray, sides: tuple[bool, bool], bits: int = OPERAND_BITS
-) -> tuple[FloatArray, FloatArray]:
-    return create_operands(np.ascontiguousarray(values), *sides, bits)
 
 
 class CpuBackend(NumpyBackend, FusedOperations):
@@ -137,46 +127,23 @@ class CpuBackend(NumpyBackend, FusedOperations):
         residual: FloatArray | None = None,
         gradient_bits: int = OPERAND_BITS,
     ) -> tuple[FloatArray, LinearBackward]:
-        token_count, (output_width, input_width) = len(inputs), weight.shape
-        if _has_remainder(token_count, output_width, input_width):
+        if _has_remainder(len(inputs), *weight.shape):
             return super().apply_linear(inputs, weight, residual, gradient_bits)
-        # The backward operands are made while their sources are in the cache, and are smaller than them.
-        left, saved_inputs = _quantize_array(inputs, _INPUT_SIDES)
-        right, saved_weight = _quantize_array(weight, _WEIGHT_SIDES)
-
-        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray]:
-            by_token, by_output = _quantize_array(gradient, _GRADIENT_SIDES, gradient_bits)
-            return (
-                compute_product(by_token, saved_weight, token_count, input_width, EMPTY_MATRIX),
-                compute_product(by_output, saved_inputs, output_width, input_width, EMPTY_MATRIX),
-            )
-
         addend = EMPTY_MATRIX if residual is None else residual
-        return compute_product(left, right, token_count, output_width, addend), backpropagate
+        outputs, saved = linear.compute_linear(np.ascontiguousarray(inputs), np.ascontiguousarray(weight), addend)
+        return outputs, lambda gradient: linear.backpropagate_linear(
+            *saved, gradient_bits, np.ascontiguousarray(gradient)
+        )
 
     def apply_feed_forward(
         self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray
     ) -> tuple[FloatArray, FeedForwardBackward] | None:
-        width, hidden_width = down.shape
-        if _has_remainder(len(inputs), width, hidden_width):
+        if _has_remainder(len(inputs), *down.shape):
             return None
-        input_rows, input_columns = _quantize_array(inputs, _INPUT_SIDES)
-        gate_up_rows, gate_up_columns = _quantize_array(gate_up, _WEIGHT_SIDES)
-        down_rows, down_columns = _quantize_array(down, _WEIGHT_SIDES)
-        outputs, magnitudes = feed_forward.compute_feed_forward(input_rows, gate_up_rows, down_rows, residual)
-
-        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
-            gradient_rows, gradient_columns = _quantize_array(gradient, _GRADIENT_SIDES)
-            input_gradient, projection_columns, hidden_columns = feed_forward.backpropagate_feed_forward(
-                input_rows, gate_up_rows, gate_up_columns, down_columns, magnitudes, gradient_rows
-            )
-            return (
-                input_gradient,
-                compute_product(projection_columns, input_columns, 2 * hidden_width, width, EMPTY_MATRIX),
-                compute_product(gradient_columns, hidden_columns, width, hidden_width, EMPTY_MATRIX),
-            )
-
-        return outputs, backpropagate
+        outputs, saved = feed_forward.compute_feed_forward(
+            *map(np.ascontiguousarray, (inputs, gate_up, down, residual))
+        )
+        return outputs, partial(feed_forward.backpropagate_feed_forward, *saved)
 
     def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
         if _has_remainder(len(tokens), table.shape[1]):

@@ -1,12 +1,21 @@
-"""The two linear layers around SwiGLU, one block of tokens at a time, so that their activations stay in the L2 cache.
+"""The two linear layers around SwiGLU, one block of tokens at a time, so that the hidden activations stay in the cache.
 
-The forward pass saves only the largest magnitude of each hidden unit. The backward pass recomputes the projections
-from the int8 inputs, which is faster than reading them from memory that other cores compete for.
+Of those, the forward pass saves only the largest magnitude of each unit. The backward pass recomputes them from the
+projections, which it replaces in place with their gradient.
 """
 
 from loom_mesh.exact.cpu.compiler import INPUT, OUTPUT, compile_inline, compile_kernel
+from loom_mesh.exact.cpu.linear import compute_product, create_operands
 from loom_mesh.exact.cpu.matmul import multiply_operands
-from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, read_vector, view_array, view_rows, write_vector
+from loom_mesh.exact.cpu.matrix import (
+    AXIS_MULTIPLE,
+    Matrix,
+    read_vector,
+    stream_vector,
+    view_array,
+    view_rows,
+    write_vector,
+)
 from loom_mesh.exact.cpu.memory import allocate_matrix, keep_alive
 from loom_mesh.exact.cpu.quads import QUAD_SIZE
 from loom_mesh.exact.cpu.quantize import (
@@ -22,7 +31,7 @@ from loom_mesh.exact.cpu.quantize import (
 )
 from loom_mesh.exact.cpu.simd import LANE_COUNT
 from loom_mesh.exact.formulas import OPERAND_BITS, compute_swiglu, compute_swiglu_gradients
-from loom_mesh.exact.interface import FloatArray
+from loom_mesh.exact.interface import FloatArray, Tensor
 
 
 @compile_inline
@@ -48,8 +57,8 @@ def _backpropagate_swiglu(projections: Matrix, hidden: Matrix) -> None:
     for row in range(hidden.row_count):
         for column in range(0, hidden.column_count, LANE_COUNT):
             gate, up = (
-                read_vector(projections, row, column),
-                read_vector(projections, row, hidden.column_count + column),
+                stream_vector(projections, row, column),
+                stream_vector(projections, row, hidden.column_count + column),
             )
             gate_gradient, up_gradient = compute_swiglu_gradients(read_vector(hidden, row, column), gate, up)
             write_vector(hidden, row, column, compute_swiglu(gate, up))
@@ -73,86 +82,73 @@ def backpropagate_hidden(projections: FloatArray, gradient: FloatArray) -> Float
 
 @compile_kernel(INPUT, INPUT, INPUT, INPUT)
 def compute_feed_forward(
-    input_rows: FloatArray, gate_up_rows: FloatArray, down_rows: FloatArray, residual: FloatArray
-) -> tuple[FloatArray, FloatArray]:
-    """Return the outputs and the magnitudes of the hidden units. The first three parameters are operands."""
-    (token_count, width), hidden_width = residual.shape, len(gate_up_rows) * LANE_COUNT // 2
-    block_length = _select_block_length(width)
-    outputs, magnitudes = allocate_matrix(token_count, width), allocate_operand(hidden_width, 0)
-    buffers = (
-        allocate_matrix(block_length, 2 * hidden_width),
-        allocate_matrix(QUAD_SIZE, hidden_width),
-        allocate_operand(block_length, hidden_width),
-    )
-    projections, hidden, hidden_rows = view_array(buffers[0]), view_array(buffers[1]), view_array(buffers[2])
-    absent = view_rows(hidden, 0, 0)
+    inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray
+) -> tuple[FloatArray, tuple[Tensor, Tensor, Tensor, Tensor, Tensor]]:
+    """Return the outputs and the first arguments of `backpropagate_feed_forward`."""
+    token_count, (width, hidden_width) = len(inputs), down.shape
+    input_rows, input_columns = create_operands(inputs, LEFT, RIGHT, OPERAND_BITS)
+    gate_up_rows, gate_up_columns = create_operands(gate_up, RIGHT, RIGHT, OPERAND_BITS)
+    down_rows, down_columns = create_operands(down, RIGHT, RIGHT, OPERAND_BITS)
+    outputs, projections = allocate_matrix(token_count, width), allocate_matrix(token_count, 2 * hidden_width)
+    block_length, magnitudes = _select_block_length(width), allocate_operand(hidden_width, 0)
+    buffers = allocate_matrix(QUAD_SIZE, hidden_width), allocate_operand(block_length, hidden_width)
+    hidden, hidden_rows = view_array(buffers[0]), view_array(buffers[1])
     clear_magnitudes(view_array(magnitudes))
     for start in range(0, token_count, block_length):
         count = min(block_length, token_count - start)
-        inputs = view_slices(view_array(input_rows), start, count)
-        multiply_operands(inputs, view_array(gate_up_rows), 0, width, view_rows(projections, 0, count), absent)
+        left, block = (
+            view_slices(view_array(input_rows), start, count),
+            view_rows(view_array(projections), start, count),
+        )
+        multiply_operands(left, view_array(gate_up_rows), 0, width, block, view_rows(block, 0, 0))
         for row in range(0, count, QUAD_SIZE):
-            _apply_swiglu(view_rows(projections, row, QUAD_SIZE), hidden)
+            _apply_swiglu(view_rows(block, row, QUAD_SIZE), hidden)
             quantize_rows(hidden, hidden_rows, row, LEFT, OPERAND_BITS, view_array(magnitudes))
         store_corrections(hidden_rows, hidden_width)
         product, addend = view_rows(view_array(outputs), start, count), view_rows(view_array(residual), start, count)
         multiply_operands(hidden_rows, view_array(down_rows), 0, hidden_width, product, addend)
-    keep_alive(buffers)
-    return outputs, magnitudes
+    keep_alive((buffers, input_rows, gate_up_rows, down_rows))
+    return outputs, (input_columns, gate_up_columns, down_columns, magnitudes, projections)
 
 
-@compile_kernel(INPUT, INPUT, INPUT, INPUT, INPUT, INPUT)
+@compile_kernel(INPUT, INPUT, INPUT, INPUT, OUTPUT, INPUT)
 def backpropagate_feed_forward(
-    input_rows: FloatArray,
-    gate_up_rows: FloatArray,
+    input_columns: FloatArray,
     gate_up_columns: FloatArray,
     down_columns: FloatArray,
     magnitudes: FloatArray,
-    gradient_rows: FloatArray,
+    projections: FloatArray,
+    gradient: FloatArray,
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return the input gradient, and the column operands of the projections' gradient and of the activations."""
-    token_count, width, hidden_width = (
-        len(input_rows) * LANE_COUNT,
-        len(gate_up_columns) * LANE_COUNT,
-        len(down_columns) * LANE_COUNT,
-    )
-    block_length = _select_block_length(width)
-    results = (
-        allocate_matrix(token_count, width),
-        allocate_operand(2 * hidden_width, token_count),
-        allocate_operand(hidden_width, token_count),
-    )
-    buffers = (
-        allocate_matrix(token_count, 2 * hidden_width),
-        allocate_matrix(block_length, hidden_width),
-        allocate_operand(block_length, 2 * hidden_width),
-    )
-    input_gradient, projection_columns, hidden_columns = (
-        view_array(results[0]),
-        view_array(results[1]),
-        view_array(results[2]),
-    )
-    projections, hidden, projection_rows = view_array(buffers[0]), view_array(buffers[1]), view_array(buffers[2])
+    """Return the gradients of the inputs, `gate_up` and `down`."""
+    (token_count, width), hidden_width = gradient.shape, projections.shape[1] // 2
+    gradient_rows, gradient_columns = create_operands(gradient, LEFT, LEFT, OPERAND_BITS)
+    block_length, input_gradient = _select_block_length(width), allocate_matrix(token_count, width)
+    columns = allocate_operand(2 * hidden_width, token_count), allocate_operand(hidden_width, token_count)
+    buffers = allocate_matrix(block_length, hidden_width), allocate_operand(block_length, 2 * hidden_width)
+    projection_columns, hidden_columns = view_array(columns[0]), view_array(columns[1])
+    hidden, projection_rows = view_array(buffers[0]), view_array(buffers[1])
     absent = view_rows(hidden, 0, 0)
     clear_magnitudes(projection_columns)
     store_column_steps(view_array(magnitudes), hidden_columns, OPERAND_BITS)
     for start in range(0, token_count, block_length):
         count = min(block_length, token_count - start)
-        inputs = view_slices(view_array(input_rows), start, count)
-        multiply_operands(inputs, view_array(gate_up_rows), 0, width, view_rows(projections, start, count), absent)
-        gradient = view_slices(view_array(gradient_rows), start, count)
-        multiply_operands(gradient, view_array(down_columns), 0, width, view_rows(hidden, 0, count), absent)
+        left = view_slices(view_array(gradient_rows), start, count)
+        multiply_operands(left, view_array(down_columns), 0, width, view_rows(hidden, 0, count), absent)
         for row in range(0, count, QUAD_SIZE):
-            band = view_rows(projections, start + row, QUAD_SIZE)
+            band = view_rows(view_array(projections), start + row, QUAD_SIZE)
             _backpropagate_swiglu(band, view_rows(hidden, row, QUAD_SIZE))
             quantize_rows(band, projection_rows, row, LEFT, OPERAND_BITS, projection_columns)
         quantize_columns(view_rows(hidden, 0, count), hidden_columns, start, RIGHT, OPERAND_BITS)
         store_corrections(projection_rows, 2 * hidden_width)
-        product = view_rows(input_gradient, start, count)
+        product = view_rows(view_array(input_gradient), start, count)
         multiply_operands(projection_rows, view_array(gate_up_columns), 0, 2 * hidden_width, product, absent)
-    # The step of a column depends on all tokens, so this operand needs a second pass.
+    keep_alive((buffers, gradient_rows))
+    # The step of a column depends on all tokens, so this operand needs a second pass. It starts with the cached rows.
     store_column_steps(projection_columns, projection_columns, OPERAND_BITS)
-    quantize_columns(projections, projection_columns, 0, LEFT, OPERAND_BITS)
+    for start in range(token_count - AXIS_MULTIPLE, -1, -AXIS_MULTIPLE):
+        band = view_rows(view_array(projections), start, AXIS_MULTIPLE)
+        quantize_columns(band, projection_columns, start, LEFT, OPERAND_BITS)
     store_corrections(projection_columns, token_count)
-    keep_alive(buffers)
-    return results
+    gate_up_gradient = compute_product(columns[0], input_columns, 2 * hidden_width, gradient[:0])
+    return input_gradient, gate_up_gradient, compute_product(gradient_columns, columns[1], width, gradient[:0])

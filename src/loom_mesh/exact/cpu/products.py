@@ -74,20 +74,8 @@ def create_operand(values: FloatArray, is_left: bool, bits: int) -> FloatArray:
     return operand
 
 
-@compile_kernel(INPUT, BOOLEAN, BOOLEAN, INTEGER)
-def create_operands(
-    values: FloatArray, rows_are_left: bool, columns_are_left: bool, bits: int
-) -> tuple[FloatArray, FloatArray]:
-    """Quantize the rows and the columns of a matrix that needs no padding."""
-    row_count, column_count = values.shape
-    rows = allocate_operand(count_limbs(bits) * row_count, column_count)
-    columns = allocate_operand(count_limbs(bits) * column_count, row_count)
-    quantize_matrix(view_array(values), view_array(rows), rows_are_left, view_array(columns), columns_are_left, bits)
-    return rows, columns
-
-
 @compile_subroutine
-def _write_product(left: FloatArray, right: FloatArray, product: Matrix, addend: Matrix) -> None:
+def write_product(left: FloatArray, right: FloatArray, product: Matrix, addend: Matrix) -> None:
     """`addend` must have no rows if an operand has several limbs."""
     prevent_inlining()
     length = (left.shape[1] - CODES_OFFSET) // ELEMENTS_PER_CODE
@@ -95,16 +83,6 @@ def _write_product(left: FloatArray, right: FloatArray, product: Matrix, addend:
         multiply_operands(view_array(left), view_array(right), 0, length, product, addend)
     else:
         multiply_wide_operands(view_array(left), view_array(right), length, product)
-
-
-@compile_kernel(INPUT, INPUT, INTEGER, INTEGER, INPUT)
-def compute_product(
-    left: FloatArray, right: FloatArray, row_count: int, column_count: int, addend: FloatArray
-) -> FloatArray:
-    """Return the product of two results of `create_operand` without padding, plus `addend` unless it is empty."""
-    result: FloatArray = allocate_matrix(row_count, column_count)
-    _write_product(left, right, view_array(result), view_array(addend))
-    return result
 
 
 @compile_kernel(STRIDED_STACK, STRIDED_STACK, INTEGER, INTEGER)
@@ -118,7 +96,7 @@ def multiply_stacks(left: FloatArray, right: FloatArray, left_bits: int, right_b
         target = view_rows(view_array(result), index * row_count, row_count)
         product = view_array(padded) if needs_padding else target
         left_operand = create_operand(left[index], LEFT, left_bits)
-        _write_product(left_operand, create_operand(right[index], RIGHT, right_bits), product, view_rows(product, 0, 0))
+        write_product(left_operand, create_operand(right[index], RIGHT, right_bits), product, view_rows(product, 0, 0))
         if needs_padding:
             copy_block(product, target)
     keep_alive(padded)
@@ -132,9 +110,9 @@ def multiply_chain(
     """Write `left @ middle @ right`, plus `addend` unless it is empty. `left` and `right` are 8-bit operands."""
     if right_first:
         inner = allocate_matrix(pad_length(len(middle)), product.shape[1])
-        _write_product(create_operand(middle, LEFT, OPERAND_BITS), right, view_array(inner), view_array(addend[:0]))
-        _write_product(left, create_operand(inner, RIGHT, OPERAND_BITS), view_array(product), view_array(addend))
+        write_product(create_operand(middle, LEFT, OPERAND_BITS), right, view_array(inner), view_array(addend[:0]))
+        write_product(left, create_operand(inner, RIGHT, OPERAND_BITS), view_array(product), view_array(addend))
     else:
         inner = allocate_matrix(len(product), pad_length(middle.shape[1]))
-        _write_product(left, create_operand(middle, RIGHT, OPERAND_BITS), view_array(inner), view_array(addend[:0]))
-        _write_product(create_operand(inner, LEFT, OPERAND_BITS), right, view_array(product), view_array(addend))
+        write_product(left, create_operand(middle, RIGHT, OPERAND_BITS), view_array(inner), view_array(addend[:0]))
+        write_product(create_operand(inner, LEFT, OPERAND_BITS), right, view_array(product), view_array(addend))
