@@ -16,14 +16,15 @@ def compute_learning_rate(settings, step_index, step_count):
 
 
 def apply_adamw(settings, step_index, step_count, weights, gradient, moments, layout):
-    """Update `weights` and `moments` in place. Weight decay applies to matrices only."""
+    """Update `weights` and `moments` in place, except where Muon does. Weight decay applies to all matrices."""
     learning_rate = compute_learning_rate(settings, step_index, step_count)
     beta1, beta2 = settings.beta1, settings.beta2
     step_size = learning_rate * math.sqrt(1.0 - beta2 ** (step_index + 1)) / (1.0 - beta1 ** (step_index + 1))
     gradient_scale = MAX_GRADIENT_NORM / max(MAX_GRADIENT_NORM, float(np.linalg.norm(gradient)))
     weights[: layout.matrix_parameter_count] *= 1.0 - learning_rate * settings.weight_decay
     boundary = layout.embedding_parameter_count
-    for part, rate_factor in ((slice(boundary), settings.embedding_rate_factor), (slice(boundary, None), 1.0)):
+    rest = slice(layout.head_offset if settings.muon_rate_factor else boundary, None)
+    for part, rate_factor in ((slice(boundary), settings.embedding_rate_factor), (rest, 1.0)):
         scalars = np.array([gradient_scale, beta1, beta2, rate_factor * step_size], dtype=np.float32)
         _update_weights(weights[part], gradient[part], moments[0, part], moments[1, part], *scalars)
 

@@ -16,9 +16,9 @@ from benchmarks.baselines.compression import TOP_K_BLOCK_SIZE, compute_dense_byt
 
 UPLINK_BYTES_PER_SECOND = 15_400 / 8
 PACKET_OVERHEAD = 1500 / 1472  # IPv4 and UDP headers on full packets.
-# One training step of the default model on one core; measure_step_time.py prints both values.
-SECONDS_PER_STEP = 0.003
-SECONDS_PER_SEQUENCE = 0.003
+# Seconds on one core for the default model: per step, per sequence, and Muon's extra per step. measure_step_time.py
+# prints them. "idle" is the rate for which the oldest stored runs were scheduled.
+STEP_TIMES = {"idle": (0.003, 0.003, 0.006), "busy": (0.004, 0.0035, 0.009), "pytorch": (0.01, 0.018, 0.05)}
 HIVEMIND_TRAFFIC_PATH = Path(__file__).parent / "results" / "hivemind_traffic.csv"
 
 
@@ -34,8 +34,9 @@ class Schedule(NamedTuple):
         return sum(phase_seconds) + (round_count - 1) * (max if self.overlap else sum)(phase_seconds)
 
 
-def compute_step_seconds(sequence_count):
-    return SECONDS_PER_STEP + SECONDS_PER_SEQUENCE * sequence_count
+def compute_step_seconds(settings):
+    step_seconds, sequence_seconds, muon_seconds = STEP_TIMES[settings.speed]
+    return step_seconds + sequence_seconds * settings.sequence_count + muon_seconds * bool(settings.muon_rate_factor)
 
 
 def resolve_density(settings, parameter_count):
@@ -52,7 +53,7 @@ def resolve_density(settings, parameter_count):
 def create_schedule(settings, parameter_count, sequence_length):
     """Choose the largest local step count that `settings.token_count` and `settings.duration_seconds` allow."""
     upload_bytes = round(compute_upload_bytes(settings, parameter_count))
-    link_seconds, step_seconds = upload_bytes / UPLINK_BYTES_PER_SECOND, compute_step_seconds(settings.sequence_count)
+    link_seconds, step_seconds = upload_bytes / UPLINK_BYTES_PER_SECOND, compute_step_seconds(settings)
     duration_seconds, round_count = settings.duration_seconds or math.inf, settings.round_count
     if settings.overlap:
         compute_seconds = min(
@@ -68,16 +69,22 @@ def create_schedule(settings, parameter_count, sequence_length):
 
 
 def compute_upload_bytes(settings, parameter_count):
+    """Return what the busiest node sends in one round, if all `node_count` nodes share the relaying evenly.
+
+    Relaying a dense or low-rank average then takes no more than a peer already sends, but sparse messages do not add.
+    """
     peer_count = settings.peer_count
+    relayed_count = peer_count * (1 - 1 / max(1, settings.node_count))
     match settings.method:
         case "single":
             return 0
         case "diloco":  # Reduce-scatter and all-gather.
             return PACKET_OVERHEAD * 2 * (peer_count - 1) / peer_count * compute_dense_bytes(parameter_count, settings)
-        case "sparseloco":  # Sparse messages do not add in transit, so each goes to every other peer.
-            return PACKET_OVERHEAD * (peer_count - 1) * compute_top_k_bytes(parameter_count, settings)
+        case "sparseloco":  # Each message goes to every other peer.
+            return PACKET_OVERHEAD * max(peer_count - 1, relayed_count) * compute_top_k_bytes(parameter_count, settings)
         case "choco" | "choco_local":  # A ring.
-            return PACKET_OVERHEAD * min(2, peer_count - 1) * compute_top_k_bytes(parameter_count, settings)
+            message_count = max(min(2, peer_count - 1), relayed_count)
+            return PACKET_OVERHEAD * message_count * compute_top_k_bytes(parameter_count, settings)
         case "powersgd" | "powersgd_gradients":
             return interpolate_hivemind_bytes(peer_count, settings.rank)
 

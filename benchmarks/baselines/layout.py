@@ -1,5 +1,6 @@
 """The position of each weight in a flat vector: the embedding, the other matrices, then the normalization gains."""
 
+import itertools
 import math
 
 import numpy as np
@@ -13,10 +14,11 @@ class Layout:
         self.matrix_shapes = list(matrix_shapes.values())
         self.matrix_parameter_count = int(self._offsets[len(matrix_shapes) - 1])
         self.embedding_parameter_count = int(self._offsets[0])
+        self.head_offset = int(self._offsets[len(matrix_shapes) - 2])  # The head is the last matrix.
         self.parameter_count = int(self._offsets[-1])
 
     def create_views(self, vector):
-        parts = np.split(vector, self._offsets[:-1])
+        parts = (vector[start:end] for start, end in itertools.pairwise([0, *self._offsets.tolist()]))
         return {name: part.reshape(shape) for (name, shape), part in zip(self._shapes.items(), parts, strict=True)}
 
     def split_vector(self, vector):

@@ -1,35 +1,45 @@
-"""Fit the constants of cost_model.py: the time of one training step on one core, against its sequence count."""
+"""Fit STEP_TIMES of cost_model.py: the time of a training step against its sequence count, with all cores busy."""
 
+import argparse
+import os
 import statistics
-import time
-
-from threadpoolctl import threadpool_limits
+from functools import partial
 
 from benchmarks.baselines.settings import Settings
 from benchmarks.baselines.train import Peers
 from benchmarks.baselines.workload import Workload
+from benchmarks.busy_cores import build_workload, measure_rates
+from loom_mesh.exact.backends import select_backend
 
-SEQUENCE_COUNTS = (1, 2, 4, 8)
-STEP_COUNT = 100
+SEQUENCE_COUNTS = (2, 4, 8, 16)
+VARIANTS = ("adamw", "muon", "torch-fp32", "torch-bf16")
+STEPS_PER_CALL = 8
 
 
-def measure_step_seconds(workload, sequence_count):
-    settings = Settings("single", "synthetic_tune", round_count=STEP_COUNT, sequence_count=sequence_count)
-    peers = Peers(settings, workload, local_step_count=1)
-    durations = []
-    for step_index in range(STEP_COUNT):
-        start_time = time.perf_counter()
-        peers.train_round(0, step_index)
-        durations.append(time.perf_counter() - start_time)
-    return statistics.median(durations)
+def build_steps(variant, sequence_count):
+    if variant.startswith("torch"):
+        return build_workload(variant, sequence_count)[0], 1
+    rate_factor = 0.2 if variant == "muon" else 0.0
+    settings = Settings(
+        "single", "synthetic_tune", round_count=1000, sequence_count=sequence_count, muon_rate_factor=rate_factor
+    )
+    return partial(Peers(settings, Workload(settings.dataset), STEPS_PER_CALL).train_round, 0, 0), STEPS_PER_CALL
 
 
 def main():
-    threadpool_limits(1)
-    workload = Workload("synthetic_tune")
-    step_seconds = [round(measure_step_seconds(workload, sequence_count), 5) for sequence_count in SEQUENCE_COUNTS]
-    slope, intercept = statistics.linear_regression(SEQUENCE_COUNTS, step_seconds)
-    print(f"{step_seconds=} SECONDS_PER_STEP={intercept:.5f} SECONDS_PER_SEQUENCE={slope:.5f}")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--variants", nargs="+", default=VARIANTS, choices=VARIANTS)
+    parser.add_argument("--seconds", type=float, default=3.0)
+    arguments = parser.parse_args()
+    select_backend("cpu")  # Compile once, before the forks.
+    durations = {variant: [] for variant in arguments.variants}
+    for sequence_count in SEQUENCE_COUNTS:
+        for variant, step_seconds in durations.items():
+            rates = measure_rates(partial(build_steps, variant, sequence_count), arguments.seconds, os.cpu_count())
+            step_seconds.append(round(1 / statistics.median(rates), 4))
+    for variant, step_seconds in durations.items():
+        slope, intercept = statistics.linear_regression(SEQUENCE_COUNTS, step_seconds)
+        print(f"{variant}: {intercept:.4f} s a step + {slope:.4f} s a sequence, from {step_seconds}")
 
 
 if __name__ == "__main__":

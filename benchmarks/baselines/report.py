@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.baselines.cost_model import Schedule, compute_step_seconds
+from benchmarks.baselines.cost_model import STEP_TIMES, Schedule, compute_step_seconds, compute_upload_bytes
 from benchmarks.baselines.settings import Record
 from loom_mesh.learning.model_config import ModelConfig
 
@@ -14,9 +14,15 @@ TARGETS_PATH = Path(__file__).parents[1] / "targets.toml"
 RECORDS_PATH = Path(__file__).parent / "results" / "report.jsonl"
 
 
-def compute_time_to_target(record, target_loss, step_time_factor=1.0):
+def retime_record(record, speed, node_count):
+    settings = msgspec.structs.replace(record.settings, speed=speed, node_count=node_count)
+    upload_bytes = round(compute_upload_bytes(settings, ModelConfig().parameter_count))
+    return msgspec.structs.replace(record, settings=settings, upload_bytes=upload_bytes)
+
+
+def compute_time_to_target(record, target_loss):
     """Return the simulated seconds until the first evaluated loss at or below `target_loss`, or None."""
-    step_seconds = step_time_factor * compute_step_seconds(record.settings.sequence_count)
+    step_seconds = compute_step_seconds(record.settings)
     schedule = Schedule(record.local_step_count, record.upload_bytes, record.settings.overlap, step_seconds)
     for round_count, loss in record.validation_losses.items():
         if loss is not None and loss <= target_loss:
@@ -24,8 +30,8 @@ def compute_time_to_target(record, target_loss, step_time_factor=1.0):
     return None
 
 
-def format_fastest_run(records, target_loss, step_time_factor):
-    timed_records = [(compute_time_to_target(record, target_loss, step_time_factor), record) for record in records]
+def format_fastest_run(records, target_loss):
+    timed_records = [(compute_time_to_target(record, target_loss), record) for record in records]
     reached = [(seconds, record) for seconds, record in timed_records if seconds is not None]
     if not reached:
         return "not reached | | | | "
@@ -38,17 +44,23 @@ def format_fastest_run(records, target_loss, step_time_factor):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records_path", type=Path, nargs="?", default=RECORDS_PATH)
-    parser.add_argument("--step-time-factor", type=float, default=1.0, help="2 simulates a core half as fast")
+    parser.add_argument("--speed", default="busy", choices=STEP_TIMES)
+    parser.add_argument("--node-count", type=int, default=0, help="nodes that must all get the checkpoint")
+    parser.add_argument("--peer-count", type=int, help="use only the runs in which this many nodes train")
     arguments = parser.parse_args()
     targets = tomllib.loads(TARGETS_PATH.read_text())
     groups = {}
     for record in msgspec.json.Decoder(Record).decode_lines(arguments.records_path.read_bytes()):
-        groups.setdefault((record.settings.dataset, record.settings.method), []).append(record)
+        settings = record.settings
+        is_private = settings.method in ("single", "choco_local")
+        if arguments.peer_count in (None, settings.peer_count) and not (is_private and arguments.node_count):
+            key = settings.dataset, settings.method + " with Muon" * bool(settings.muon_rate_factor)
+            groups.setdefault(key, []).append(retime_record(record, arguments.speed, arguments.node_count))
     print("| Dataset | Method | Target | Seconds | Peers | Rounds | Local steps | Traffic per round |")
     print("|---" * 8 + "|")
     for (dataset, method), records in sorted(groups.items()):
         for target_loss in targets[dataset]["target_losses"]:
-            columns = format_fastest_run(records, target_loss, arguments.step_time_factor)
+            columns = format_fastest_run(records, target_loss)
             print(f"| {dataset} | {method} | {target_loss:.3f} | {columns} |")
 
 

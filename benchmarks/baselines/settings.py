@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+Speed = Literal["idle", "busy", "pytorch"]  # See STEP_TIMES in cost_model.py.
+
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     method: Literal["single", "diloco", "sparseloco", "choco", "choco_local", "powersgd", "powersgd_gradients"]
@@ -14,6 +16,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     # The run's length, from which the local step count follows: tokens per peer, or else simulated seconds.
     token_count: int = 0
     duration_seconds: float = 0.0
+    # The simulated conditions. report.py can retime a finished run under others.
+    speed: Speed = "idle"
+    node_count: int = 0  # Nodes that must get the checkpoint; those that are not peers relay. 0 adds no such traffic.
 
     # Start from the mesh's structured weights. Off: from plain random weights, as published (journal/baselines.md).
     structured_initialization: bool = False
@@ -28,6 +33,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     beta1: float = 0.9
     beta2: float = 0.99
     weight_decay: float = 0.1
+    # Above 0, the matrices of the layers take Muon steps whose RMS is this multiple of the learning rate.
+    muon_rate_factor: float = 0.0
+    muon_momentum: float = 0.9
 
     # The exchange. For CHOCO-SGD, `outer_learning_rate` is the consensus step size.
     outer_learning_rate: float = 1.0

@@ -10,9 +10,10 @@ import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.baselines.adamw import apply_adamw
+from benchmarks.baselines.adamw import apply_adamw, compute_learning_rate
 from benchmarks.baselines.cost_model import create_schedule, resolve_density
 from benchmarks.baselines.methods import create_method
+from benchmarks.baselines.muon import apply_muon
 from benchmarks.baselines.power_sgd import PowerSgdAverager
 from benchmarks.baselines.settings import Record, Settings
 from benchmarks.baselines.workload import Workload
@@ -47,6 +48,10 @@ class Peers:
                 state = (self.weights[peer_index], gradient, self._moments[peer_index])
                 step_count = settings.round_count * local_step_count
                 apply_adamw(settings, step_index, step_count, *state, workload.layout)
+                if settings.muon_rate_factor:
+                    learning_rate = compute_learning_rate(settings, step_index, step_count)
+                    state = (self.weights[peer_index], gradient, self._moments[peer_index, 0])
+                    apply_muon(workload.backend, settings, learning_rate, *state, workload.layout)
 
 
 def train_peer_round(peer_index, round_index):

@@ -33,7 +33,8 @@ class Workload:
         self.layout = create_layout(model)
         self.sequence_length = model.sequence_length
         self._dataset = open_dataset(DATA_CONFIGS[dataset_name], model.vocabulary_size)
-        self._decoder = Decoder(model, select_backend("cpu"))
+        self.backend = select_backend("cpu")
+        self._decoder = Decoder(model, self.backend)
         self._gradient = np.empty(self.layout.parameter_count, dtype=np.float32)
         self._gradient_views = self.layout.create_views(self._gradient)
 

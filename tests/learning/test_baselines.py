@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.baselines.compression import compress_dense, compress_top_k
-from benchmarks.baselines.cost_model import Schedule, create_schedule, resolve_density
+from benchmarks.baselines.cost_model import Schedule, compute_upload_bytes, create_schedule, resolve_density
 from benchmarks.baselines.report import TARGETS_PATH
 from benchmarks.baselines.settings import Record, Settings
 from benchmarks.baselines.sweep import expand_grid, run_sweep
@@ -40,11 +40,18 @@ def test_overlapped_schedule_fills_its_duration():
     assert 99 < schedule.compute_elapsed_seconds(settings.round_count) <= 100
 
 
+@pytest.mark.parametrize(("method", "expected_ratio"), [("sparseloco", 62 / 32), ("choco", 62 / 32), ("diloco", 1)])
+def test_relays_must_forward_every_sparse_message(method, expected_ratio):
+    settings = Settings(method, "synthetic_tune", peer_count=2, density=0.01)
+    relayed_bytes = compute_upload_bytes(msgspec.structs.replace(settings, node_count=32), 10**6)
+    assert relayed_bytes == pytest.approx(expected_ratio * compute_upload_bytes(settings, 10**6))
+
+
 @pytest.mark.skipif(sys.platform == "win32", reason="the peers are forked")
 def test_sweep_trains_and_lowers_the_loss(capfd, monkeypatch, pytestconfig):
     monkeypatch.chdir(pytestconfig.rootpath)
-    methods = "sparseloco,choco"
-    grid = f"method={methods} dataset=synthetic_tune peer_count=2 round_count=2 token_count=8192 density=0.3"
+    changes = "method=sparseloco; method=sparseloco muon_rate_factor=0.5; method=choco"
+    grid = f"dataset=synthetic_tune peer_count=2 round_count=2 token_count=8192 density=0.3; {changes}"
     assert run_sweep(list(expand_grid(grid)), core_count=2) == 0
     records = msgspec.json.Decoder(Record).decode_lines(capfd.readouterr().out)
-    assert [record.validation_losses[2] < record.validation_losses[1] < 5.4 for record in records] == [True] * 2
+    assert [record.validation_losses[2] < record.validation_losses[1] < 5.4 for record in records] == [True] * 3
