@@ -5,11 +5,13 @@ import contextlib
 import functools
 import itertools
 import threading
+from types import SimpleNamespace
 
 import pytest
 
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
+from loom_mesh.audit.merges import recompute_slice
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root, create_commitment, create_task
@@ -21,7 +23,6 @@ from loom_mesh.chain.transition import ChainRules, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.learning.interface import WeightedSlice
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
@@ -84,7 +85,9 @@ class StoredChain:
             self.append_epoch()
         return self
 
-    def append_epoch(self, contributors=((0, 1), (0, 1)), forged_group=None, merge_slices=None, weights_root=None):
+    def append_epoch(
+        self, contributors=None, forged_group=None, merge_slices=None, weights_root=None, alter_parts=list
+    ):
         """`contributors` lists the merged groups of each slice. `forged_group` trains on the other group's batch."""
         epoch, mesh = self.tip.state.epoch + 1, self.genesis.config.mesh
         base = self.tips[max(0, epoch - mesh.pipeline_depth)]
@@ -96,12 +99,14 @@ class StoredChain:
             updates.append(self.learner.compute_update(base.checkpoint, task, self._residuals.get(group)))
             self._residuals[group] = updates[group].residual
         manifest, payloads = [None, None], {}
-        for index, groups in enumerate(contributors):
-            if inputs := [WeightedSlice(updates[group].slices[index], 1) for group in groups]:
-                payload = (merge_slices or self.learner.merge_slices)(epoch, index, inputs)
-                payloads[hash_bytes(payload)] = payload
+        plan, merger = self.genesis.plan, SimpleNamespace(merge_slices=merge_slices or self.learner.merge_slices)
+        for index, groups in enumerate(contributors or ([(0, 1), (0, 1)] if plan.fan_ins else [(0,), (1,)])):
+            sketches = {group: updates[group].slices for group in groups}
+            if (payload := recompute_slice(merger, plan.fan_ins, epoch, index, sketches)) is not None:
+                parts = {hash_bytes(part): part for part in alter_parts(plan.split_slice(payload))}
+                payloads |= parts
                 commitment = create_commitment(updates[index]) if index in groups else None
-                manifest[index] = SliceEntry((hash_bytes(payload),), encode_mask(build_mask(groups)), commitment)
+                manifest[index] = SliceEntry(tuple(parts), encode_mask(build_mask(groups)), commitment)
         checkpoint = apply_manifest(self.learner, self.tip.checkpoint, epoch, manifest, payloads)
         weights_root = weights_root or compute_weights_root(self.learner, checkpoint, self.genesis.plan.chunk_bytes)
         entry = self._certify_block(tuple(manifest), weights_root)

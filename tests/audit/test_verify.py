@@ -37,6 +37,23 @@ def test_invalid_result_fails_despite_its_certificate(create_stored_chain, fault
     assert expected_reason in failure.reason
 
 
+@pytest.mark.parametrize(
+    ("fault", "expected_failures"),
+    [
+        ({}, []),
+        ({"contributors": ((0,), ())}, []),
+        ({"forged_group": 1}, [(2, 1)]),
+        ({"alter_parts": reversed}, [(2, 0), (2, 1)]),
+    ],
+)
+def test_direct_exchange_verifies_unless_a_sketch_was_altered(create_stored_chain, fault, expected_failures):
+    chain = create_stored_chain(max_direct_group_count=2, payload_bytes=None).append_epochs(1)
+    assert chain.genesis.plan.parts_per_slice > 1
+    chain.append_epoch(**fault)
+    chain.append_epochs(2)
+    assert [failure[:2] for failure in verify_chain(chain.archive, chain.create_learner).failures] == expected_failures
+
+
 def test_verification_stops_its_workers_or_lists_every_failure(create_stored_chain):
     chain = create_stored_chain()
     for forged_group in (0, None, 1, None):

@@ -21,11 +21,12 @@ MIN_ATTESTATION_PROBABILITY = 0.99
 MAX_DEFAULT_GROUP_COUNT = 64
 CAP_BYTES_PER_GROUP = 20_000  # Each group adds an attestation, offers and a credit receipt to every node's traffic.
 DATAGRAM_OVERHEAD_BYTES = 56
+SHORT_MESSAGE_BYTES = 62  # An offer, request or announcement in its datagram.
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
 SLICE_ENTRY_BYTES = 120  # Upper bound on an encoded SliceEntry without its digests.
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
-PAYLOAD_HEADROOM = 3.15
+PAYLOAD_HEADROOM = 3.0
 MIN_SLICE_BYTES = 256
 MAX_PART_CAP_SHARE = 0.08  # Leaves room to transfer a part again.
 MAX_PARTS_PER_SLICE = 4
@@ -95,6 +96,10 @@ def _count_attesters(node_count: int, group_count: int) -> int:
     return min(MAX_ATTESTER_COUNT, math.ceil(node_count / group_count))
 
 
+def _estimate_flood_bytes(message_bytes: int) -> int:
+    return int(2.5 * message_bytes) + 5 * SHORT_MESSAGE_BYTES
+
+
 def _select_fan_ins(node_count: int, cap_bytes: int, mesh: MeshConfig) -> tuple[int, ...]:
     if mesh.group_count is not None:
         if fan_ins := factor_group_count(mesh.group_count, mesh.max_fan_in):
@@ -125,24 +130,24 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
 
     # Short datagrams cost more headers, but a vote waits for one datagram at every hop.
     datagram_bytes = min(1280, max(1000, cap_bytes // 100))
-    body_bytes = min(2**18, max(cap_bytes // 400, 700 + 160 * group_count + node_count // 2))
+    body_bytes = min(2**18, max(cap_bytes // 400, 700 + 160 * group_count + node_count // 4))
     chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
     stage_count = len(fan_ins) + 1
     part_count = sum(fan_in - 1 for fan_in in fan_ins) + group_count - 1
     if group_count > 1:
         part_count = max(part_count, MAX_PARTS_PER_SLICE * (not fan_ins))
-    certificate_bytes = 2 * (SIGNED_MESSAGE_BYTES + node_count // 8)
-    attestation_bytes = stage_count * (SIGNED_MESSAGE_BYTES + group_size // 8)
+    certificate_bytes = SIGNED_MESSAGE_BYTES + min(node_count // 8, 25 + node_count // 15)  # Bitmaps are compressed.
+    attestation_bytes = stage_count * _estimate_flood_bytes(SIGNED_MESSAGE_BYTES + group_size // 8)
     typical = {
-        "proposal and certificates": 6 * (300 + certificate_bytes),
-        "attestations": 6 * attestation_bytes + 2 * part_count * (240 + group_size // 8),
+        "proposal and certificates": _estimate_flood_bytes(300) + 2 * _estimate_flood_bytes(certificate_bytes),
+        "attestations": attestation_bytes + 2 * part_count * (240 + group_size // 8),
         "votes": 4 * (stage_count + 4) * SIGNED_MESSAGE_BYTES,
-        "offers and requests": 8 * (part_count + 1) * (DATAGRAM_OVERHEAD_BYTES + 5),
+        "offers and requests": 8 * (part_count + 1) * SHORT_MESSAGE_BYTES,
         "block operations": body_bytes,
     }
     budget = typical | {
         "block operations": 2 * body_bytes,
-        "aggregator role": (24 if node_count <= 128 else 48) * SIGNED_MESSAGE_BYTES,
+        "aggregator or flood role": min(node_count, 32) * SIGNED_MESSAGE_BYTES + 6 * certificate_bytes,
         "view changes and serving joiners": cap_bytes // 10,
     }
 

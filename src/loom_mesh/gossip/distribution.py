@@ -21,6 +21,7 @@ BULK_CAP_SHARE = 0.78
 PREFETCH_CAP_SHARE = 0.7  # For an epoch whose predecessor is not final yet.
 FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.25  # An offer leaves this long before the uplink runs idle.
+BACKUP_OFFER_HOPS = 0.2  # Between backup offers. Most are ignored, but a burst would draw several requests at once.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
 MAX_UNSOLICITED_REQUESTS = 2  # Per item.
 MAX_OFFERED_TRANSFERS = 2  # Per item and receiver, which may have cancelled the first and have no other source.
@@ -37,6 +38,7 @@ class _Upload:
     size: int
     offered: dict[int, Priority] = field(default_factory=dict)
     served: Counter[int] = field(default_factory=Counter)
+    preferred: Sequence[int] = ()
 
 
 @dataclass
@@ -78,6 +80,10 @@ class Distributor:
     def offer_urgently(self, item: ItemId, receivers: Sequence[int]) -> None:
         self._uploads[item].offered.update(dict.fromkeys(receivers, Priority.URGENT))
         self._context.send_message(receivers, Offer(item))
+
+    def prefer_receivers(self, item: ItemId, receivers: Sequence[int]) -> None:
+        """The first request from `receivers` is served before queued transfers, since they pass the item on."""
+        self._uploads[item].preferred = receivers
 
     def queue_offers(self, item: ItemId, receivers_by_rank: Sequence[Sequence[int]]) -> None:
         context = self._context
@@ -213,8 +219,8 @@ class Distributor:
                 continue
             upload.offered[receiver] = Priority.BULK
             context.send_message([receiver], Offer(item))
-            if rank == 0:  # Backup offers are mostly ignored, so only a primary one is worth waiting for.
-                self._open_offer, self._next_offer_time = (item, receiver), now + OFFER_LEAD_HOPS * hop_seconds
+            wait_hops = BACKUP_OFFER_HOPS if rank else OFFER_LEAD_HOPS
+            self._open_offer, self._next_offer_time = (item, receiver), now + wait_hops * hop_seconds
 
     def _serve_request(self, receiver: int, item: ItemId) -> None:
         upload = self._uploads.get(item)
@@ -222,6 +228,11 @@ class Distributor:
             self._refuse_request(receiver, item)
             return
         priority = upload.offered.get(receiver, Priority.BULK)
+        if (
+            receiver in upload.preferred
+            and self._context.transport.get_queued_bytes(Priority.URGENT) < upload.size // 2
+        ):
+            priority, upload.preferred = Priority.URGENT, ()
         is_busy = priority == Priority.BULK and self._count_backlog_hops() > MAX_BACKLOG_HOPS
         if is_busy or not self._fits_budget(item, upload.size):
             if upload.offered.pop(receiver, None) is None:

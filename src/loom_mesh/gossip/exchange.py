@@ -24,13 +24,14 @@ from loom_mesh.gossip.parts import StageResult, get_part_size, verify_part
 from loom_mesh.gossip.timing import Timers, compute_deadline_factor
 from loom_mesh.network.messages import Contribution, ItemId, Part, SignedBody
 
-# Shares of the epoch latency. Unsolicited requests start this long after a stage's first output has arrived...
-PURSUIT_DELAY = 0.3
-LATE_PURSUIT_DELAY = 0.1  # ...or, if that was earlier, this long after the previous epoch was finalized.
+# Shares of the epoch latency. Unsolicited requests start this long after a stage's first output has arrived
+# and the previous epoch is final.
+PURSUIT_DELAY = 0.35
 # From the start of those requests:
-INPUT_DEADLINE = 0.5
-DELTA_DEADLINE = 0.75
 INTERRUPTED_DEADLINE = 0.25
+INPUT_DEADLINE = 0.35
+DELTA_DEADLINE = 0.55
+OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
 LEADER_SOURCE_COUNT = 5
 
 
@@ -39,6 +40,9 @@ class ExchangeHost(Protocol):
 
     def is_training(self, epoch: int) -> bool:
         """Return whether this node is on course to finish the task of `epoch`."""
+
+    def estimate_task_seconds(self, epoch: int) -> float:
+        """Return the time until this node finishes the task of `epoch`; infinity if it is not training for it."""
 
     def handle_delta_progress(self, epoch: int) -> None:
         """A slice of the delta has arrived, or the wait for them has ended."""
@@ -83,7 +87,7 @@ class Exchange:
         """The previous epoch is finalized. Until now it had priority on all links, so nothing could be overdue."""
         for stage, items in enumerate(self._inputs):
             if any(item in self.parts for item in items):
-                self._schedule_deadlines(stage, LATE_PURSUIT_DELAY)
+                self._schedule_deadlines(stage)
 
     def list_delta_slices(self) -> list[list[Part]]:
         """Return the parts of each slice, or none of them while one is missing."""
@@ -170,9 +174,10 @@ class Exchange:
         if stage == 0:
             for vote in self._aggregations[0].list_single_votes():
                 self._check_vote(*vote)
-        is_working = stage not in self._results and (stage > 0 or self._host.is_training(self._epoch))
         self._publish_result(stage)
-        delay = 0.2 * self._context.timing.latency_seconds if is_working else 0
+        delay = OWN_OUTPUT_DELAY * self._context.timing.latency_seconds
+        if stage in self._results or (stage == 0 and self._host.estimate_task_seconds(self._epoch) > delay):
+            delay = 0
         self._timers.schedule(("own", stage), delay, functools.partial(self._fetch_own_output, stage))
 
     def _fetch_own_output(self, stage: int) -> None:
@@ -214,6 +219,7 @@ class Exchange:
             sources = self.group_relays[: max(LEADER_SOURCE_COUNT, 2 * plan.parts_per_slice)]
             if node_id in sources[item.part_index :: plan.parts_per_slice]:
                 self._distributor.offer_urgently(item, [leader])
+        self._distributor.prefer_receivers(item, self.members)
         for target in targets:
             receivers = self.matching.list_receivers(node_id, item, target, item.stage == self._last_stage)
             self._distributor.queue_offers(item, receivers)
@@ -236,11 +242,11 @@ class Exchange:
         if item not in self._inputs[stage]:
             return
         self._restart_idle_timer(2)
-        self._schedule_deadlines(stage, PURSUIT_DELAY)
+        self._schedule_deadlines(stage)
         if stage == self._last_stage:
             self._host.handle_delta_progress(self._epoch)
 
-    def _schedule_deadlines(self, stage: int, pursuit_delay: float) -> None:
+    def _schedule_deadlines(self, stage: int) -> None:
         missing = [item.group for item in self._inputs[stage] if item not in self.parts]
         if stage == self._last_stage > 0:
             # A group whose sketch reached no other group is unlikely to attest a slice.
@@ -256,9 +262,9 @@ class Exchange:
             self._timers.schedule(("deadline", stage), delay if stage == self._last_stage else 0, proceed)
         elif self._epoch == self._context.state.epoch + 1:
             pursue = functools.partial(self._pursue_items, self._inputs[stage])
-            self._timers.schedule(("pursuit", stage), pursuit_delay * self._context.timing.latency_seconds, pursue)
+            self._timers.schedule(("pursuit", stage), PURSUIT_DELAY * self._context.timing.latency_seconds, pursue)
             share = DELTA_DEADLINE if stage == self._last_stage else INPUT_DEADLINE
-            self._timers.schedule(("deadline", stage), self._get_deadline(pursuit_delay + share), proceed)
+            self._timers.schedule(("deadline", stage), self._get_deadline(PURSUIT_DELAY + share), proceed)
 
     def _can_attest(self, group: int) -> bool:
         """Return False if too few attesters sent their last heartbeat, and no part of `group` has arrived."""

@@ -36,7 +36,7 @@ BLOCK_BYTES = 300
 FIRST_LENIENT_VIEW = 2
 REFUSAL_DURATION = 0.25  # Share of the epoch latency. If the view has not ended by then, too few nodes refused.
 # Shares of the epoch latency for which the exchange may still deliver a block's data by itself.
-PROPOSED_GRACE = 0.25
+PROPOSED_GRACE = 0.35
 CERTIFIED_GRACE = 0.25
 
 BlockCallback = Callable[[Block | None], None]

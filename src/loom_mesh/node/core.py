@@ -171,6 +171,9 @@ class NodeCore:
     def is_training(self, epoch: int) -> bool:
         return self._trainer.is_training(epoch) or not self.ledger.is_caught_up
 
+    def estimate_task_seconds(self, epoch: int) -> float:
+        return self._trainer.estimate_remaining_seconds(epoch)
+
     def handle_delta_progress(self, epoch: int) -> None:
         if epoch != self.tip.state.epoch + 1:
             self.propose_successor()

@@ -5,6 +5,7 @@ signed until that block is final, and it is discarded if another block is finali
 """
 
 import itertools
+import math
 import threading
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -31,6 +32,7 @@ class _Computation:
     step: _Step
     proposed_hash: bytes | None  # Of its base, until that is finalized.
     is_replay: bool
+    start_time: float
     cancellation: threading.Event = field(default_factory=threading.Event)
     update: Update | None = None
 
@@ -64,6 +66,12 @@ class Trainer:
     def is_training(self, epoch: int) -> bool:
         return self._current is not None and self._context.state.epoch < self._current.step.epoch <= epoch
 
+    def estimate_remaining_seconds(self, epoch: int) -> float:
+        if self._current is None or not self.is_training(epoch):
+            return math.inf
+        end_time = self._current.start_time + (epoch - self._current.step.epoch + 1) * self._task_seconds
+        return end_time - self._context.clock.time()
+
     def add_tip(self, tip: Tip) -> None:
         first_epoch = tip.state.epoch + 1 - self._context.config.pipeline_depth
         self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= first_epoch}
@@ -95,9 +103,8 @@ class Trainer:
         tip = self._proposed_tip if base_epoch > context.state.epoch else self._tips.get(base_epoch)
         residual = self._residual if step.epoch > step.era_start_epoch else None
         computation = self._current = _Computation(
-            step, tip.state.block_hash if tip and tip is self._proposed_tip else None, is_replay
+            step, tip.state.block_hash if tip and tip is self._proposed_tip else None, is_replay, context.clock.time()
         )
-        start_time = context.clock.time()
         if tip:
             self._history = None
 
@@ -113,7 +120,7 @@ class Trainer:
         def handle_result(update: Update | None) -> None:
             computation.update = update
             if update:
-                self._task_seconds = context.clock.time() - start_time
+                self._task_seconds = context.clock.time() - computation.start_time
             else:
                 self._current = None
             if update or computation.cancellation.is_set():
