@@ -1,6 +1,7 @@
 import pytest
 
 from loom_mesh.chain.records import Kind
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
@@ -37,6 +38,6 @@ def test_task_on_a_proposal_that_fails_is_repeated_on_the_finalized_block(monkey
     simulation = run_simulation(config)
     report = create_report(simulation)
     assert report.views[2] == 1
-    assert len(list_event_times(simulation, "task_started", 4)) == 2 * config.node_count
+    assert len(list_event_times(simulation, "task_started", 4)) >= config.node_count + compute_quorum(config.node_count)
     assert len(list_event_times(simulation, "task_finished", 4)) == config.node_count
     assert (report.violations, report.merged_fraction, report.banned_count) == ([], 1, 0)

@@ -24,7 +24,9 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
     """Return whether `epoch` needs new groups: by age, by repeated failure, or because half of a margin has left."""
     if epoch - era.start_epoch >= genesis.config.mesh.era_epochs:
         return True
-    if min(state.incomplete_streak, state.epoch - era.start_epoch + 1) >= MAX_INCOMPLETE_STREAK:
+    # An empty block usually follows an outage, in which the groups have lost their residuals.
+    max_streak = MAX_INCOMPLETE_STREAK if any(state.merged_contributors) else 1
+    if min(state.incomplete_streak, state.epoch - era.start_epoch + 1) >= max_streak:
         return True
     registry = set(state.registry)
     committees = map(era.get_attesters, range(len(era.groups)))
