@@ -57,7 +57,7 @@ file read-only, so the node would never have voted again. The store now checks t
 
 ## Long runs with churn
 
-`benchmarks/node_resources.toml`: 16 nodes, a quarter outbound-only; four in seven returns have no usable store.
+`scenarios/resources.toml`: 16 nodes, a quarter outbound-only; four in seven returns have no usable store.
 
 | Churn per hour | Code | Result (one run each) |
 |---|---|---|

@@ -71,7 +71,9 @@ def record_history(scenario_path, output_directory, **changes):
 
 @pytest.fixture(scope="module")
 def history(scenario_path):
-    return record_history(scenario_path, scenario_path.parent / "run")
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(node_image, "RESOURCE_SAMPLE_INTERVAL_EPOCHS", 8)
+        return record_history(scenario_path, scenario_path.parent / "run")
 
 
 def list_broken_promises(history):
@@ -102,6 +104,7 @@ def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) == 8
     assert report["validation_losses"][-1] < report["initial_validation_loss"]
     assert report["restart_counts"] == {"intact": 4}
+    assert min(resource["median"] for resource in report["resource_samples"]["8"].values()) > 0
     assert report["replayed_update_count"] > 0 and report["mean_sent_bytes_per_epoch"] > 0
 
 

@@ -141,10 +141,11 @@ class FaultChanged(Observation, frozen=True):
 
 
 class ResourcesSampled(Observation, frozen=True):
-    """Maxima over a machine's honest nodes."""
-
+    node: str
     epoch: int
-    resident_bytes: int
+    private_bytes: int  # Includes freed memory that the allocator keeps.
+    python_block_count: int  # Live allocations, so a leak shows here first.
+    task_count: int
     thread_count: int
     descriptor_count: int
 

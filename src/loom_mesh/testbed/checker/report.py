@@ -29,6 +29,7 @@ Report: TypeAlias = dict[str, Any]
 
 REPORT_VERSION = 1
 MAX_LISTED_COUNT = 20
+RESOURCE_NAMES = ("private_bytes", "python_block_count", "task_count", "thread_count", "descriptor_count")
 CREDIT_DELAY_EPOCHS = 4  # Receipts for the last epochs of a run have no block left to enter.
 
 
@@ -193,7 +194,18 @@ def _summarize_processes(history: History, chain: RecordedChain) -> Report:
         "lagging_nodes": lagging[:MAX_LISTED_COUNT],
         "unexpected_exit_count": len(exits),
         "unexpected_exits": exits[:MAX_LISTED_COUNT],
-        "resource_samples": history.select_all(ResourcesSampled),
+        "resource_samples": _summarize_resources(history),
+    }
+
+
+def _summarize_resources(history: History) -> Report:
+    """By epoch and resource, the median and the maximum over the honest nodes."""
+    values: dict[str, dict[str, list[int]]] = collections.defaultdict(lambda: collections.defaultdict(list))
+    for sample, name in itertools.product(history.select_honest(ResourcesSampled), RESOURCE_NAMES):
+        values[str(sample.epoch)][name].append(getattr(sample, name))
+    return {
+        epoch: {name: {"median": _compute_median(column), "max": max(column)} for name, column in columns.items()}
+        for epoch, columns in values.items()
     }
 
 

@@ -36,7 +36,6 @@ from loom_mesh.testbed.scenario import Scenario
 POLL_INTERVAL_SECONDS = 0.05
 MIN_STALL_TIMEOUT_SECONDS = 120.0
 STALL_TIMEOUT_EPOCHS = 10  # Nominal epoch durations.
-RESOURCE_SAMPLE_COUNT = 10
 LOGGED_STATUS_COUNT = 4
 
 
@@ -224,11 +223,8 @@ class Launcher:
     def _follow_chain(self) -> None:
         previous_epoch = self.observer.state.epoch
         self.observer.follow_chain()
-        epoch, interval = self.observer.state.epoch, math.ceil(self._scenario.duration_epochs / RESOURCE_SAMPLE_COUNT)
-        if epoch > previous_epoch:
+        if self.observer.state.epoch > previous_epoch:
             self._options.on_epoch(self)
-        if self._index == 0 and epoch // interval > previous_epoch // interval:
-            self.supervisor.sample_resources(epoch)
 
     def _wait_until(self, is_done: Callable[[], bool], timeout_seconds: float) -> None:
         deadline = time.monotonic() + timeout_seconds

@@ -1,5 +1,6 @@
 """What a machine loads once and every forked node shares, and the code that a forked node runs."""
 
+import asyncio
 import dataclasses
 import faulthandler
 import logging
@@ -9,6 +10,8 @@ import sys
 import time
 from multiprocessing.sharedctypes import RawArray
 from typing import Any
+
+import psutil
 
 from loom_mesh.audit.merges import recompute_slice
 from loom_mesh.chain.checkpoints import create_task
@@ -20,12 +23,20 @@ from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.runtime import NodeComponents, run_node
 from loom_mesh.testbed.adversaries.catalog import create_hostile_core
-from loom_mesh.testbed.checker.history import Finalized, HistoryFile, NodeLoaded, TaskFinished, TaskStarted
+from loom_mesh.testbed.checker.history import (
+    Finalized,
+    HistoryFile,
+    NodeLoaded,
+    ResourcesSampled,
+    TaskFinished,
+    TaskStarted,
+)
 from loom_mesh.testbed.cluster.population import Population
 from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 
 LOG_FILE_NAME = "node.log"
+RESOURCE_SAMPLE_INTERVAL_EPOCHS = 50
 
 
 class NodeImage:
@@ -88,10 +99,26 @@ class NodeImage:
                 append(
                     Finalized(now, name, fields["epoch"], fields["hash"], fields["is_live"], counters, payload_bytes)
                 )
+                if fields["is_live"] and fields["epoch"] % RESOURCE_SAMPLE_INTERVAL_EPOCHS == 0:
+                    append(_sample_resources(now, name, fields["epoch"]))
             case "task_started":
                 append(TaskStarted(now, name, fields["epoch"], fields["base_epoch"]))
             case "task_finished":
                 append(TaskFinished(now, name, fields["epoch"], round(fields["seconds"], 3), fields["in_time"]))
+
+
+def _sample_resources(now: float, name: str, epoch: int) -> ResourcesSampled:
+    process = psutil.Process()
+    return ResourcesSampled(
+        time=now,
+        node=name,
+        epoch=epoch,
+        private_bytes=process.memory_full_info().uss,
+        python_block_count=sys.getallocatedblocks(),
+        task_count=len(asyncio.all_tasks()),
+        thread_count=process.num_threads(),
+        descriptor_count=process.num_fds(),
+    )
 
 
 def _redirect_output(options: NodeOptions) -> None:

@@ -19,7 +19,7 @@ from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.files import write_atomic_file
-from loom_mesh.testbed.checker.history import NodePaused, NodeStarted, NodeStopped, ResourcesSampled, StopReason
+from loom_mesh.testbed.checker.history import NodePaused, NodeStarted, NodeStopped, StopReason
 from loom_mesh.testbed.cluster.disks import apply_disk_state, back_up_store
 from loom_mesh.testbed.cluster.node_image import LOG_FILE_NAME, NodeImage
 from loom_mesh.testbed.cluster.population import create_random
@@ -159,16 +159,6 @@ class Supervisor:
                 self._reap_node(node, "left" if is_expected else "exited", 0.0)
                 failed += [] if is_expected else [node]
         return failed
-
-    def sample_resources(self, epoch: int) -> None:
-        samples = []
-        for node in self.list_honest_nodes():
-            with contextlib.suppress(psutil.Error):
-                process = psutil.Process(node.process.pid if node.process else None)
-                samples.append((process.memory_info().rss, process.num_threads(), process.num_fds()))
-        if samples:
-            maxima = map(max, zip(*samples, strict=True))
-            self._history.append_observation(ResourcesSampled(self._history.get_time(), epoch, *maxima))
 
     def close(self) -> None:
         self.kill_nodes(self.nodes.values(), "run_ended")
