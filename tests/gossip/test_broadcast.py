@@ -8,7 +8,7 @@ import pytest
 
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
 from loom_mesh.gossip.broadcast import MAX_OPEN_ANNOUNCEMENTS, Flood
-from loom_mesh.gossip.flood_graph import MAX_CHILD_COUNT, ROOT_COUNT, get_root_position
+from loom_mesh.gossip.flood_graph import MAX_CHILD_COUNT, count_roots, get_root_position
 from loom_mesh.network.messages import Announcement, FloodRequest
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
 
@@ -24,7 +24,9 @@ class FloodMesh:
         self.sent_counts = collections.defaultdict(collections.Counter)
         members = range(relay_count + leaf_count)
         self.floods = [Flood(self._create_context(node, members), members, range(relay_count)) for node in members]
-        self.roots = [get_root_position(CERTIFICATE.topic, relay_count) + offset for offset in range(ROOT_COUNT)]
+        self.roots = [
+            get_root_position(CERTIFICATE.topic, relay_count) + offset for offset in range(count_roots(relay_count))
+        ]
 
     def _create_context(self, node_id, members):
         return SimpleNamespace(
@@ -58,7 +60,9 @@ class FloodMesh:
 def test_each_member_receives_one_copy_without_faults(relay_count, leaf_count):
     mesh = FloodMesh(relay_count, leaf_count)
     mesh.flood_certificate(mesh.roots)
-    assert mesh.sent_counts[Certificate].total() + ROOT_COUNT == len(mesh.reached_nodes) == relay_count + leaf_count
+    assert (
+        mesh.sent_counts[Certificate].total() + len(mesh.roots) == len(mesh.reached_nodes) == relay_count + leaf_count
+    )
     assert max(mesh.sent_counts[Certificate].values()) <= MAX_CHILD_COUNT + 2
     assert not mesh.sent_counts[FloodRequest]
 

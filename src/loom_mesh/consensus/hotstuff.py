@@ -33,7 +33,9 @@ VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 PROPOSAL_TIMEOUT = 0.18
 COMMIT_TIMEOUT = 0.35
 TIMEOUT_GROWTH = 1.3
-MIN_TIMEOUT_BITMAP_COUNT = 24  # In a large registry, a flood takes about 14 transmissions of the signer bitmap.
+# Lower bounds, in transmissions of a plain signer bitmap. In a large registry, a phase takes 25 to 45 of them.
+PROPOSAL_BITMAP_COUNT = 24
+COMMIT_BITMAP_COUNT = 72
 MAX_TIMEOUT_EXPONENT = 16
 FIRST_EMPTY_VIEW = 4  # From this view on, new blocks have no slices, so that unavailable data cannot block an epoch.
 
@@ -96,6 +98,7 @@ class Consensus:
         self._aggregations: dict[Topic, Aggregation] = {}
         self._proposals: dict[int, Proposal] = {}
         self._is_ready = False
+        self._equivocated_view = -1
         self._flood = flood or Flood(context, (), ())
         self._flood.add_members(self._parent.registry)
         self.quorum = compute_quorum(len(self._parent.registry))
@@ -178,6 +181,9 @@ class Consensus:
         if known:
             digests = hash_block(known.block), digest
             self._host.report_equivocation(Equivocation(leader, topic, digests, (known.signature, proposal.signature)))
+            if self._equivocated_view < view:
+                self._equivocated_view = view
+                self._flood.forward_message(replace(proposal, lock=None))  # So that all nodes end the view at once.
             self._vote_timeout(view)
             return
         if proposal.lock and proposal.lock.topic.kind == Kind.PREPARE:  # The leader's signature does not cover it.
@@ -242,7 +248,7 @@ class Consensus:
         share = COMMIT_TIMEOUT * (2 if view else 1) if is_voting else PROPOSAL_TIMEOUT
         timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
-        timeout = max(timeout, MIN_TIMEOUT_BITMAP_COUNT * (1 + is_voting) * bitmap_seconds)
+        timeout = max(timeout, (COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT) * bitmap_seconds)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
 

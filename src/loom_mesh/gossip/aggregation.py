@@ -10,7 +10,6 @@ from loom_mesh.chain.records import Aggregate, Certificate, Topic
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import estimate_crossing_seconds
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.flood_graph import ROOT_COUNT
 from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
 from loom_mesh.network.messages import Contribution
 
@@ -18,8 +17,10 @@ MAX_DIGESTS_PER_SENDER = 3
 MAX_UNCERTIFIED_ATTEMPTS = 5  # Without a certificate, nothing else ends the retries.
 # A range reports at once when it holds its share of the threshold, plus these fractions of its other members.
 MARGIN_PER_LEVEL = 0.04  # Makes up for ranges that fall short.
-DENSE_MARGIN = 0.6  # In the lowest ranges of a large committee: the slowest are then not needed, and bitmaps compress.
-NEAR_SHARE = 0.8
+DENSE_MARGIN = 0.7  # In the lowest ranges of a large committee: the slowest are then not needed, and bitmaps compress.
+SURPLUS_MARGIN = 0.25  # Beyond this, further votes are reported slowly.
+NEAR_SHARE = 0.7
+DELAY_GROWTH = 1.6  # Per report.
 # In crossings of a busy link.
 DEBOUNCE_DELAY = 1.0
 DENSE_DELAY = 2.0
@@ -143,7 +144,7 @@ class Aggregation:
         share = self._threshold * size / len(self._committee)
         is_dense = level == 1 and self._tree.is_expendable(level)
         margin = DENSE_MARGIN if is_dense else MARGIN_PER_LEVEL * (self._tree.root_level - level)
-        target, growth = share + margin * (size - share), 1.6**pool.flush_count
+        target, growth = share + margin * (size - share), DELAY_GROWTH**pool.flush_count
         max_seconds = min(8 * growth, 16) * self._context.timing.hop_seconds
         if count == size or (self._on_certificate and pool.sent_count < target <= count):
             return 0
@@ -152,7 +153,9 @@ class Aggregation:
         if is_dense:
             crossing_count = DENSE_DELAY if count > share and pool.sent_count < target else SURPLUS_DELAY
         else:
-            crossing_count = DEBOUNCE_DELAY if pool.sent_count < (share + size) / 2 else SURPLUS_DELAY
+            crossing_count = (
+                DEBOUNCE_DELAY if pool.sent_count < share + SURPLUS_MARGIN * (size - share) else SURPLUS_DELAY
+            )
         return min(max_seconds, crossing_count * growth * estimate_crossing_seconds(self._context))
 
     def _flush_range(self, level: int, index: int, is_retry: bool = False) -> None:
@@ -167,11 +170,11 @@ class Aggregation:
         aggregators = self._tree.list_aggregators(*parent, self._attempt)
         if self._attempt and not is_retry:  # The other children may not have retried yet.
             aggregators = [*dict.fromkeys(self._tree.list_aggregators(*parent, 0) + aggregators)]
-        if self._on_certificate and self._attempt == contribution.level == 0 and aggregators[ROOT_COUNT:]:
+        if self._on_certificate and self._attempt == contribution.level == 0 and aggregators[self._tree.root_count :]:
             # The certificate usually arrives before this copy is due.
-            send_copy = functools.partial(self._send_contribution, aggregators[ROOT_COUNT:], contribution)
+            send_copy = functools.partial(self._send_contribution, aggregators[self._tree.root_count :], contribution)
             self._timers.schedule("spare", THIRD_COPY_DELAY * estimate_crossing_seconds(self._context), send_copy)
-            aggregators = aggregators[:ROOT_COUNT]
+            aggregators = aggregators[: self._tree.root_count]
         self._send_contribution(aggregators, contribution)
 
     def _send_contribution(self, aggregators: Sequence[int], contribution: Contribution) -> None:

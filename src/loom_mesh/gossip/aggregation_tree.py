@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from loom_mesh.chain.bitmaps import BLOCK_BITS
 from loom_mesh.chain.records import Topic
-from loom_mesh.gossip.flood_graph import get_root_position
+from loom_mesh.gossip.flood_graph import count_roots, get_root_position
 
 MAX_FLAT_COMMITTEE_SIZE = 72  # A root then receives about as many bytes as a lower aggregator would exchange.
 LOWEST_FAN_IN = BLOCK_BITS  # A range that a certificate omits then costs one bit.
@@ -21,9 +21,10 @@ SET_COUNT = 8
 
 class AggregationTree:
     def __init__(self, committee_size: int, candidates: Sequence[int], topic: Topic) -> None:
-        """The root aggregators start the flood of `topic`, and the others precede them, where that flood is idle."""
+        """Upper aggregators come first in the flood of `topic`, so that they stop early. The lowest are its leaves."""
         self._size, self._candidates = committee_size, candidates
         self._root_position = get_root_position(topic, len(candidates))
+        self.root_count = count_roots(len(candidates))
         lowest_count = 1 if committee_size <= MAX_FLAT_COMMITTEE_SIZE else math.ceil(committee_size / LOWEST_FAN_IN)
         is_aligned = lowest_count >= MIN_EXPENDABLE_RANGE_COUNT
         self._spans = [1, LOWEST_FAN_IN if is_aligned else math.ceil(committee_size / lowest_count)]
@@ -48,8 +49,11 @@ class AggregationTree:
 
     def _list_set(self, level: int, index: int, set_index: int) -> list[int]:
         count = len(self._candidates)
-        range_number = index + sum(map(self.count_ranges, range(level + 1, self.root_level + 1)))
-        first = self._root_position - SET_SIZE * range_number + set_index * max(SET_SIZE, count // SET_COUNT)
+        if level == 1 < self.root_level:
+            range_number = -1 - index
+        else:
+            range_number = index + sum(map(self.count_ranges, range(level + 1, self.root_level + 1)))
+        first = self._root_position + SET_SIZE * range_number + set_index * max(SET_SIZE, count // SET_COUNT)
         return [self._candidates[(first + offset) % count] for offset in range(min(SET_SIZE, count))]
 
     def list_aggregators(self, level: int, index: int, attempt: int) -> list[int]:

@@ -10,9 +10,10 @@ from collections.abc import Iterable, Sequence
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.flood_graph import (
-    ROOT_COUNT,
+    MAX_SMALL_RELAY_COUNT,
     FloodGraph,
     build_push_tree,
+    count_roots,
     get_root_position,
     list_backup_targets,
     list_de_bruijn_targets,
@@ -71,9 +72,9 @@ class Flood:
         self._timers.cancel(announcement)
         pushed, announced = [], []
         position = None if graph.position is None else (graph.position - get_root_position(topic, count)) % count
-        is_root = position is not None and position < ROOT_COUNT
+        is_root = position is not None and position < count_roots(count)
         if is_origin and not is_root and count:
-            pushed += self._list_relays(topic, range(ROOT_COUNT))
+            pushed += self._list_relays(topic, range(count_roots(count)))
         if position is not None:
             pushed += self._list_relays(topic, build_push_tree(count)[position]) + graph.pushed_leaves
             announced += self._list_relays(topic, list_backup_targets(position, count)) + graph.leaves
@@ -114,9 +115,10 @@ class Flood:
     def _is_degraded(self, topic: Topic) -> bool:
         """Return whether so many relays may be silent, or so few votes spare, that three sources are too few."""
         context = self._context
+        failed_view_count = 0 if topic.kind == Kind.ATTEST else topic.index + (topic.kind == Kind.TIMEOUT)
         return (
-            (topic.index > 0 and topic.kind != Kind.ATTEST)
-            or topic.kind == Kind.TIMEOUT
+            # In a large mesh, the further announcements cause many duplicates, so one failed leader is not enough.
+            failed_view_count > (len(self._relays) > MAX_SMALL_RELAY_COUNT)
             or context.state.incomplete_streak > 0
             or len(context.state.missed_heartbeats) > DEGRADED_ABSENT_FRACTION * len(context.state.registry)
             or context.clock.time() - self._start_time > OVERDUE_LATENCY_SHARE * context.timing.latency_seconds

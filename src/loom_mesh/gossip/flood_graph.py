@@ -1,6 +1,6 @@
 """The overlay on which short, self-verifying messages are flooded. The beacon orders the relays anew in each epoch.
 
-Positions count from the first of `ROOT_COUNT` root relays, in the order in which a message is expected to arrive. Each
+Positions count from the first root, in the order in which a message is expected to arrive. Each
 other relay has a parent in a push tree, and its two predecessors, which lie in other subtrees, as backup sources.
 A de Bruijn graph spreads a message that starts anywhere else. A member that is no relay is a leaf of three relays.
 """
@@ -12,11 +12,16 @@ from collections.abc import Sequence
 from loom_mesh.chain.records import Kind, Topic
 
 DEGREE = 3
-ROOT_COUNT = 2
+MAX_SMALL_RELAY_COUNT = 72
 MAX_CHILD_COUNT = 6
 FORWARDING_DELAY = 2  # From a relay's receipt of a message to its first child's, in transmissions of that message.
 SECTOR_COUNT = 5
 _SECTORS = {Kind.PREPARE: 1, Kind.CREDIT: 1, Kind.COMMIT: 2, Kind.TIMEOUT: 3}
+
+
+def count_roots(relay_count: int) -> int:
+    """Each root costs every voter of a flat tree one more copy of its vote."""
+    return 2 if relay_count <= MAX_SMALL_RELAY_COUNT else 3
 
 
 def get_root_position(topic: Topic, relay_count: int) -> int:
@@ -29,8 +34,8 @@ def get_root_position(topic: Topic, relay_count: int) -> int:
 def build_push_tree(relay_count: int) -> list[list[int]]:
     """Return the children of each position. As in the postal model, a relay keeps sending while its children start."""
     children: list[list[int]] = [[] for _ in range(relay_count)]
-    arrivals = [(FORWARDING_DELAY, root) for root in range(ROOT_COUNT)]
-    for position in range(ROOT_COUNT, relay_count):
+    arrivals = [(FORWARDING_DELAY, root) for root in range(count_roots(relay_count))]
+    for position in range(count_roots(relay_count), relay_count):
         time, parent = heapq.heappop(arrivals)
         children[parent].append(position)
         if len(children[parent]) < MAX_CHILD_COUNT:
@@ -41,7 +46,7 @@ def build_push_tree(relay_count: int) -> list[list[int]]:
 
 def list_backup_targets(position: int, relay_count: int) -> list[int]:
     """Return the positions for which `position` is a backup source. A root is one for the other roots too."""
-    roots = range(position) if position < ROOT_COUNT else ()
+    roots = range(position) if position < count_roots(relay_count) else ()
     return [*roots, *((position + offset) % relay_count for offset in range(1, DEGREE))]
 
 
