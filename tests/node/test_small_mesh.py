@@ -2,7 +2,6 @@
 
 import pytest
 
-from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -10,8 +9,7 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 @pytest.mark.parametrize("uplink_factor", [1, 640])
 @pytest.mark.parametrize("training_seconds", [1, 8])
 def test_volunteer_keeps_up_with_four_founders_and_earns_credit(uplink_factor, training_seconds):
-    run = RunConfig(mesh=MeshConfig(max_direct_group_count=4))
-    simulation = Simulation(SimulationConfig(node_count=4, training_seconds=training_seconds, run=run))
+    simulation = Simulation(SimulationConfig(node_count=4, training_seconds=training_seconds))
     assert simulation.run_to_epoch(12)
     volunteer = simulation.admit_host()
     simulation.stop_process(volunteer)

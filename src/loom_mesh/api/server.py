@@ -70,7 +70,7 @@ class _Routes:
                 return await self._run_job(lambda: self._read_checkpoint(_parse_epoch(epoch, state)))
             case ["v1", "checkpoints", epoch, "weights"]:
                 return await self._load_weights(_parse_epoch(epoch, state), resources)
-            case ["v1", "checkpoints", epoch, "parts", digest]:
+            case ["v1", "checkpoints", epoch, "parts", digest] if _parse_epoch(epoch, state):
                 entry = await self._history.run_job(self._node.archive.read_entry, _parse_epoch(epoch, state))
                 if digest in map(bytes.hex, await self._history.list_missing_parts(entry)):
                     await self._history.restore_delta(entry)

@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import functools
-import importlib.metadata
 import itertools
 import platform
 import shutil
@@ -14,6 +13,7 @@ from typing import Literal, NamedTuple
 
 import psutil
 
+from loom_mesh import __version__
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli import resources
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
@@ -103,7 +103,7 @@ class Doctor:
         return Finding("ok", f"{self._directory.key_path} is intact and private")
 
     def _check_version(self) -> Finding:
-        version = f"loom {importlib.metadata.version('loom-mesh')} on Python {platform.python_version()}"
+        version = f"loom {__version__} on Python {platform.python_version()}"
         self._files = read_run_files(self._arguments, self._directory)
         if self._files is None:
             return Finding("skip", f"{version}; pass --ticket or --genesis to check this machine against a run")

@@ -7,6 +7,7 @@ import os
 import sys
 from collections.abc import Sequence
 
+from loom_mesh import __version__
 from loom_mesh.cli.formatting import describe_error
 
 # Each command is the module `loom_mesh.cli.<name>`, with `add_arguments` and `run_command`. Only one is imported.
@@ -47,14 +48,14 @@ def create_parser(selected_command: str | None) -> argparse.ArgumentParser:
 
 def main(argv: Sequence[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else argv
+    # An idle OpenBLAS thread spins for 2**28 cycles by default, which costs 0.1 s per core in each process started.
+    os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # Names and paths may be outside the terminal's encoding.
     parser = create_parser(argv[0] if argv else None)
     arguments = parser.parse_args(argv)
     if arguments.version:
-        from importlib.metadata import version
-
-        print(f"loom {version('loom-mesh')}")
+        print(f"loom {__version__}")
         return 0
     if "run_command" not in arguments:
         parser.print_help(sys.stderr)

@@ -10,11 +10,13 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import Plan, create_sketch_layout
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.memory import estimate_memory
-from loom_mesh.storage.archive import RETAINED_SNAPSHOT_COUNT
+from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT, RETAINED_SNAPSHOT_COUNT
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
 _INTERPRETER_BYTES = 300_000_000
 _RESIDENT_CHECKPOINT_COUNT = 4
+# Up to three more are the bases of eras, and a new snapshot is complete before an old one is deleted.
+_MAX_SNAPSHOT_COUNT = RETAINED_SNAPSHOT_COUNT + MAX_REQUESTED_SNAPSHOT_COUNT + 3 + 1
 _EVENT_LOG_BYTES = 32 << 20
 _DISK_OVERHEAD_FACTOR = 1.2  # Indexes and partly filled database pages.
 
@@ -40,9 +42,8 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     checkpoint_bytes = estimate_memory(
         config.model, config.training, create_sketch_layout(config, plan)
     ).checkpoint_bytes
-    # A new snapshot is complete before the oldest one is deleted.
-    snapshot_bytes = (RETAINED_SNAPSHOT_COUNT + 1) * checkpoint_bytes
-    entry_bytes = 400 + plan.body_bytes + 110 * plan.group_count + plan.node_count // 8
+    snapshot_bytes = _MAX_SNAPSHOT_COUNT * checkpoint_bytes
+    entry_bytes = 400 + plan.body_bytes + plan.manifest_bytes + plan.node_count // 8
     state_bytes = 300 * plan.node_count // config.mesh.snapshot_interval_epochs
     epoch_bytes = plan.group_count * plan.delta_slice_bytes + entry_bytes + state_bytes
     return _EVENT_LOG_BYTES + int(_DISK_OVERHEAD_FACTOR * (snapshot_bytes + epoch_count * epoch_bytes))

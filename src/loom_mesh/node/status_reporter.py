@@ -97,7 +97,10 @@ class StatusReporter:
         if context.transport.received_bytes == 0:
             return "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked"
         if consensus is None or phase == "syncing":
-            return f"waiting for peers to supply or confirm the chain after epoch {context.state.epoch}"
+            epoch = context.state.epoch
+            if consensus is None or self._ledger.reported_epoch > epoch:
+                return f"waiting for peers to supply the chain after epoch {epoch}"
+            return f"too few peers have confirmed epoch {epoch}: {consensus.quorum} nodes must be running and reachable"
         epoch, view = consensus.log.epoch, consensus.log.view
         if consensus.commit_certificate:
             return f"epoch {epoch} is finalized; waiting for peers to supply its delta"
@@ -120,4 +123,4 @@ class StatusReporter:
             return "this node did not run the task: it was offline, behind, or recomputing its group's residual"
         if not self._tasks[epoch]:
             return "the task was finished after the epoch had been finalized"
-        return "no receipt that lists this node has reached the chain"
+        return "no receipt that lists this node has reached the chain yet"
