@@ -49,7 +49,7 @@ def main():
     training = TrainingConfig(
         local_step_count=arguments.local_step_count, sequences_per_step=arguments.sequences_per_step
     )
-    config = RunConfig(model=model, training=training, mesh=MeshConfig(group_count=4))
+    config = RunConfig(model=model, training=training, mesh=MeshConfig(group_count=4, max_direct_group_count=0))
     plan, backend = create_plan(config, 256), select_backend(arguments.device, arguments.thread_count)
     if arguments.gpu_memory_gb:
         import torch

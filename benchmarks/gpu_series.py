@@ -7,7 +7,6 @@ AdamW state across epochs and averages float32 weight changes without delay. Pri
 import argparse
 import functools
 import json
-import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -29,17 +28,16 @@ from loom_mesh.learning.training_config import TrainingConfig
 
 # Two more layers replace the parameters that the byte vocabulary removes from the 100m preset.
 MODELS = MODEL_PRESETS | {"100m": replace(MODEL_PRESETS["100m"], vocabulary_size=256, layer_count=14)}
+DILOCO_LEARNING_RATES = {"1m": 0.004, "10m": 0.0013, "100m": 0.0008}  # See journal/gpu-series.md.
 
 
 def train_loom(arguments, decoder, dataset, training, pool):
-    """Yield the weights after each epoch. Every group count gets the sketch size that the planner gives 4 groups."""
-    plan, count = (
-        create_plan(RunConfig(model=decoder.config, mesh=MeshConfig(group_count=4)), 256),
-        arguments.group_count,
-    )
-    layout = SketchLayout(
-        count, arguments.pipeline_depth, 4 * plan.sketch_slice_bytes // count, 4 * plan.delta_slice_bytes // count
-    )
+    """Yield the weights after each epoch. Every group count gets the delta size that the planner gives 4 groups."""
+    count, is_direct = arguments.group_count, arguments.method == "direct"
+    mesh = MeshConfig(group_count=4, max_direct_group_count=4 * is_direct)
+    plan = create_plan(RunConfig(model=decoder.config, mesh=mesh), 256)
+    byte_limits = (4 * limit // count for limit in (plan.sketch_slice_bytes, plan.delta_slice_bytes))
+    layout = SketchLayout(count, arguments.pipeline_depth, *byte_limits, is_direct)
     learner = SketchLearner(decoder.config, training, layout, dataset, decoder.backend)
     for _, checkpoint in run_epochs(learner, layout, arguments.epoch_count, seed=training.seed, map_groups=pool.map):
         yield decoder.upload_weights(checkpoint.weights)
@@ -50,7 +48,7 @@ def train_diloco(arguments, decoder, dataset, training, pool):
     initial_weights = create_initial_weights(model, training)
     shared, *peers = (decoder.upload_weights(initial_weights) for _ in range(arguments.group_count + 1))
     optimizers, momentum = [AdamW(decoder.backend, weights) for weights in peers], dict.fromkeys(shared, 0.0)
-    peak_rate = training.learning_rate_scale * 0.004 * math.sqrt(128 / model.width)
+    peak_rate = training.learning_rate_scale * DILOCO_LEARNING_RATES[arguments.model]
 
     def train_peer(epoch, peer):
         for step in range(epoch * step_count, (epoch + 1) * step_count):
@@ -73,12 +71,12 @@ def train_diloco(arguments, decoder, dataset, training, pool):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("method", choices=["loom", "diloco"])
-    parser.add_argument("model", choices=MODELS)
+    parser.add_argument("method", choices=["gossip", "direct", "diloco"])
+    parser.add_argument("model", choices=DILOCO_LEARNING_RATES)
     parser.add_argument("source_directory")
     parser.add_argument("--device", default="auto", choices=DEVICES)
     parser.add_argument("--group-count", type=int, default=4)
-    parser.add_argument("--epoch-count", type=int, default=12)
+    parser.add_argument("--epoch-count", type=int, default=16)
     parser.add_argument("--sequence-length", type=int, default=128)
     parser.add_argument("--local-step-count", type=int, default=32)
     parser.add_argument("--learning-rate-scale", type=float, default=1.0)
@@ -102,7 +100,7 @@ def main():
         learning_rate_scale=arguments.learning_rate_scale,
         seed=arguments.seed,
     )
-    train_model = train_loom if arguments.method == "loom" else train_diloco
+    train_model = train_diloco if arguments.method == "diloco" else train_loom
     pool = ThreadPoolExecutor(arguments.thread_count)
     for epoch, weights in enumerate(train_model(arguments, decoder, dataset, training, pool), 1):
         if epoch % 4 == 0:
