@@ -3,12 +3,11 @@ import functools
 import msgspec
 import pytest
 
-from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BatchReply, Subscription, TicketProof
+from loom_mesh.network.messages import BatchReply, Poll, Subscription, TicketProof
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.modelled_crypto import create_null_ciphers
@@ -98,8 +97,7 @@ def test_node_with_an_inflated_latency_estimate_catches_up():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_no_founder_of_four_is_evicted_while_it_serves_a_joiner(seed):
-    run = RunConfig(mesh=MeshConfig(max_direct_group_count=4))
-    simulation = Simulation(SimulationConfig(seed=seed, node_count=4, run=run, checkpoint_bytes=5_000_000))
+    simulation = Simulation(SimulationConfig(seed=seed, node_count=4, checkpoint_bytes=5_000_000))
     simulation.run_to_epoch(5)
     joiner = simulation.admit_host()
     simulation.hosts[0].process.clock.resume_time = simulation.scheduler.now + 15  # It misses a delta.
@@ -107,3 +105,15 @@ def test_no_founder_of_four_is_evicted_while_it_serves_a_joiner(seed):
     assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 12)
     assert all(item.state.registry[:4] == (0, 1, 2, 3) for item in simulation.monitor.chain.values())
     assert simulation.monitor.records.violations == []
+
+
+def test_node_with_a_slow_uplink_and_a_backlog_of_polls_catches_up():
+    simulation = Simulation(create_small_config(node_count=20))
+    host = simulation.hosts[0]
+    simulation.stop_process(host)
+    simulation.run_to_epoch(3)
+    host.link.uplink_bytes_per_second /= 6
+    simulation.start_process(host)
+    for _ in range(200):
+        host.process.core.context.send_message([1], Poll(0, 0))
+    assert simulation.run_until(lambda: host.process.core.tip.state.epoch >= 3, 400)

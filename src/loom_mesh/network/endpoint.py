@@ -99,7 +99,11 @@ class Endpoint:
         self._pacer.send_due_datagrams()
 
     def get_window_bytes(self) -> int:
-        return self._meter.get_window().used_bytes
+        window = self._meter.get_window()
+        return max(window.used_bytes, window.bulk_bytes + window.reserved_bytes)
+
+    def reserve_bytes(self, byte_count: int) -> None:
+        self._meter.get_window().reserved_bytes = byte_count
 
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         self._on_over_quota_message = handler

@@ -61,6 +61,9 @@ class Transport(Protocol):
     def get_window_bytes(self) -> int:
         """Return the IP bytes sent and received in this window, less what peers sent beyond their quota."""
 
+    def reserve_bytes(self, byte_count: int) -> None:
+        """Until this window ends, `get_window_bytes` counts at least `byte_count` besides the bulk data so far."""
+
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         """`handler` receives the one-datagram messages of unknown keys that are otherwise dropped for lack of quota."""
 

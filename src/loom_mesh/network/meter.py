@@ -36,6 +36,8 @@ class Window:
         self.index = index
         self.end_time = start_time + limits.window_seconds
         self.used_bytes = 0
+        self.bulk_bytes = 0  # Those of `used_bytes` that were requested, or sent below CONTROL.
+        self.reserved_bytes = 0
         self.background = create_allowance(limits.background_share)
         self.unregistered = create_allowance(limits.unregistered_share)
         self.unrequested = create_allowance(limits.unrequested_share)
@@ -68,6 +70,7 @@ class Meter:
         if priority == Priority.BACKGROUND and not window.background.try_spend(byte_count):
             return False
         window.used_bytes += byte_count
+        window.bulk_bytes += 0 if priority == Priority.CONTROL else byte_count
         return True
 
     def charge_received(self, admission: Admission, byte_count: int) -> None:
@@ -76,6 +79,7 @@ class Meter:
             admission is Admission.UNREQUESTED and window.unrequested.try_spend(byte_count)
         ):
             window.used_bytes += byte_count
+            window.bulk_bytes += byte_count if admission is Admission.REQUESTED else 0
 
     def add_grant(self, session: Session, byte_count: int) -> None:
         self._expire_grants(session)

@@ -256,8 +256,7 @@ class NodeCore:
     def _handle_entries(self) -> None:
         state = self.ledger.state
         self._close_consensus()
-        if state.epoch > self.tip.state.epoch + 1:
-            self.context.transport.start_window()  # The download counts against the epochs that it covers.
+        self._sync.extend_allowance()
         is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
         if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
             if not self._is_voter():

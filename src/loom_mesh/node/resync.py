@@ -32,7 +32,7 @@ class Resync:
         """`on_snapshot` receives the downloaded snapshot, or None if the node must use deltas after all."""
         self._context, self._environment, self._archive = context, environment, archive
         self._ledger, self._fetcher, self._on_snapshot = sync.ledger, sync.fetcher, on_snapshot
-        self._checkpoint_bytes = checkpoint_bytes
+        self._sync, self._checkpoint_bytes = sync, checkpoint_bytes
         self._slices = SliceDownload(archive, sync.fetcher, self._handle_progress)
         self._snapshot: SnapshotDownload | None = None
         self._is_loading_snapshot = self._has_snapshot_failed = False
@@ -94,8 +94,7 @@ class Resync:
     def _handle_progress(self) -> None:
         self._progress_time = self._context.clock.time()
         if self._ledger.state.epoch > self._context.state.epoch:
-            # The download counts against the epochs that it covers, not against the current window.
-            self._context.transport.start_window()
+            self._sync.extend_allowance()
             self.continue_download()
 
     def _load_snapshot(self, epoch: int) -> Tip | None:

@@ -22,11 +22,12 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.batches import BATCH_FRAMING_BYTES, get_batch_bytes, get_round_seconds
 from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.compression import compress_blob
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.ledger import MAX_URGENT_LAG_EPOCHS, Ledger
 from loom_mesh.sync.requesters import Requester, RequesterQueue
 
 MAX_UNANSWERED_OFFERS = 2
 MIN_BATCH_SHARE = 0.4
+MAX_PREEMPTING_UPLINK_SHARE = 0.3
 OFFER_BYTES = 10
 # In rounds.
 CHECK_INTERVAL = 1 / 32  # Also the time after which an unanswered offer goes to the next subscriber.
@@ -40,6 +41,7 @@ class BatchServer:
     ) -> None:
         self._context, self._archive, self._ledger, self._budget, self._queue = context, archive, ledger, budget, queue
         self._timers = Timers(context.clock)
+        self._next_preemption_time = context.clock.time()
         self._referrer_key: bytes | None = None
 
     def handle_subscription(self, peer: Peer, subscription: Subscription, is_referred: bool = False) -> None:
@@ -63,10 +65,16 @@ class BatchServer:
         blobs = self._read_blobs(request, byte_count)
         if not self._budget.fits_window(sum(map(len, filter(None, blobs)))):
             blobs = []
-        is_guaranteed = self._has_guarantee(requester)
-        self._charge_bytes(requester, BATCH_FRAMING_BYTES + sum(map(len, filter(None, blobs))))
+        reply_bytes, is_preempting = (
+            BATCH_FRAMING_BYTES + sum(map(len, filter(None, blobs))),
+            self._may_preempt(requester),
+        )
+        if is_preempting:
+            seconds = reply_bytes / context.transport.uplink_bytes_per_second
+            self._next_preemption_time = context.clock.time() + seconds / MAX_PREEMPTING_UPLINK_SHARE
+        self._charge_bytes(requester, reply_bytes)
         reply = BatchReply(request.nonce, tuple(blobs), self._select_contact() if request.needs_peer else None)
-        context.send_to_peer(peer, reply, Priority.BULK if is_guaranteed else Priority.PREFETCH)
+        context.send_to_peer(peer, reply, Priority.BULK if is_preempting else Priority.PREFETCH)
 
     def list_requested_snapshots(self) -> list[int]:
         """Return the epochs of the snapshots that are being downloaded, in the order of service."""
@@ -98,7 +106,10 @@ class BatchServer:
     def _list_subscribers(self) -> list[Requester]:
         return [requester for requester in self._queue.list_requesters() if requester.is_subscribed]
 
-    def _has_guarantee(self, requester: Requester) -> bool:
+    def _may_preempt(self, requester: Requester) -> bool:
+        """Return whether the next batch is guaranteed, and so need not wait for the exchange to leave idle time."""
+        if self._context.clock.time() < self._next_preemption_time:
+            return False
         guaranteed_bytes = self._queue.get_guaranteed_share(requester) * self._context.plan.traffic_cap_bytes
         return self._budget.charged_bytes + MIN_BATCH_SHARE * get_batch_bytes(self._context.plan) <= guaranteed_bytes
 
@@ -128,7 +139,9 @@ class BatchServer:
 
     def _get_offer_bytes(self, requester: Requester) -> int:
         context, transport = self._context, self._context.transport
-        if self._ledger.certified_epoch > context.state.epoch and not self._budget.is_idle():
+        is_behind = self._budget.is_lagging or self._ledger.certified_epoch > context.state.epoch
+        is_far_behind = self._ledger.reported_epoch > context.state.epoch + MAX_URGENT_LAG_EPOCHS
+        if is_far_behind or (is_behind and not self._budget.is_idle()):
             return 0  # A node that is behind needs its traffic to catch up.
         round_bytes = transport.uplink_bytes_per_second * get_round_seconds(context)
         max_bytes = get_batch_bytes(context.plan)
@@ -137,7 +150,7 @@ class BatchServer:
         byte_count = int(
             min(max_bytes, spare_bytes, max(MIN_BATCH_SHARE * max_bytes, MAX_BATCH_DURATION * round_bytes))
         )
-        if self._has_guarantee(requester):
+        if self._may_preempt(requester):
             queued_bytes -= byte_count
         is_possible = queued_bytes <= CHECK_INTERVAL * round_bytes / 2 and spare_bytes >= MIN_BATCH_SHARE * max_bytes
         return byte_count if is_possible and self._budget.fits_window(max_bytes) else 0

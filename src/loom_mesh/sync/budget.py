@@ -11,9 +11,12 @@ from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
 
 WINDOW_COUNT = 4
+PAUSE_WINDOW_COUNT = 2  # An epoch that has lasted fewer windows is only slow, and still needs its traffic.
 # Shares of the traffic cap.
-TARGET_SHARE = 0.78  # Spare traffic fills a typical window up to this.
+TARGET_SHARE = 0.86  # Spare traffic fills a typical window up to this.
+CONTROL_SHARE = 0.12  # Without this reserve, a fast server fills its window before the epoch's votes arrive.
 IDLE_SHARE = 0.5  # Is spare while the run is finished or paused.
+REPAIR_MARGIN_SHARE = 0.25  # History can be recomputed, so its repair leaves this much spare traffic unused.
 REPAIR_SHARE = 0.02  # A node downloads this much history per window even without spare traffic.
 
 
@@ -21,26 +24,35 @@ class SpareBudget:
     def __init__(self, context: NodeContext, on_window: Callable[[], None]) -> None:
         self._context, self._on_window = context, on_window
         self._own_bytes: deque[int] = deque(maxlen=WINDOW_COUNT)  # Of the latest epochs, without `charged_bytes`.
-        self.charged_bytes = self.window_index = 0
+        self.charged_bytes = self.window_index = self._renewal_count = self._download_bytes = 0
+        self.is_lagging = False  # The latest epoch was not finalized live.
         self._open_window(is_idle=False)
 
     def start_window(self, is_live: bool) -> None:
         """Call at each finalization, before the transport starts its own window."""
-        if is_live and not self.is_idle():
+        if is_live and not self.is_idle() and not self._renewal_count:
             self._own_bytes.append(max(0, self._context.transport.get_window_bytes() - self.charged_bytes))
+        self._renewal_count, self.is_lagging = 0, not is_live
         self._open_window(is_idle=False)
 
     def is_idle(self) -> bool:
-        """Return whether the run is finished, or paused for longer than one window."""
+        """Return whether the run is finished or paused."""
         self.renew_window()
         return self._is_idle
 
     def renew_window(self) -> None:
         if self._context.clock.time() >= self._end_time:
-            self._open_window(is_idle=True)
+            self._renewal_count += 1
+            self._open_window(is_idle=self._renewal_count >= PAUSE_WINDOW_COUNT)
 
     def charge_bytes(self, payload_bytes: int) -> None:
         self.charged_bytes += compute_wire_bytes(payload_bytes, self._context.plan.datagram_bytes)
+        self.reserve_download(self._download_bytes)
+
+    def reserve_download(self, byte_count: int) -> None:
+        """Keep the exchange from using the room for `byte_count` requested bytes, and for control messages."""
+        self._download_bytes = byte_count
+        self._context.transport.reserve_bytes(byte_count + int(CONTROL_SHARE * self._context.plan.traffic_cap_bytes))
 
     def get_spare_bytes(self, min_share: float = 0) -> float:
         """Return what is left of this window's spare traffic or, if that is more, of `min_share` of the cap."""
@@ -54,7 +66,8 @@ class SpareBudget:
         batch_bytes = get_batch_bytes(self._context.plan)
         period = 1 + int(batch_bytes / (REPAIR_SHARE * self._context.plan.traffic_cap_bytes))
         is_due = self.window_index % period == 0 and not self.charged_bytes
-        return (self.get_spare_bytes() >= batch_bytes or is_due) and self.fits_window(2 * batch_bytes)
+        margin_bytes = REPAIR_MARGIN_SHARE * self._context.plan.traffic_cap_bytes
+        return (self.get_spare_bytes() >= batch_bytes + margin_bytes or is_due) and self.fits_window(2 * batch_bytes)
 
     def fits_window(self, payload_bytes: int) -> bool:
         transport, plan = self._context.transport, self._context.plan

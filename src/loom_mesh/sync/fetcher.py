@@ -41,7 +41,7 @@ class Fetcher:
     """Repeats each request with other peers until a reply is accepted."""
 
     def __init__(self, context: NodeContext, sources: SourceDirectory, budget: SpareBudget) -> None:
-        self._context, self._sources = context, sources
+        self._context, self._sources, self._budget = context, sources, budget
         self._timers = Timers(context.clock)
         self._requests: dict[BlobKey, _Request] = {}
         self._failed_peers: deque[Peer] = deque(maxlen=FAILED_PEER_COUNT)
@@ -57,6 +57,7 @@ class Fetcher:
         self.subscriber.remove_fetch(key)
         if (request := self._requests.pop(key, None)) and request.peer:
             self._context.send_to_peer(request.peer, BlobRequest(key, is_cancelled=True))
+            self._update_reservation()
 
     def report_invalid_blob(self, fetch: Fetch) -> None:
         """The blob that `fetch` accepted has failed a later check."""
@@ -72,6 +73,7 @@ class Fetcher:
             return
         source, request.peer = request.peer, None
         request.fetch.source = source
+        self._update_reservation()
         self._timers.cancel(reply.key)
         if reply.blob is None or not request.fetch.accept(reply.blob):
             self._failed_peers.append(source)
@@ -95,8 +97,12 @@ class Fetcher:
         if request.peer:
             transport.expect_bytes(request.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
             context.send_to_peer(request.peer, BlobRequest(key))
+            self._update_reservation()
         request.start_progress = self._get_progress(request)
         self._schedule_check(key, 0, backlog_seconds + get_urgent_timeout(context), 1)
+
+    def _update_reservation(self) -> None:
+        self._budget.reserve_download(sum(request.fetch.size for request in self._requests.values() if request.peer))
 
     def _get_progress(self, request: _Request) -> int:
         return self._context.transport.get_inbound_progress(request.peer.transport_key) if request.peer else 0
@@ -116,6 +122,7 @@ class Fetcher:
             self._failed_peers.append(request.peer)
             self._context.send_to_peer(request.peer, BlobRequest(key, is_cancelled=True))
         self._send_request(key)
+        self._update_reservation()
 
 
 class BlobFetcher:

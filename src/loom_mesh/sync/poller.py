@@ -12,7 +12,7 @@ from typing import Protocol
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply
 from loom_mesh.sync.batches import get_round_seconds
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
@@ -125,12 +125,18 @@ class Poller:
             and state.assignments[-1].era.find_group(context.node_id) is not None
         )
 
+    def _handle_timer(self, due_time: float, previous_latency: float) -> None:
+        if self._context.clock.time() - due_time > previous_latency / 2:
+            self._recency.record_latency(previous_latency)  # The process was paused, which inflates the estimate.
+        self._handle_tick()
+
     def _handle_tick(self) -> None:
         context, ledger, now = self._context, self._ledger, self._context.clock.time()
         latency, state = context.timing.latency_seconds, context.state
         interval = TICK_INTERVAL * (get_round_seconds(context) if ledger.reported_epoch > state.epoch else latency)
         backoff = compute_backoff_seconds(context.plan, now - self.finalization_time) / 2
-        self._timers.schedule("tick", max(interval, backoff), self._handle_tick)
+        delay = max(interval, backoff)
+        self._timers.schedule("tick", delay, functools.partial(self._handle_timer, now + delay, latency))
         epoch_seconds = context.timing.epoch_seconds if state.epoch else latency
         is_overdue = now - self.finalization_time > OVERDUE_EPOCH_COUNT * epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
@@ -149,6 +155,10 @@ class Poller:
         self._host.apply_stored_entries()
 
     def _poll_peers(self, count: int) -> None:
+        transport = self._context.transport
+        backlog_seconds = transport.get_queued_bytes(Priority.CONTROL) / transport.uplink_bytes_per_second
+        if backlog_seconds > OVERDUE_POLL_INTERVAL * self._context.timing.latency_seconds:
+            return  # On a slow uplink, polls would otherwise queue until each expires before it is sent.
         peers = self._ledger.select_peers(count)
         for peer in peers:
             self._send_poll(peer)

@@ -50,13 +50,16 @@ class Recency:
         if observation.time > self.estimate_time(observation.epoch):
             self._observation = observation
 
+    def record_latency(self, seconds: float) -> None:
+        self._latencies.append(seconds)
+
     def record_commit_vote(self, topic: Topic) -> None:
         self._last_vote = topic, self._context.clock.time()
 
     def record_commit_certificate(self, certificate: Certificate) -> None:
         """`certificate` finalizes the successor of the tip."""
         context = self._context
-        self._latencies.append(context.timing.latency_seconds)
+        self.record_latency(context.timing.latency_seconds)
         is_signer = has_member(certificate.aggregate.signers, context.state.registry, context.node_id)
         if not (is_signer and self._last_vote and self._last_vote[0] == certificate.topic):
             return

@@ -23,7 +23,7 @@ TURN_DELTA_COUNT = 32  # A turn covers a checkpoint, the ledger and this many de
 FORGIVENESS_WINDOWS = 256  # Per turn.
 MAX_TURN_COUNT = 4
 # A subscriber that has waited gets a growing share of the cap, even if that slows the epochs.
-GRACE_WINDOWS = 8
+MAX_GRACE_WINDOWS = 24  # One per relay: a small mesh has too little spare traffic to wait for.
 GUARANTEED_SHARE_PER_WINDOW = 0.005
 REGISTERED_SHARE = 0.06  # A registered node counts towards the quorum, so it gets this at once.
 MAX_GUARANTEED_SHARE = 0.25
@@ -105,7 +105,8 @@ class RequesterQueue:
         key, state = requester.peer.transport_key, self._context.state
         if self.is_overdrawn(key) or requester.subscription.is_repair:
             return 0
-        share = GUARANTEED_SHARE_PER_WINDOW * max(0, requester.waited_windows - GRACE_WINDOWS)
+        grace_windows = min(MAX_GRACE_WINDOWS, len(state.assignments[-1].relays))
+        share = GUARANTEED_SHARE_PER_WINDOW * max(0, requester.waited_windows - grace_windows)
         return min(MAX_GUARANTEED_SHARE, share + REGISTERED_SHARE * (state.find_node_id(key) in state.registry))
 
     def _get_sort_key(self, requester: Requester) -> tuple[int, bool, int, bytes]:

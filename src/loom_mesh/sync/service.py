@@ -6,6 +6,7 @@ from loom_mesh.chain.genesis import Ticket
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     BatchOffer,
@@ -25,7 +26,7 @@ from loom_mesh.sync.batch_server import BatchServer
 from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.history import HistoryRepair
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.ledger import MAX_URGENT_LAG_EPOCHS, Ledger
 from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 from loom_mesh.sync.server import SyncServer
@@ -45,6 +46,7 @@ class SyncService:
         inspect_entry: Callable[[ChainState, LedgerEntry], None],
         on_entries: Callable[[], None],
     ) -> None:
+        self._context, self._finalization_bytes = context, 0
         self.tickets = TicketExchange(context, ticket)
         self._queue = RequesterQueue(context, self.tickets, checkpoint_bytes)
         self._budget = SpareBudget(context, self._queue.start_window)
@@ -57,10 +59,24 @@ class SyncService:
 
     def handle_finalization(self, is_live: bool) -> None:
         """Call before the transport starts its next window."""
+        self._finalization_bytes = self._count_total_bytes()
         self._budget.start_window(is_live)
         if is_live:
-            self.ledger.fetcher.subscriber.start_epoch = 0
+            self.ledger.fetcher.subscriber.count_live_epoch()
             self.batch_server.request_referral()
+
+    def extend_allowance(self) -> None:
+        """Count a download against the epochs that it covers, except those whose exchange this node takes part in."""
+        context = self._context
+        epoch_count = self.ledger.state.epoch - context.state.epoch - MAX_URGENT_LAG_EPOCHS
+        if (
+            self._count_total_bytes() - self._finalization_bytes
+            < epoch_count * BULK_CAP_SHARE * context.plan.traffic_cap_bytes
+        ):
+            context.transport.start_window()
+
+    def _count_total_bytes(self) -> int:
+        return self._context.transport.sent_bytes + self._context.transport.received_bytes
 
     def handle_message(self, peer: Peer, message: SyncMessage) -> None:
         match message:

@@ -28,6 +28,7 @@ MAX_BACKOFF_EXPONENT = 6
 EXPECTED_CHUNK_COMPRESSION = 5  # Too high an estimate only lengthens requests by a byte per chunk.
 EXPECTED_ENTRY_COMPRESSION = 2  # Bodies are mostly far from full.
 MAX_OPEN_BATCHES_PER_SERVER = 3
+SETTLING_EPOCHS = 16  # A node that falls behind again within this many live epochs keeps its position at the servers.
 TICK_INTERVAL = 1 / 16  # In rounds.
 # In typical reply times.
 DUPLICATION_AGE = 3  # With no other work left, a blob that was requested this long ago is requested again.
@@ -96,7 +97,7 @@ class Subscriber:
         self._batches: dict[int, _Batch] = {}
         self._next_nonce = context.random.randrange(2**16)
         self._reply_seconds = get_round_seconds(context) / 8  # A moving average.
-        self.start_epoch = 0  # Of the current catch-up, if any.
+        self._start_epoch = self._live_epoch_count = 0  # Of the current catch-up, if any.
         self.snapshot_epoch = 0  # The snapshot that servers should retain, if any.
         self.is_reachable = False
 
@@ -107,6 +108,11 @@ class Subscriber:
 
     def remove_fetch(self, key: BlobKey) -> None:
         self._fetches.pop(key, None)
+
+    def count_live_epoch(self) -> None:
+        self._live_epoch_count += bool(self._start_epoch)
+        if self._live_epoch_count >= SETTLING_EPOCHS:
+            self._start_epoch = self._live_epoch_count = 0
 
     def handle_offer(self, peer: Peer, offer: BatchOffer) -> None:
         context, now = self._context, self._context.clock.time()
@@ -262,7 +268,7 @@ class Subscriber:
     def _send_subscription(self, server: _Server, is_repair: bool) -> None:
         context = self._context
         server.subscription_end_time = context.clock.time() + SUBSCRIPTION_ROUNDS * get_round_seconds(context)
-        self.start_epoch = self.start_epoch or max(context.state.epoch, self._sources.reported_epoch)
-        context.send_to_peer(
-            server.peer, Subscription(self.snapshot_epoch, is_repair, self.is_reachable, self.start_epoch)
-        )
+        start_epoch = max(context.state.epoch, self._sources.reported_epoch)
+        if not is_repair:
+            start_epoch = self._start_epoch = self._start_epoch or start_epoch
+        context.send_to_peer(server.peer, Subscription(self.snapshot_epoch, is_repair, self.is_reachable, start_epoch))
