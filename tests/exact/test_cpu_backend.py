@@ -133,8 +133,21 @@ def test_fused_feed_forward_matches_its_three_operations(token_count, width, hid
     hidden_gradient, down_gradient = down_backward(gradient)
     expected_results = expected_outputs, *gate_up_backward(swiglu_backward(hidden_gradient)), down_gradient
 
-    outputs, backpropagate = select_backend("cpu").apply_feed_forward(inputs, gate_up, down, residual)
+    outputs, backpropagate = select_backend("cpu").apply_feed_forward(inputs, gate_up, down, residual, hidden_width)
     for actual, expected in zip((outputs, *backpropagate(gradient)), expected_results, strict=True):
+        np.testing.assert_array_equal(actual, expected, strict=True)
+
+
+@pytest.mark.parametrize(("unit_count", "computed_count"), [(1, 32), (64, 64), (70, 96)])
+def test_fused_feed_forward_skips_the_weight_gradients_of_frozen_units(unit_count, computed_count):
+    inputs, gradient = generate_matrix(0, 64, 32), generate_matrix(1, 64, 32)
+    arguments = inputs, generate_matrix(2, 2 * 160, 32, 0.02), generate_matrix(3, 32, 160), inputs
+    results, expected_results = (
+        select_backend("cpu").apply_feed_forward(*arguments, count)[1](gradient) for count in (unit_count, 160)
+    )
+    expected_results[1].reshape(2, 160, 32)[:, computed_count:] = 0
+    expected_results[2][:, computed_count:] = 0
+    for actual, expected in zip(results, expected_results, strict=True):
         np.testing.assert_array_equal(actual, expected, strict=True)
 
 

@@ -82,9 +82,12 @@ class FusedOperations(ABC):
 
     @abstractmethod
     def apply_feed_forward(
-        self, inputs: Tensor, gate_up: Tensor, down: Tensor, residual: Tensor
+        self, inputs: Tensor, gate_up: Tensor, down: Tensor, residual: Tensor, unit_count: int
     ) -> tuple[Tensor, FeedForwardBackward] | None:
-        """Apply the linear layer `gate_up`, SwiGLU, and the linear layer `down` with `residual`."""
+        """Apply the linear layer `gate_up`, SwiGLU, and the linear layer `down` with `residual`.
+
+        Weight gradients may be zero after the first `unit_count` hidden units.
+        """
 
     @abstractmethod
     def bind_factors(self, left: Tensor, right: Tensor, right_first: bool) -> ChainProduct | None:

@@ -136,14 +136,14 @@ class CpuBackend(NumpyBackend, FusedOperations):
         )
 
     def apply_feed_forward(
-        self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray
+        self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray, unit_count: int
     ) -> tuple[FloatArray, FeedForwardBackward] | None:
         if _has_remainder(len(inputs), *down.shape):
             return None
         outputs, saved = feed_forward.compute_feed_forward(
             *map(np.ascontiguousarray, (inputs, gate_up, down, residual))
         )
-        return outputs, partial(feed_forward.backpropagate_feed_forward, *saved)
+        return outputs, partial(feed_forward.backpropagate_feed_forward, *saved, pad_length(unit_count))
 
     def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
         if _has_remainder(len(tokens), table.shape[1]):

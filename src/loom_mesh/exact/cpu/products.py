@@ -42,14 +42,19 @@ def copy_block(source: Matrix, target: Matrix) -> None:
 
 
 @compile_inline
+def clear_margins(matrix: Matrix, row_count: int, column_count: int) -> None:
+    """Zero every vector that is not entirely within the first `row_count` rows and `column_count` columns."""
+    for row in range(matrix.row_count):
+        start = column_count // LANE_COUNT * LANE_COUNT if row < row_count else 0
+        for column in range(start, matrix.column_count, LANE_COUNT):
+            write_vector(matrix, row, column, fill_vector(0.0))
+
+
+@compile_inline
 def pad_matrix(source: Matrix) -> FloatArray:
     result: FloatArray = allocate_matrix(pad_length(source.row_count), pad_length(source.column_count))
-    target = view_array(result)
-    for row in range(target.row_count):
-        start = source.column_count // LANE_COUNT * LANE_COUNT if row < source.row_count else 0
-        for column in range(start, target.column_count, LANE_COUNT):
-            write_vector(target, row, column, fill_vector(0.0))
-    copy_block(source, target)
+    clear_margins(view_array(result), source.row_count, source.column_count)
+    copy_block(source, view_array(result))
     return result
 
 
