@@ -1,12 +1,13 @@
 """Forged sketches from 10% of the groups, as if there were no replay, and the averages to compare under them.
 
-The attackers see all honest sketches. Forged norms stay within `NORM_FACTOR` of the honest mean norm.
+The attackers see all honest sketches. Forged norms are `NORM_FACTOR` times an honest norm.
 """
 
 import numpy as np
 
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.learning.averaging import compute_robust_average
+from loom_mesh.learning.core_maps import create_core_maps
 from loom_mesh.learning.slice_codec import encode_slice
 
 HOSTILE_SHARE = 0.1
@@ -28,11 +29,10 @@ AVERAGES = {"mean": compute_mean, "trimmed_mean": compute_trimmed_mean, "centere
 def project_fixed_direction(learner, base, epoch):
     """Return the coefficients that move the weights furthest along one fixed random direction."""
     bases, vector = learner._get_bases(base, epoch), np.zeros(learner.core_layout.vector_length, np.float32)
-    for name, cores in learner.core_layout.cores.items():
+    for name, cores in learner._get_layouts(epoch).group.cores.items():
         direction = generate_uniform(b"hostile", name, base.weights[name].shape)
-        for core in cores:
-            left, right = (bases[key].levels * bases[key].step for key in (core.output_basis, core.input_basis))
-            core.select_coefficients(vector)[:] = left.T @ direction[core.rows] @ right
+        for core_map in create_core_maps(learner.backend, cores, bases):
+            core_map.core.select_coefficients(vector)[:] = core_map.project_gradient(direction)
     return vector
 
 
@@ -57,6 +57,7 @@ def forge_sketches(learner, base, epoch, sketches, attack):
         "alie": lambda: mean + NORM_FACTOR * honest.std(0) * np.sign(project_fixed_direction(learner, base, epoch)),
         "inner_product": lambda: -mean,
     }[attack]()
-    forged *= NORM_FACTOR * np.linalg.norm(honest, axis=1).mean() / np.linalg.norm(forged)
+    restored = [learner._decode_slice(payload, restore_norms=True).dequantize() for payload in sketches[-1]]
+    forged *= NORM_FACTOR * np.linalg.norm(restored) / np.linalg.norm(forged)
     sketch = [encode_slice(values, learner.layout.sketch_slice_bytes) for values in split_vector(forged)]
     return [sketch] * hostile_count + sketches[hostile_count:]

@@ -20,7 +20,7 @@ from forgery import AVERAGES, forge_sketches
 
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning import learner as learner_module
-from loom_mesh.learning.core_layout import WEIGHT_ROLES
+from loom_mesh.learning.weight_roles import WEIGHT_ROLES
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.interface import SketchLayout

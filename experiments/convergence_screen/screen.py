@@ -16,7 +16,7 @@ from gradient_source import GradientSource
 
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
-from loom_mesh.learning.slice_codec import BLOCK_SIZE, decode_slice, encode_slice
+from loom_mesh.learning.slice_codec import decode_slice, encode_slice
 
 DEFAULTS = {
     "data": "code",
@@ -163,8 +163,7 @@ def quantize_coefficients(coefficients, byte_limit):
     if not config.sketch_bytes:
         return coefficients
     values = np.concatenate(list(coefficients.values()))
-    padded = np.pad(values, (0, -len(values) % BLOCK_SIZE))
-    values = decode_slice(encode_slice(padded, byte_limit), len(padded)).dequantize()
+    values = decode_slice(encode_slice(values, byte_limit), len(values)).dequantize()
     return dict(zip(coefficients, np.split(values, np.cumsum([len(c) for c in coefficients.values()])), strict=False))
 
 

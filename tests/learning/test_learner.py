@@ -1,3 +1,4 @@
+import bz2
 import functools
 import hashlib
 import pickle
@@ -16,16 +17,18 @@ from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.interface import SketchLayout, Task, TaskCancelledError, WeightedSlice
 from loom_mesh.learning.learner import Change, SketchLearner
 from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.learning.ranks import RANK_WARMUP_EPOCHS
+from loom_mesh.learning.slice_codec import decode_slice, encode_slice
 from loom_mesh.learning.training_config import TrainingConfig
 
 MODEL = msgspec.structs.replace(MODEL_PRESETS["tiny"], layer_count=1)
 
 
-def create_learner(group_count=2, depth=2, slice_bytes=400, backend=None, **settings):
+def create_learner(group_count=2, depth=2, slice_bytes=400, backend=None, is_direct=False, **settings):
     return SketchLearner(
         MODEL,
         TrainingConfig(**{"local_step_count": 2} | settings),
-        SketchLayout(group_count, depth, slice_bytes, slice_bytes),
+        SketchLayout(group_count, depth, slice_bytes, slice_bytes, is_direct),
         open_dataset(DataConfig(), MODEL.vocabulary_size),
         backend or select_backend("cpu"),
     )
@@ -37,11 +40,14 @@ def run_chain(learner, epoch_count):
     checkpoints, residuals = [learner.create_initial_checkpoint()], [None for _ in groups]
     for epoch in range(1, epoch_count + 1):
         base = checkpoints[max(0, epoch - learner.layout.pipeline_depth)]
-        tasks = [Task(epoch, bytes([epoch, group]), (True,) * len(groups)) for group in groups]
+        tasks = [Task(epoch, bytes([epoch, group]), (True,) * len(groups), group=group) for group in groups]
         updates = list(map(functools.partial(learner.compute_update, base), tasks, residuals))
         residuals = [update.residual for update in updates]
-        inputs = [[WeightedSlice(update.slices[index], 1) for update in updates] for index in groups]
-        delta = [WeightedSlice(learner.merge_slices(epoch, index, inputs[index]), len(groups)) for index in groups]
+        indices = range(learner.layout.sketch_slice_count)
+        inputs = [[WeightedSlice(update.slices[index], 1) for update in updates] for index in indices]
+        delta = inputs[0]
+        if not learner.layout.is_direct:
+            delta = [WeightedSlice(learner.merge_slices(epoch, index, inputs[index]), len(groups)) for index in groups]
         checkpoints.append(learner.apply_delta(checkpoints[-1], epoch, delta))
     return checkpoints, updates, delta
 
@@ -51,19 +57,21 @@ def encode_checkpoint(learner, checkpoint):
 
 
 @pytest.mark.parametrize("depth", [1, 2])
-def test_validation_loss_falls(depth):
-    learner = create_learner(depth=depth, local_step_count=16)
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_validation_loss_falls(depth, is_direct):
+    learner = create_learner(depth=depth, is_direct=is_direct, local_step_count=16)
     checkpoints, _, _ = run_chain(learner, 8)
     losses = [learner.compute_validation_loss(learner.get_weights(checkpoint), 32) for checkpoint in checkpoints[::4]]
     assert losses[0] - 0.5 > losses[1] > losses[2]
 
 
 @pytest.mark.parametrize("create_backend", [NumpyBackend, lambda: select_backend("cpu")])
-def test_chain_matches_stored_digest(create_backend):
-    learner = create_learner(backend=create_backend())
+@pytest.mark.parametrize(("is_direct", "expected_digest"), [(False, "430ced3fadaf997d"), (True, "cf613841a3477149")])
+def test_chain_matches_stored_digest(create_backend, is_direct, expected_digest):
+    learner = create_learner(is_direct=is_direct, backend=create_backend())
     checkpoints, updates, _ = run_chain(learner, 4)
     data = encode_checkpoint(learner, checkpoints[-1]) + updates[0].change_hash + updates[0].residual_hash
-    assert hashlib.sha256(data).hexdigest()[:16] == "a49d066b2409ffd3"
+    assert hashlib.sha256(data).hexdigest()[:16] == expected_digest
 
 
 @pytest.mark.parametrize(("group_count", "slice_bytes"), [(1, 16), (1, 100_000), (3, 300), (40, 16)])
@@ -80,12 +88,13 @@ def test_slices_respect_the_byte_limits(group_count, slice_bytes):
 def test_ranks_follow_the_byte_limits(preset):
     slice_bytes = MODEL_PRESETS[preset].parameter_count // 400
     layout = CoreLayout(MODEL_PRESETS[preset], SketchLayout(4, 2, slice_bytes, 2 * slice_bytes))
-    assert 0.7 < 8 * slice_bytes / layout.slice_length < 2
+    assert 0.5 < 8 * slice_bytes / layout.slice_length < 1.3
 
 
 @pytest.mark.parametrize("depth", [1, 2])
-def test_restored_checkpoint_continues_the_same_chain(depth):
-    learner = create_learner(depth=depth)
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_restored_checkpoint_continues_the_same_chain(depth, is_direct):
+    learner = create_learner(is_direct=is_direct, depth=depth)
     checkpoints, updates, delta = run_chain(learner, 4)
 
     def restore_checkpoint(checkpoint):
@@ -128,9 +137,9 @@ def test_missing_and_malformed_slices_leave_the_weights_unchanged(depth):
 
 
 def test_training_stays_finite_after_extreme_deltas():
-    learner = create_learner(depth=1)
+    learner = create_learner(depth=1, learning_rate_scale=100)
     (*_, checkpoint), _, delta = run_chain(learner, 1)
-    extreme = [WeightedSlice(item.payload[:1] + b"\xff\x0a" + item.payload[3:], 10**9) for item in delta]
+    extreme = [WeightedSlice(item.payload[:1] + b"\xff" * 4 + item.payload[5:], 10**9) for item in delta]
     for epoch in range(2, 12):
         checkpoint = learner.apply_delta(checkpoint, epoch, extreme)
     assert 10 < np.abs(checkpoint.weights["head"]).max() < np.inf
@@ -153,9 +162,7 @@ def test_lost_sketch_is_sent_again(depth, residual_decay, is_merged, expected_sh
         update = learner.sketch_change(checkpoints[epoch - depth], task, zero_change, update.residual)
     delta = [WeightedSlice(update.slices[0], 1)]
     actual = learner.apply_delta(checkpoints[-1], epoch, delta).weights["head"] - checkpoints[0].weights["head"]
-    expected *= learner.training.get_outer_learning_rate(epoch, depth) / learner.training.get_outer_learning_rate(
-        1, depth
-    )
+    expected *= learner.schedule.get_outer_learning_rate(epoch) / learner.schedule.get_outer_learning_rate(1)
     assert np.vdot(actual, expected) / np.vdot(expected, expected) == pytest.approx(expected_share, abs=0.2)
 
 
@@ -164,7 +171,64 @@ def test_transfers_of_a_wide_model_do_not_amplify():
     dataset = open_dataset(DataConfig(), model.vocabulary_size)
     learner = SketchLearner(model, TrainingConfig(), SketchLayout(1, 2, 20_000, 20_000), dataset, select_backend("cpu"))
     transfers = learner._get_next_subspace(learner.create_initial_checkpoint()).transfers
-    assert max(np.linalg.norm(transfer, 2) for transfer in transfers.values()) < 2.5
+    assert max(np.linalg.norm(transfer, 2) for transfer in transfers.dense.values()) < 2.5
+
+
+@pytest.mark.parametrize(("group_count", "slice_bytes"), [(1, 400), (2, 16), (3, 300), (4, 100_000)])
+def test_direct_sketch_is_one_slice_within_the_limit_throughout_the_rank_warmup(group_count, slice_bytes):
+    learner = create_learner(group_count, 2, slice_bytes, is_direct=True, local_step_count=1)
+    checkpoints, updates, _ = run_chain(learner, RANK_WARMUP_EPOCHS + 1)
+    assert all(len(update.slices) == 1 and 0 < len(update.slices[0]) <= slice_bytes for update in updates)
+    assert len({len(encode_checkpoint(learner, checkpoint)) for checkpoint in checkpoints}) == 1
+    assert all(np.isfinite(weight).all() for weight in checkpoints[-1].weights.values())
+
+
+def test_groups_of_a_direct_exchange_change_disjoint_hidden_units():
+    learner = create_learner(depth=1, is_direct=True)
+    (parent, _), _, (first, second) = run_chain(learner, 1)
+    name, changed_units = "layers.0.down", []
+    for delta in ([first, None], [None, second]):
+        norms = np.linalg.norm(learner.apply_delta(parent, 1, delta).weights[name] - parent.weights[name], axis=0)
+        changed_units.append(set(np.flatnonzero(norms > norms.max() / 4)))
+    assert all(len(units) > 1 for units in changed_units)
+    assert changed_units[0].isdisjoint(changed_units[1])
+
+
+@pytest.mark.parametrize("group_count", [2, 3])
+def test_one_inflated_direct_sketch_has_bounded_influence(group_count):
+    learner = create_learner(group_count, 1, is_direct=True)
+    (parent, honest), _, delta = run_chain(learner, 1)
+    values = decode_slice(delta[0].payload, learner.core_layout.slice_length).dequantize()
+    inflated = WeightedSlice(encode_slice(values * np.float32(100), 400), 1)
+    honest_norm = np.linalg.norm(honest.weights["head"] - parent.weights["head"])
+    for other_slices in (delta[1:], [None] * (group_count - 1)):
+        forged = learner.apply_delta(parent, 1, [inflated, *other_slices])
+        assert np.linalg.norm(forged.weights["head"] - parent.weights["head"]) < 6 * honest_norm
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+def test_direct_residual_depends_only_on_the_outcome_of_the_own_sketch(depth):
+    learner = create_learner(depth=depth, is_direct=True)
+    checkpoints, updates, _ = run_chain(learner, 3)
+    all_merged, other_lost, own_lost = (
+        learner.compute_update(checkpoints[4 - depth], Task(4, b"", merged_slices, group=1), updates[1].residual)
+        for merged_slices in ((True, True), (False, True), (True, False))
+    )
+    assert all_merged.slices == other_lost.slices != own_lost.slices
+    assert all_merged.change_hash == own_lost.change_hash
+
+
+def test_checkpoint_compresses_to_under_half_of_its_size():
+    learner = create_learner(is_direct=True, local_step_count=16)
+    data = encode_checkpoint(learner, run_chain(learner, 3)[0][-1])
+    assert len(bz2.compress(data)) < 0.4 * len(data)
+
+
+def test_cooldown_lowers_only_the_late_rates_and_never_stops_training():
+    default, cooled = create_learner().schedule, create_learner(cooldown_end_epoch=30).schedule
+    ratios = [cooled.get_learning_rate(epoch, 0) / default.get_learning_rate(epoch, 0) for epoch in (10, 25, 30, 1000)]
+    assert 1 == ratios[0] > ratios[1] > ratios[2] > 0
+    assert ratios[3] == pytest.approx(ratios[2])
 
 
 def test_cancelled_task_raises():

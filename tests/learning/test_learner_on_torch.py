@@ -14,7 +14,19 @@ from loom_mesh.learning.training_config import TrainingConfig
 torch = pytest.importorskip("torch")
 # These move data or round once. Others can differ on CUDA: `sum` reorders, and `div` by a scalar uses its reciprocal.
 EXACT_ARITHMETIC = {"add", "sub", "rsub", "mul", "neg", "abs", "max", "amax", "clamp", "round", "floor"}
-VIEWS = {"alias", "detach", "view", "unsafe_view", "slice", "select", "permute", "transpose", "expand", "unsqueeze"}
+VIEWS = {
+    "alias",
+    "detach",
+    "view",
+    "unsafe_view",
+    "slice",
+    "select",
+    "permute",
+    "transpose",
+    "expand",
+    "unsqueeze",
+    "unbind",
+}
 COPIES = {"copy", "clone", "fill", "index", "index_put", "lift_fresh", "local_scalar_dense", "scalar_tensor"}
 
 

@@ -35,6 +35,11 @@ def _scale_to_integers(values: NDArray[np.integer], factor: float) -> NDArray[np
     return np.rint(scaled, out=scaled).astype(np.int32)
 
 
+def clip_slice(item: QuantizedSlice, max_rms: float) -> QuantizedSlice:
+    max_step = max_rms * math.sqrt(len(item.levels)) / max(1, _compute_norm(item.levels))
+    return item._replace(step=min(item.step, max_step))
+
+
 def compute_robust_average(slices: Sequence[QuantizedSlice], weights: Sequence[int]) -> NDArray[np.float32]:
     """Average one or more `slices` with positive `weights`. A slice of zeros has weight but does not set a radius."""
     coefficient_count, total_weight = len(slices[0].levels), sum(weights)

@@ -14,13 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.basis import Basis, Subspace
+from loom_mesh.learning.basis import Bases, DenseBasis, Selection, Subspace
 from loom_mesh.learning.core_layout import CoreLayout
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.packed_arrays import PackedArrays
 
 FORMAT_VERSION = "1"
-_NUMPY_TYPES = {"I64": "<i8", "F32": "<f4", "I8": "i1"}
+_NUMPY_TYPES = {"I64": "<i8", "I32": "<i4", "F32": "<f4", "I8": "i1"}
 
 
 class CheckpointFormatError(ValueError):
@@ -33,7 +33,7 @@ class SketchCheckpoint:
 
     epoch: int
     weights: Mapping[str, FloatArray]  # `PackedArrays`: read one tensor at a time.
-    bases: dict[str, Basis]  # Those of epoch `epoch + pipeline_depth - 1`.
+    bases: Bases  # Those of epoch `epoch + pipeline_depth - 1`.
     overlap: FloatArray  # This epoch's step in the coordinates of `bases`; zero at a pipeline depth of 1.
     # The subspace of epoch `epoch + pipeline_depth`, once derived from the other fields. It is not encoded.
     subspace_cache: list[Subspace] = field(default_factory=list)
@@ -65,13 +65,15 @@ class _ChunkReader:
 
 class CheckpointCodec:
     def __init__(self, model: ModelConfig, layout: CoreLayout) -> None:
-        self._weight_names, self._basis_keys = list(model.weight_shapes), list(layout.basis_shapes)
+        self._weight_names, self._layout = list(model.weight_shapes), layout
         self._tensors: dict[str, tuple[str, tuple[int, ...]]] = {
             "state/epoch": ("I64", (1,)),
             "state/overlap": ("F32", (layout.vector_length,)),
-            "state/basis_steps": ("F32", (len(layout.basis_shapes),)),
+            "state/basis_steps": ("F32", (len(layout.dense_shapes),)),
+            **{f"state/{key}/indices": ("I32", shape[1:]) for key, shape in layout.selection_shapes.items()},
+            **{f"state/{key}/scales": ("F32", shape[1:]) for key, shape in layout.selection_shapes.items()},
             **{name: ("F32", shape) for name, shape in model.weight_shapes.items()},
-            **{f"state/{key}": ("I8", shape) for key, shape in layout.basis_shapes.items()},
+            **{f"state/{key}": ("I8", shape) for key, shape in layout.dense_shapes.items()},
         }
         entries: dict[str, object] = {"__metadata__": {"loom_checkpoint_version": FORMAT_VERSION}}
         offset = 0
@@ -87,9 +89,11 @@ class CheckpointCodec:
         arrays: dict[str, Any] = {
             "state/epoch": [checkpoint.epoch],
             "state/overlap": checkpoint.overlap,
-            "state/basis_steps": [checkpoint.bases[key].step for key in self._basis_keys],
-            **{f"state/{key}": basis.levels for key, basis in checkpoint.bases.items()},
+            "state/basis_steps": [checkpoint.bases.dense[key].step for key in self._layout.dense_shapes],
+            **{f"state/{key}": basis.levels for key, basis in checkpoint.bases.dense.items()},
         }
+        for key, selection in checkpoint.bases.selections.items():
+            arrays[f"state/{key}/indices"], arrays[f"state/{key}/scales"] = selection
         yield self._header
         for name, (dtype, _) in self._tensors.items():
             array = arrays[name] if name in arrays else checkpoint.weights[name]
@@ -109,10 +113,15 @@ class CheckpointCodec:
                 raise CheckpointFormatError(f"checkpoint tensor {name!r} has values that are not finite")
             (weights if name in self._weight_names else arrays)[name] = array
         reader.verify_end()
-        steps = zip(self._basis_keys, arrays["state/basis_steps"].tolist(), strict=True)
+        selections = {}
+        for key, (dimension, _) in self._layout.selection_shapes.items():
+            selections[key] = Selection(arrays[f"state/{key}/indices"], arrays[f"state/{key}/scales"])
+            if not 0 <= selections[key].indices.min() <= selections[key].indices.max() < dimension:
+                raise CheckpointFormatError(f"checkpoint selection {key!r} has an index outside {dimension=}")
+        steps = zip(self._layout.dense_shapes, arrays["state/basis_steps"].tolist(), strict=True)
         return SketchCheckpoint(
             arrays["state/epoch"].item(),
             weights,
-            {key: Basis(arrays[f"state/{key}"], step) for key, step in steps},
+            Bases({key: DenseBasis(arrays[f"state/{key}"], step) for key, step in steps}, selections),
             arrays["state/overlap"],
         )

@@ -13,11 +13,11 @@ import numpy as np
 from loom_mesh.exact.formulas import ROUNDING_OFFSET, clear_mantissa
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.exact.rotary import build_rotary_tables
-from loom_mesh.learning.core_layout import get_weight_role
 from loom_mesh.learning.model import INITIAL_WEIGHT_BOUND, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.packed_arrays import MIN_PACKED_SIZE
 from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.learning.weight_roles import get_weight_role
 
 POSITION_LOGIT = 21.0  # Attention logit at a head's preferred offset.
 MATCH_LOGIT = 10.0  # Attention logit of a position whose context matches.

@@ -20,12 +20,17 @@ _MIN_NORM = 1e-12
 _NORM_SCALE = 2.0**30  # Keeps the squares of small gradients above the smallest quantization step of a product.
 
 
-def compute_norms(backend: Backend, matrices: Tensor) -> FloatArray:
-    """Return the Frobenius norms [..., 1, 1] of a matrix or a stack, with a small positive number in place of zero."""
+def sum_scaled_squares(backend: Backend, matrices: Tensor) -> FloatArray:
+    """Return the squared norms [..., row, 1] of the rows of `matrices`, times a constant."""
     ones = backend.create_zeros((*matrices.shape[:-2], matrices.shape[-1], 1)) + 1.0
     squares = matrices * (_NORM_SCALE * _NORM_SCALE)
     squares *= matrices
-    row_sums = backend.download_array(backend.multiply_matrices(squares, ones, PRECISE_BITS))
+    return backend.download_array(backend.multiply_matrices(squares, ones, PRECISE_BITS))
+
+
+def compute_norms(backend: Backend, matrices: Tensor) -> FloatArray:
+    """Return the Frobenius norms [..., 1, 1] of a matrix or a stack, with a small positive number in place of zero."""
+    row_sums = sum_scaled_squares(backend, matrices)
     return (np.sqrt(sum_axis(row_sums, -2)) / np.float32(_NORM_SCALE)).clip(_MIN_NORM)
 
 

@@ -22,10 +22,10 @@ class MemoryEstimate(NamedTuple):
 
 
 def estimate_memory(model: ModelConfig, training: TrainingConfig, layout: SketchLayout) -> MemoryEstimate:
-    cores = CoreLayout(model, layout)
+    cores = CoreLayout(model, layout, is_union=True)
     # Deriving the bases takes about as much memory as a step of 4 * width tokens.
     token_count = max(training.sequences_per_step * model.sequence_length, 4 * model.width)
-    basis_size = sum(map(math.prod, cores.basis_shapes.values()))
+    basis_size = sum(map(math.prod, cores.dense_shapes.values()))
     resident_bytes = 4 * (model.parameter_count + basis_size + 3 * cores.vector_length)
     # A layer keeps two float32 inputs, the float32 gate and up projections, and int8 copies of all other operands.
     layer_bytes = token_count * (17 * model.width + 9 * model.hidden_width)

@@ -52,11 +52,8 @@ class ForgeSameDirection(SketchForgery):
 
     def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
         generator = np.random.default_rng(self.draw_shared_integer(2**64, slice_index))
-        # Sparse, so that quantization at less than one bit per coefficient keeps its norm.
-        direction = generator.choice(np.array([-1, 0, 1], np.float32), samples.shape[1], p=[0.04, 0.92, 0.04])
-        return np.asarray(
-            direction * np.sqrt(np.square(samples[0]).sum() / max(1, np.count_nonzero(direction))), np.float32
-        )
+        direction = generator.standard_normal(samples.shape[1])
+        return np.asarray(direction * (np.linalg.norm(samples[0]) / np.linalg.norm(direction)), np.float32)
 
 
 class ForgeAlie(SketchForgery):
@@ -79,7 +76,7 @@ class ForgeExtremeValues(SketchForgery):
     """Sends coefficients near the largest encodable magnitude."""
 
     def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
-        return np.where(np.arange(samples.shape[1]) % 1024, np.float32(0), np.float32(1000))
+        return np.full(samples.shape[1], 1000, np.float32)
 
 
 class ForgeNan(SketchForgery):

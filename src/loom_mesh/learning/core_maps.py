@@ -1,0 +1,51 @@
+"""The linear maps between a core and its block of a weight, on the backend's device."""
+
+from collections.abc import Sequence
+
+from loom_mesh.exact.chain_products import bind_factors
+from loom_mesh.exact.interface import Backend, Tensor
+from loom_mesh.learning.basis import Bases, Selection
+from loom_mesh.learning.core_layout import Core
+
+
+class DenseCoreMap:
+    def __init__(self, backend: Backend, core: Core, left: Tensor, right: Tensor) -> None:
+        self.core = core
+        self._project = bind_factors(backend, left.T, right, right_first=True)
+        self._expand = bind_factors(backend, left, right.T, right_first=False)
+
+    def project_gradient(self, gradient: Tensor) -> Tensor:
+        return self._project(gradient[self.core.rows], None)
+
+    def add_change(self, coefficients: Tensor, weight: Tensor) -> None:
+        self._expand(coefficients * self.core.scale, weight[self.core.rows])
+
+
+class SelectionCoreMap:
+    def __init__(self, backend: Backend, core: Core, left: Selection, right: Tensor) -> None:
+        self.core, self._backend, self._right = core, backend, right
+        self._indices = left.indices[: core.shape[0]].astype(int)
+        self._scales = backend.upload_array(left.scales[: core.shape[0], None])
+
+    def project_gradient(self, gradient: Tensor) -> Tensor:
+        block = gradient.T if self.core.role.is_transposed else gradient[self.core.rows]
+        return self._backend.multiply_matrices(block, self._right)[self._indices] * self._scales
+
+    def add_change(self, coefficients: Tensor, weight: Tensor) -> None:
+        block, is_transposed = weight[self.core.rows], self.core.role.is_transposed
+        factor = self._backend.create_zeros((block.shape[is_transposed], self.core.shape[1]))
+        factor[self._indices] = coefficients * (self._scales * self.core.scale)
+        block += self._backend.multiply_matrices(
+            *((self._right, factor.T) if is_transposed else (factor, self._right.T))
+        )
+
+
+def create_core_maps(backend: Backend, cores: Sequence[Core], bases: Bases) -> list[DenseCoreMap | SelectionCoreMap]:
+    """Return the maps of the cores of one weight, which share their right basis."""
+    right = bases.dense[cores[0].right_basis].upload_matrix(backend, cores[0].shape[1])
+    return [
+        DenseCoreMap(backend, core, bases.dense[core.left_basis].upload_matrix(backend, core.shape[0]), right)
+        if not core.role.has_selection
+        else SelectionCoreMap(backend, core, bases.selections[core.left_basis], right)
+        for core in cores
+    ]
