@@ -36,15 +36,21 @@ def test_intact_chain_verifies_replays_and_exports(run_loom, stored_chain, sourc
         np.testing.assert_array_equal(head, stored_chain.tips[epoch].checkpoint.weights["head"])
 
 
-def test_verify_names_the_epoch_of_a_changed_byte(run_loom, stored_chain, source):
-    for epoch, table, content in [
-        (5, "blobs", stored_chain.archive.read_blob(5, stored_chain.archive.read_entry(5).manifest[1].digests[0])),
-        (3, "records", stored_chain.archive.read_entry(3).certificate.aggregate.signature),
-    ]:
-        flip_stored_bit(stored_chain, table, content)
-        result = run_loom("verify --device numpy", source)
-        assert result.exit_status == 1
-        assert f"error: epoch {epoch}: " in result.stderr
+def test_verify_names_the_epoch_of_a_changed_certificate(run_loom, stored_chain, source):
+    flip_stored_bit(stored_chain, "records", stored_chain.archive.read_entry(3).certificate.aggregate.signature)
+    result = run_loom("verify --device numpy", source)
+    assert (result.exit_status, "error: epoch 3: " in result.stderr) == (1, True)
+
+
+def test_verify_names_the_epoch_of_a_changed_delta(run_loom, stored_chain, source, monkeypatch):
+    part = stored_chain.archive.read_blob(5, stored_chain.archive.read_entry(5).manifest[1].digests[0])
+    if isinstance(source, Path):
+        flip_stored_bit(stored_chain, "blobs", part)
+    else:  # An honest node would recompute a part that is damaged on its disk.
+        read_blob, changed = stored_chain.archive.store.read_blob, part[:-1] + bytes([part[-1] ^ 1])
+        monkeypatch.setattr(stored_chain.archive.store, "read_blob", lambda key: read_blob(key).replace(part, changed))
+    result = run_loom("verify --device numpy", source)
+    assert (result.exit_status, "error: epoch 5: " in result.stderr) == (1, True)
 
 
 @pytest.mark.parametrize("command", ["verify", "replay --epoch 2 --group 1"])
