@@ -86,7 +86,7 @@ def main(terms):
         report.append(f"{seconds:.0f}:{compute_loss(weights):.3f}")
         if epoch == settings.epochs or settings.verbose:
             others = [add_stacks(weights, last_step, factor) for factor in (-0.2, 0.2)]
-            report.append("[-20%% %.3f +20%% %.3f]" % tuple(map(compute_loss, others)))
+            report.append("[-20% {:.3f} +20% {:.3f}]".format(*map(compute_loss, others)))
         if settings.verbose:
             scaled = np.array([*totals, *sketches]) * transform.sensitivity
             counts = {role: np.count_nonzero(cores) for role, cores in transform.split_vector(sketches[0]).items()}

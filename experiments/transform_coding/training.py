@@ -140,6 +140,7 @@ def train_coefficients(base, coefficients, gains, dataset, seed):
         direction = optimizer.compute_direction(transform.project_gradient(gradients), coefficients.is_free, index)
         remaining = (1 - index / settings.steps) / settings.cooldown
         factor = min(1, settings.final_rate + (1 - settings.final_rate) * remaining)
+        coefficients.latent *= 1 - settings.shrink * factor / settings.steps
         coefficients.latent -= direction * (settings.rate * factor)
         ramp = min(1, (progress - settings.aware_start) / (settings.aware_end - settings.aware_start))
         if settings.aware != "none" and ramp > 0 and index % settings.aware_interval == 0:
