@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import psutil
 
+from loom_mesh.audit.update_pool import TRAINERS_PER_SKETCHER
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import Plan, create_sketch_layout
@@ -54,4 +55,5 @@ def select_worker_count(genesis: Genesis, device: str, task_count: int) -> int:
         return 1  # More workers would compete for the memory of one GPU.
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     worker_bytes = estimate_memory_needs(genesis.config, genesis.plan).cpu_node_bytes
-    return max(1, min(core_count, task_count, psutil.virtual_memory().available // worker_bytes - 1))
+    process_count = psutil.virtual_memory().available // worker_bytes - 1
+    return max(1, min(core_count, task_count, process_count * TRAINERS_PER_SKETCHER // (TRAINERS_PER_SKETCHER + 1)))
