@@ -20,12 +20,13 @@ from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.interface import SketchLayout, Task
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.ranks import RANK_WARMUP_EPOCHS
 from loom_mesh.learning.training_config import TrainingConfig
 
 MODEL = ModelConfig()
 PRODUCT_SIZE = 384  # Both operands and the result fit in the L2 cache.
 STREAM_BYTES = 2**25  # About the activations of one step.
-SKETCH_BYTES = 21_000
+SKETCH_BYTES = 18_000
 UNITS = {"product": "G multiply-adds/s", "memory": "GB/s read and rewritten"}
 
 
@@ -44,11 +45,13 @@ def build_workload(name, sequence_count):
         values = backend.create_zeros((STREAM_BYTES // 4,))
         return lambda: np.negative(values, out=values), STREAM_BYTES / 1e9
     if name == "task":
-        training = TrainingConfig(local_step_count=32, sequences_per_step=sequence_count)
+        training = TrainingConfig(local_step_count=16, sequences_per_step=sequence_count)
         learner = SketchLearner(
             MODEL, training, SketchLayout(2, 2, SKETCH_BYTES, SKETCH_BYTES, is_direct=True), dataset, backend
         )
-        base, task = learner.create_initial_checkpoint(), Task(1, b"seed", ())
+        base, task = learner.create_initial_checkpoint(), Task(RANK_WARMUP_EPOCHS, b"seed", ())
+        for epoch in range(1, task.epoch - 1):
+            base = learner.apply_delta(base, epoch, [None, None])
         return lambda: learner.compute_change(base, task), training.get_task_token_count(MODEL)
     run_step = build_trainer(name, MODEL, 0)[0]
     tokens = dataset.sample_batch(b"seed", sequence_count, MODEL.sequence_length)

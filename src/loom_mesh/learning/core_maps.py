@@ -25,15 +25,17 @@ class SelectionCoreMap:
     def __init__(self, backend: Backend, core: Core, left: Selection, right: Tensor) -> None:
         self.core, self._backend, self._right = core, backend, right
         self._indices = left.indices[: core.shape[0]].astype(int)
+        self._row_count = int(self._indices.max()) + 1
         self._scales = backend.upload_array(left.scales[: core.shape[0], None])
 
     def project_gradient(self, gradient: Tensor) -> Tensor:
         block = gradient.T if self.core.role.is_transposed else gradient[self.core.rows]
-        return self._backend.multiply_matrices(block, self._right)[self._indices] * self._scales
+        return self._backend.multiply_matrices(block[: self._row_count], self._right)[self._indices] * self._scales
 
     def add_change(self, coefficients: Tensor, weight: Tensor) -> None:
-        block, is_transposed = weight[self.core.rows], self.core.role.is_transposed
-        factor = self._backend.create_zeros((block.shape[is_transposed], self.core.shape[1]))
+        is_transposed = self.core.role.is_transposed
+        block = weight[:, : self._row_count] if is_transposed else weight[self.core.rows][: self._row_count]
+        factor = self._backend.create_zeros((self._row_count, self.core.shape[1]))
         factor[self._indices] = coefficients * (self._scales * self.core.scale)
         block += self._backend.multiply_matrices(
             *((self._right, factor.T) if is_transposed else (factor, self._right.T))

@@ -8,6 +8,7 @@ from loom_mesh.exact.interface import FloatArray, IntegerArray, Tensor
 from loom_mesh.learning.basis import Bases
 from loom_mesh.learning.core_layout import CoreLayout
 from loom_mesh.learning.core_maps import create_core_maps
+from loom_mesh.learning.hidden_units import reorder_hidden_units
 from loom_mesh.learning.matrix_functions import orthogonalize_matrices
 from loom_mesh.learning.model import Decoder
 
@@ -24,6 +25,7 @@ def train_cores(
 ) -> FloatArray:
     """Return the coefficient vector after `steps`, each a batch and the RMS of its change to the coefficients."""
     backend, weights = decoder.backend, decoder.upload_weights(base_weights)
+    bases, unit_count = reorder_hidden_units(decoder, layout, bases, weights)
     maps = {name: create_core_maps(backend, cores, bases) for name, cores in layout.cores.items()}
     coefficients, momentum, change = (backend.create_zeros((layout.vector_length,)) for _ in range(3))
     stacks = [list(layout.select_stacks(vector)) for vector in (momentum, change, coefficients)]
@@ -37,7 +39,7 @@ def train_cores(
             core_momentum += core_map.project_gradient(gradient)
 
     for tokens, learning_rate in steps:
-        decoder.stream_gradients(weights, tokens, accumulate_gradient)
+        decoder.stream_gradients(weights, tokens, accumulate_gradient, trained_unit_count=unit_count)
         for precision, source, target, total in zip(layout.stack_precisions, *stacks, strict=True):
             target[:] = orthogonalize_matrices(backend, source, NEWTON_SCHULZ_COUNT, 0, OPERAND_BITS)
             target *= -learning_rate * precision * math.sqrt(max(source.shape[1:]))
