@@ -17,6 +17,7 @@ from loom_mesh.learning.interface import Task, WeightedSlice
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.node.learner_setup import MAX_LEARNER_THREAD_COUNT
 
 
 @contextlib.contextmanager
@@ -57,7 +58,13 @@ def main():
         torch.cuda.set_per_process_memory_fraction(arguments.gpu_memory_gb * 1e9 / torch.cuda.mem_get_info()[1])
     dataset, layout = open_dataset(config.data, model.vocabulary_size), create_sketch_layout(config, plan)
     learner = SketchLearner(
-        model, training, layout, dataset, backend, recompute_activations=arguments.recompute_activations
+        model,
+        training,
+        layout,
+        dataset,
+        backend,
+        recompute_activations=arguments.recompute_activations,
+        thread_count=min(arguments.thread_count, MAX_LEARNER_THREAD_COUNT),
     )
     with measure_phase("initial checkpoint"):
         base = parent = learner.create_initial_checkpoint()

@@ -18,7 +18,7 @@ import msgspec
 
 from loom_mesh.learning.model_config import MODEL_PRESETS
 
-# The `loom` command, plus a record each second of its peak memory and of the kernel's traffic counters.
+# The `loom` command, plus records of its phases, its peak memory and the kernel's traffic counters.
 LOOM_SCRIPT = """
 import json, psutil, resource, sys, threading, time
 from loom_mesh.cli.main import main
@@ -33,10 +33,26 @@ def record_usage(path):
         with open(path, "a") as file:
             print(json.dumps({"time": time.time(), "peaks": peaks, "traffic": traffic}), file=file)
 
+def record_calls(owner, name):
+    function = getattr(owner, name)
+    def call_function(*arguments, **options):
+        start, result = time.time(), function(*arguments, **options)
+        with open(sys.argv[-1] + "/calls.jsonl", "a") as file:
+            print(json.dumps({"name": name, "start": start, "seconds": time.time() - start}), file=file)
+        return result
+    setattr(owner, name, call_function)
+
 if "cuda" in sys.argv:  # What a 24 GB card leaves after the CUDA context.
     import torch
     torch.cuda.set_per_process_memory_fraction(min(1.0, 23e9 / torch.cuda.mem_get_info()[1]))
 if sys.argv[1] == "node":
+    from loom_mesh.learning import learner
+    from loom_mesh.storage.archive import Archive
+    for name in ("train_cores", "compute_subspace"):
+        record_calls(learner, name)
+    for name in ("create_initial_checkpoint", "sketch_change", "apply_delta"):
+        record_calls(learner.SketchLearner, name)
+    record_calls(Archive, "write_snapshot")
     threading.Thread(target=record_usage, args=[sys.argv[-1] + "/usage.jsonl"], daemon=True).start()
 sys.exit(main())
 """
@@ -124,6 +140,9 @@ def print_summary(directory, interface):
         print(text)
         previous_bytes = total_bytes
         times.append(event["time"])
+    calls = read_records(directory / "calls.jsonl")
+    for name in dict.fromkeys(call["name"] for call in calls):
+        print(f"  {name} seconds:", *(f"{call['seconds']:.1f}" for call in calls if call["name"] == name))
 
 
 def main():

@@ -79,6 +79,13 @@ def test_torch_tensors_give_the_same_checkpoints():
     assert {"mul"} <= recorder.names <= EXACT_ARITHMETIC | VIEWS | COPIES
 
 
+def test_threads_and_packing_give_the_same_checkpoints(monkeypatch):
+    expected = run_epochs(select_backend("numpy"))
+    monkeypatch.setattr("loom_mesh.learning.packed_arrays.MIN_PACKED_SIZE", 1)
+    monkeypatch.setattr("loom_mesh.exact.threaded_backend.MIN_THREADED_MULTIPLY_COUNT", 1)
+    assert run_epochs(select_backend("cpu", 2), thread_count=2) == expected
+
+
 @pytest.mark.skipif(not count_cuda_devices(), reason="no NVIDIA GPU")
 def test_gpu_gives_the_same_checkpoints():
     assert run_epochs(select_backend("cuda")) == run_epochs(select_backend("numpy"))

@@ -15,7 +15,6 @@ from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT, RETAINED_SNA
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
 _INTERPRETER_BYTES = 300_000_000
-_RESIDENT_CHECKPOINT_COUNT = 4
 # Up to three more are the bases of eras, and a new snapshot is complete before an old one is deleted.
 _MAX_SNAPSHOT_COUNT = RETAINED_SNAPSHOT_COUNT + MAX_REQUESTED_SNAPSHOT_COUNT + 3 + 1
 _EVENT_LOG_BYTES = 32 << 20
@@ -34,9 +33,8 @@ class MemoryNeeds(NamedTuple):
 
 def estimate_memory_needs(config: RunConfig, plan: Plan) -> MemoryNeeds:
     estimate = estimate_memory(config.model, config.training, create_sketch_layout(config, plan))
-    host_bytes = _INTERPRETER_BYTES + _RESIDENT_CHECKPOINT_COUNT * estimate.checkpoint_bytes
-    # On the CPU, a node may derive the bases or run an audit while it trains.
-    return MemoryNeeds(host_bytes + 2 * estimate.task_bytes, host_bytes, estimate.recomputing_task_bytes)
+    host_bytes = _INTERPRETER_BYTES + estimate.host_bytes
+    return MemoryNeeds(host_bytes + estimate.recomputing_task_bytes, host_bytes, estimate.recomputing_task_bytes)
 
 
 def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:

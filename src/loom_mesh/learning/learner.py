@@ -5,7 +5,8 @@ import hashlib
 import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import NamedTuple
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -93,6 +94,7 @@ class SketchLearner:
         backend: Backend,
         *,
         recompute_activations: bool = False,  # See `Decoder`.
+        thread_count: int = 1,  # For coding and for applying deltas. It does not change the bits.
         load_initial_weights: Callable[[], dict[str, FloatArray]] | None = None,  # By default they are random.
     ) -> None:
         self.model, self.training, self.layout, self.dataset, self.backend = model, training, layout, dataset, backend
@@ -104,6 +106,7 @@ class SketchLearner:
         self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
         is_large = self.core_layout.vector_length > LARGE_VECTOR_LENGTH
         self._state_bit_count = FAST_STATE_BIT_COUNT if is_large else STATE_BIT_COUNT
+        self._map_jobs: Callable[..., Iterable[Any]] = ThreadPoolExecutor(thread_count).map if thread_count > 1 else map
         self._subspace_lock = threading.Lock()
         # A device that needs recomputation has no memory for two copies of the model.
         self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
@@ -140,7 +143,7 @@ class SketchLearner:
         total = total.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
         byte_limit = self.layout.delta_slice_bytes if self.layout.is_direct else self.layout.sketch_slice_bytes
         slices = tuple(
-            encode_slice(values, byte_limit, self._state_bit_count, task.group + 1)
+            encode_slice(values, byte_limit, self._state_bit_count, task.group + 1, self._map_jobs)
             for values in self.core_layout.split_vector(total)
         )
         sketches[task.epoch] = slices
@@ -155,7 +158,7 @@ class SketchLearner:
             return b""
         slices = [self._decode_slice(item.payload, restore_norms=True) for item in inputs]
         average = compute_robust_average(slices, [item.weight for item in inputs])
-        return encode_slice(average, self.layout.delta_slice_bytes, self._state_bit_count)
+        return encode_slice(average, self.layout.delta_slice_bytes, self._state_bit_count, 0, self._map_jobs)
 
     def apply_delta(
         self, parent: SketchCheckpoint, epoch: int, slices: Sequence[WeightedSlice | None]
@@ -253,12 +256,15 @@ class SketchLearner:
         weights, bases = PackedArrays(parent.weights), self._get_bases(parent, epoch)
         for name, change in layout.compute_gain_changes(step).items():
             weights[name] = _add_on_grid(backend, weights[name], backend.upload_array(change)).clip(-MAX_GAIN, MAX_GAIN)
-        for name, cores in layout.cores.items():
-            weight = weights[name]
+
+        def update_weight(name: str) -> None:
+            weight, cores = weights[name], layout.cores[name]
             change = backend.create_zeros(weight.shape)
             for core_map in create_core_maps(backend, cores, bases):
                 core_map.add_change(backend.upload_array(core_map.core.select_coefficients(step)), change)
             weights[name] = _add_on_grid(backend, weight, change)
+
+        list(self._map_jobs(update_weight, layout.cores))
         return weights
 
     def _carry_residual(self, base: SketchCheckpoint, task: Task, residual: SketchResidual) -> FloatArray:

@@ -8,6 +8,7 @@ payload's length. The empty string encodes zeros.
 import bisect
 import itertools
 import math
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -81,11 +82,15 @@ def _allocate_bits(classes: NDArray[np.uint8], boundaries: NDArray[np.int64], bi
 
 
 def encode_slice(
-    values: FloatArray, byte_limit: int, state_bit_count: int = STATE_BIT_COUNT, variant: int = 0
+    values: FloatArray,
+    byte_limit: int,
+    state_bit_count: int = STATE_BIT_COUNT,
+    variant: int = 0,
+    map_blocks: Callable[..., Iterable[None]] = map,
 ) -> bytes:
     """Encode finite `values` in `byte_limit` bytes, or in fewer if that exceeds `MAX_BITS_PER_COEFFICIENT`.
 
-    Similar values get independent errors from different values of `variant` modulo 16.
+    Similar values get independent errors from different values of `variant` modulo 16. `map_blocks` may use threads.
     """
     byte_count = min(byte_limit, OVERHEAD_BYTES + 1 + len(values) * MAX_BITS_PER_COEFFICIENT // 8)
     boundaries, bound = _list_block_boundaries(len(values), byte_count), MAX_CODEWORD * _DEVIATIONS[-1]
@@ -98,8 +103,11 @@ def encode_slice(
         np.zeros(8 * (byte_count - 1 - len(classes)), np.uint8),
         get_codebook(state_bit_count, variant % 16),
     )
-    for block in _allocate_bits(classes, boundaries, len(bits)):
+
+    def write_block_bits(block: _Block) -> None:
         encode_block(values[block.coefficients].clip(-bound, bound) / block.amplitude, codebook, bits[block.bits])
+
+    list(map_blocks(write_block_bits, _allocate_bits(classes, boundaries, len(bits))))
     return bytes([variant % 16 * 16 + state_bit_count]) + classes.tobytes() + np.packbits(bits).tobytes()
 
 

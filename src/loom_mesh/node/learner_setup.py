@@ -15,6 +15,7 @@ from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.learning.self_test import run_self_test
 
 MIN_THREADED_WIDTH = 512  # The operations of narrower models are too short to repay the synchronization.
+MAX_LEARNER_THREAD_COUNT = 4  # Each holds several copies of one weight matrix while it applies a delta.
 
 
 def create_learner(
@@ -24,13 +25,14 @@ def create_learner(
     config = genesis.config
     dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
     is_wide = config.model.width >= MIN_THREADED_WIDTH
-    backend = select_backend(device, (thread_count or psutil.cpu_count() or 1) if is_wide else 1)
+    cpu_thread_count = (thread_count or psutil.cpu_count() or 1) if is_wide else 1
+    backend = select_backend(device, cpu_thread_count)
     if thread_count is not None:
         threadpool_limits(thread_count)
     run_self_test(backend)
     layout = create_sketch_layout(config, genesis.plan)
     estimate = estimate_memory(config.model, config.training, layout)
-    free_bytes = psutil.virtual_memory().available
+    free_bytes = psutil.virtual_memory().available - estimate.host_bytes
     if backend.name == "cuda":
         from loom_mesh.exact.cuda.backend import measure_free_bytes
 
@@ -45,5 +47,6 @@ def create_learner(
         dataset,
         backend,
         recompute_activations=estimate.needs_recomputation(free_bytes),
+        thread_count=min(cpu_thread_count, MAX_LEARNER_THREAD_COUNT),
         load_initial_weights=load_weights,
     )
