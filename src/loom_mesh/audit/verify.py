@@ -1,7 +1,6 @@
 """Verifies a chain from its genesis: certificates, weights roots, and the replay of every update and merge.
 
-A group's residual passes through every epoch of its era, merged or not. Training therefore runs ahead in parallel,
-and the sketches follow in epoch order.
+A group's residual passes through every epoch of its era, so updates that were not merged are replayed too.
 """
 
 import collections
@@ -10,7 +9,6 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from loom_mesh.audit.change_pool import Change, LearnerFactory, StagedLearner, SubmitTask, open_change_pool
 from loom_mesh.audit.ledger import (
     ChainSource,
     ProgressTracker,
@@ -21,12 +19,13 @@ from loom_mesh.audit.ledger import (
     load_verified_tip,
 )
 from loom_mesh.audit.merges import list_merged_groups, recompute_parts
+from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
+from loom_mesh.learning.interface import Learner, Update
 
 
 class Failure(NamedTuple):
@@ -46,9 +45,7 @@ class Verification:
 
 class _PendingEpoch(NamedTuple):
     entry: LedgerEntry
-    base: Checkpoint
-    starts_era: bool
-    tasks: dict[int, tuple[Task, Future[Change]]]  # By group.
+    updates: dict[int, Future[Update]]  # By group.
 
 
 def verify_chain(
@@ -68,9 +65,10 @@ def verify_chain(
         _check_records(source, last_epoch)
         learner = create_learner()
         tip, groups = create_initial_tip(source.rules, learner), range(genesis.plan.group_count)
-        with open_change_pool(learner, create_learner, worker_count) as submit_task:
-            pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), groups, submit_task)
-            for entry, updates in _sketch_epochs(learner, _read_ahead(pending_epochs, worker_count)):
+        with open_update_pool(learner, create_learner, worker_count) as submit_update:
+            pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), groups, submit_update)
+            for entry, futures in _read_ahead(pending_epochs, worker_count):
+                updates = {group: future.result() for group, future in futures.items()}
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
                 result.update_count += len(list_merged_groups(entry.manifest))
                 result.slice_count += sum(item is not None for item in entry.manifest)
@@ -106,12 +104,10 @@ def replay_update(
     learner = create_learner()
     base_epoch = max(0, epochs[0] - source.rules.genesis.config.mesh.pipeline_depth)
     tip = load_verified_tip(source, learner, base_epoch, track_progress)
-    with open_change_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_task:
-        pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, [group], submit_task), worker_count)
-        for _, (_, updates) in zip(
-            track_progress("Replaying", epochs), _sketch_epochs(learner, pending_epochs), strict=True
-        ):
-            replayed = create_commitment(updates[group])
+    with open_update_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_update:
+        pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, [group], submit_update), worker_count)
+        for _, pending in zip(track_progress("Replaying", epochs), pending_epochs, strict=True):
+            replayed = create_commitment(pending.updates[group].result())
     return commitment, replayed
 
 
@@ -128,42 +124,32 @@ def _submit_epochs(
     first_base: Tip,
     epochs: range,
     groups: Sequence[int],
-    submit_task: SubmitTask,
+    submit_update: SubmitUpdate,
 ) -> Iterator[_PendingEpoch]:
     bases = collections.deque([first_base], source.rules.genesis.config.mesh.pipeline_depth)
+    updates: dict[int, Future[Update]] = {}
     for entry, tip in iterate_checkpoints(source, learner, first_base, epochs.stop - 1):
         epoch, (state, base) = entry.block.epoch, bases[0]
         bases.append(tip)
         if epoch in epochs:
-            pending = _PendingEpoch(entry, base, state.get_assignment(epoch).era.start_epoch == epoch, {})
-            for group in groups:
-                task = create_task(state, epoch, group)
-                pending.tasks[group] = task, submit_task(base, task)
-            yield pending
+            previous = {} if state.get_assignment(epoch).era.start_epoch == epoch else updates
+            updates = {
+                group: submit_update(base, create_task(state, epoch, group), previous.get(group)) for group in groups
+            }
+            yield _PendingEpoch(entry, updates)
 
 
 def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> Iterator[_PendingEpoch]:
-    """Submit up to two tasks per worker before waiting for the oldest epoch."""
+    """Submit up to two tasks per worker before yielding the oldest epoch."""
     queue: collections.deque[_PendingEpoch] = collections.deque()
     for pending in pending_epochs:
         queue.append(pending)
         while queue and (
-            (len(queue) - 1) * len(pending.tasks) >= 2 * (worker_count - 1)
-            or all(change.done() for _, change in queue[0].tasks.values())
+            (len(queue) - 1) * len(pending.updates) >= 2 * (worker_count - 1)
+            or all(update.done() for update in queue[0].updates.values())
         ):
             yield queue.popleft()
     yield from queue
-
-
-def _sketch_epochs(
-    learner: StagedLearner, pending_epochs: Iterable[_PendingEpoch]
-) -> Iterator[tuple[LedgerEntry, Mapping[int, Update]]]:
-    updates: dict[int, Update] = {}
-    for pending in pending_epochs:
-        for group, (task, change) in pending.tasks.items():
-            residual = updates[group].residual if group in updates and not pending.starts_era else None
-            updates[group] = learner.sketch_change(pending.base, task, change.result(), residual)
-        yield pending.entry, updates
 
 
 def _compare_epoch(learner: Learner, plan: Plan, entry: LedgerEntry, updates: Mapping[int, Update]) -> list[Failure]:

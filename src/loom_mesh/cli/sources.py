@@ -7,8 +7,8 @@ from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
 from loom_mesh.api.http_client import is_url
-from loom_mesh.audit.change_pool import LearnerFactory
 from loom_mesh.audit.ledger import ChainSource
+from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
