@@ -7,14 +7,14 @@ accept data, claim to hold it and serve none. An unreadable delta counts as one 
 
 import random
 
-NODE_COUNT = 96  # The reachable nodes of 128.
+HOLDER_COUNT = 96  # The reachable nodes of 128.
 HOSTILE_COUNT = 13
 STEPS_PER_LIFETIME = 20  # A repair takes one step: ten minutes at 30% churn an hour.
 LIFETIME_COUNT = 20_000
 
 
 def draw_departures(generator):
-    return {node for node in range(NODE_COUNT) if generator.random() < 1 / STEPS_PER_LIFETIME}
+    return {node for node in range(HOLDER_COUNT) if generator.random() < 1 / STEPS_PER_LIFETIME}
 
 
 def count_honest_nodes(nodes):
@@ -22,27 +22,27 @@ def count_honest_nodes(nodes):
 
 
 def simulate_replicas(replica_count):
-    generator, holders, transfer_count, loss_count = random.Random(0), set(range(NODE_COUNT)), 0, 0
-    ranks = [generator.random() for _ in range(NODE_COUNT)]
+    generator, holders, transfer_count, loss_count = random.Random(0), set(range(HOLDER_COUNT)), 0, 0
+    ranks = [generator.random() for _ in range(HOLDER_COUNT)]
     for _ in range(STEPS_PER_LIFETIME * LIFETIME_COUNT):
         for node in draw_departures(generator):
             holders.discard(node)
             ranks[node] = generator.random()
         loss_count += not count_honest_nodes(holders)
-        assigned = set(sorted(range(NODE_COUNT), key=ranks.__getitem__)[:replica_count])
+        assigned = set(sorted(range(HOLDER_COUNT), key=ranks.__getitem__)[:replica_count])
         transfer_count += len(assigned - holders)
         holders |= assigned
     return transfer_count, loss_count
 
 
 def simulate_erasure_code(data_count, threshold, shard_count):
-    generator, holders, transfer_count, loss_count = random.Random(0), set(range(NODE_COUNT)), 0, 0
+    generator, holders, transfer_count, loss_count = random.Random(0), set(range(HOLDER_COUNT)), 0, 0
     for _ in range(STEPS_PER_LIFETIME * LIFETIME_COUNT):
         holders -= draw_departures(generator)
         is_lost = count_honest_nodes(holders) < data_count
         loss_count += is_lost
         if is_lost or len(holders) <= threshold:
-            added = generator.sample(sorted(set(range(NODE_COUNT)) - holders), shard_count - len(holders))
+            added = generator.sample(sorted(set(range(HOLDER_COUNT)) - holders), shard_count - len(holders))
             transfer_count += 1 + len(added) / data_count
             holders.update(added)
     return transfer_count, loss_count

@@ -20,12 +20,12 @@ from forgery import AVERAGES, forge_sketches
 
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning import learner as learner_module
-from loom_mesh.learning.weight_roles import WEIGHT_ROLES
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.interface import SketchLayout
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.learning.weight_roles import WEIGHT_ROLES
 
 DEFAULTS = {
     "data": "code",  # "synthetic", or "code" for the source files under $CORPUS_DIRECTORY.
