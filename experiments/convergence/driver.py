@@ -5,19 +5,29 @@ from collections import deque
 from loom_mesh.learning.interface import Task, WeightedSlice
 
 
-def create_delta(learner, layout, epoch, sketches):
-    if layout.is_direct:
-        return [None if payload is None else WeightedSlice(payload, 1) for (payload,) in sketches]
+def merge_inputs(learner, epoch, slice_index, inputs):
+    if inputs := [item for item in inputs if item]:
+        return WeightedSlice(learner.merge_slices(epoch, slice_index, inputs), sum(item.weight for item in inputs))
+    return None
+
+
+def create_delta(learner, layout, epoch, sketches, fan_ins):
     delta = []
     for index, payloads in enumerate(zip(*sketches, strict=True)):
-        inputs = [WeightedSlice(payload, 1) for payload in payloads if payload is not None]
-        delta.append(WeightedSlice(learner.merge_slices(epoch, index, inputs), len(inputs)) if inputs else None)
+        items = [None if payload is None else WeightedSlice(payload, 1) for payload in payloads]
+        for fan_in in () if layout.is_direct else fan_ins or (layout.group_count,):
+            starts = range(0, len(items), fan_in)
+            items = [merge_inputs(learner, epoch, index, items[start : start + fan_in]) for start in starts]
+        delta += items
     return delta
 
 
-def run_epochs(learner, layout, epoch_count, *, seed=0, era_epoch_count=32, transform_sketches=None, map_groups=map):
+def run_epochs(
+    learner, layout, epoch_count, *, seed=0, era_epoch_count=32, fan_ins=(), transform_sketches=None, map_groups=map
+):
     """Yield `(epoch, checkpoint)` for epochs 1 to `epoch_count`.
 
+    `fan_ins` has one entry per merge round; by default one round merges all groups.
     `transform_sketches(epoch, sketches)` may replace the payloads, indexed [group][slice]; None is a lost slice.
     `map_groups(function, group_indices)` may run the tasks of one epoch in parallel.
     """
@@ -37,7 +47,7 @@ def run_epochs(learner, layout, epoch_count, *, seed=0, era_epoch_count=32, tran
         sketches = [update.slices for update in updates]
         if transform_sketches:
             sketches = transform_sketches(epoch, sketches)
-        checkpoint = learner.apply_delta(history[-1][0], epoch, create_delta(learner, layout, epoch, sketches))
+        checkpoint = learner.apply_delta(history[-1][0], epoch, create_delta(learner, layout, epoch, sketches, fan_ins))
         merged = [tuple(payload is not None for payload in sketch) for sketch in sketches]
         if layout.is_direct:
             merged = [tuple(index == group and merged[group][0] for index in groups) for group in groups]

@@ -18,6 +18,8 @@ import numpy as np
 from driver import run_epochs
 from forgery import AVERAGES, forge_sketches
 
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.planner import create_plan, create_sketch_layout, factor_group_count
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning import learner as learner_module
 from loom_mesh.learning.data.config import DataConfig
@@ -36,6 +38,9 @@ DEFAULTS = {
     "sketch_bytes": 11000,  # Of all slices together.
     "delta_bytes": 13000,
     "direct_bytes": 0,  # If positive, the size of a sketch in a direct exchange.
+    "nodes": 0,  # If positive, the planner sets the byte limits and the merge rounds for this many nodes.
+    "traffic_fraction": 0.02,
+    "max_fan_in": 4,
     "epochs": 32,
     "evaluations": 4,
     "targets": "",  # A table of benchmarks/targets.toml: also print the first epoch at or below each target.
@@ -71,6 +76,27 @@ def apply_overrides(terms):
     return config, training
 
 
+def create_layout(config, model):
+    """Return the layout and the fan-in of each merge round."""
+    groups = config.groups
+    if config.nodes:
+        # Without hostile nodes the planner accepts groups of any size.
+        mesh = MeshConfig(
+            group_count=groups,
+            pipeline_depth=config.depth,
+            traffic_fraction=config.traffic_fraction,
+            max_hostile_fraction=0,
+        )
+        run = RunConfig(model=model, mesh=mesh)
+        plan = create_plan(run, config.nodes)
+        return create_sketch_layout(run, plan), plan.fan_ins
+    if config.direct_bytes:
+        return SketchLayout(groups, config.depth, config.direct_bytes, config.direct_bytes, is_direct=True), ()
+    return SketchLayout(
+        groups, config.depth, config.sketch_bytes // groups, config.delta_bytes // groups
+    ), factor_group_count(groups, config.max_fan_in)
+
+
 def main():
     start_time = time.monotonic()
     config, training = apply_overrides(sys.argv[1:])
@@ -78,9 +104,7 @@ def main():
     data = DataConfig(seed=config.data_seed)
     if config.data == "code":
         data = DataConfig(source="directory", location=os.environ["CORPUS_DIRECTORY"])
-    layout = SketchLayout(groups, config.depth, config.sketch_bytes // groups, config.delta_bytes // groups)
-    if config.direct_bytes:
-        layout = SketchLayout(groups, config.depth, config.direct_bytes, config.direct_bytes, is_direct=True)
+    layout, fan_ins = create_layout(config, model)
     dataset = open_dataset(data, model.vocabulary_size)
     learner = learner_module.SketchLearner(model, training, layout, dataset, select_backend("cpu"))
     learner_module.compute_robust_average = AVERAGES[config.average]
@@ -108,6 +132,7 @@ def main():
         config.epochs,
         seed=training.seed,
         era_epoch_count=config.era,
+        fan_ins=fan_ins,
         transform_sketches=transform_sketches,
         map_groups=map_groups if config.processes > 1 else map,
     ):

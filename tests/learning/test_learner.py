@@ -66,7 +66,7 @@ def test_validation_loss_falls(depth, is_direct):
 
 
 @pytest.mark.parametrize("create_backend", [NumpyBackend, lambda: select_backend("cpu")])
-@pytest.mark.parametrize(("is_direct", "expected_digest"), [(False, "430ced3fadaf997d"), (True, "cf613841a3477149")])
+@pytest.mark.parametrize(("is_direct", "expected_digest"), [(False, "96fc7132895d3edf"), (True, "d30ec8d078fb84b6")])
 def test_chain_matches_stored_digest(create_backend, is_direct, expected_digest):
     learner = create_learner(is_direct=is_direct, backend=create_backend())
     checkpoints, updates, _ = run_chain(learner, 4)

@@ -99,7 +99,7 @@ class SketchLearner:
     ) -> None:
         self.model, self.training, self.layout, self.dataset, self.backend = model, training, layout, dataset, backend
         self.core_layout = CoreLayout(model, layout)
-        self.schedule = Schedule(training, training.get_task_token_count(model), layout.pipeline_depth)
+        self.schedule = Schedule(training, training.get_task_token_count(model), layout)
         self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
         self._epoch_layouts: dict[int, EpochLayouts] = {}
         self._codec = CheckpointCodec(model, self._get_layouts(RANK_WARMUP_EPOCHS).union)

@@ -1,6 +1,7 @@
 """Maps between one group's coefficients and those of all groups, which train different hidden units."""
 
 import itertools
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from loom_mesh.exact.interface import FloatArray, Tensor
 from loom_mesh.learning.basis import Bases, Selection
 from loom_mesh.learning.core_layout import CoreLayout
 
-PARTITION_GAIN = 1.3  # Changes of disjoint units overlap less than those of shared units, so their mean is too short.
+PARTITION_GAIN = 0.92
 
 
 def select_group_bases(bases: Bases, layout: CoreLayout, group: int) -> Bases:
@@ -55,7 +56,8 @@ class EpochLayouts(NamedTuple):
             target[:] = source
         return vector
 
-    def amplify_partitions(self, union_vector: Tensor) -> None:
+    def amplify_partitions(self, union_vector: FloatArray) -> None:
+        """Changes of disjoint units overlap less than those of shared units, so their mean is too short."""
         for core in itertools.chain(*self.union.cores.values()):
             if core.role.is_partitioned and self.union.partition_count > 1:
-                core.select_coefficients(union_vector)[:] *= PARTITION_GAIN
+                core.select_coefficients(union_vector)[:] *= PARTITION_GAIN * math.sqrt(self.union.partition_count)

@@ -10,15 +10,14 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.slice_codec import OVERHEAD_BYTES
 from loom_mesh.learning.weight_roles import get_weight_role
 
-DIRECT_BITS_PER_COEFFICIENT = 0.28
-MERGED_BITS_PER_COEFFICIENT = 0.9  # Higher, because each merge quantizes again. Mean over the sketch and the delta.
-INITIAL_BITS_PER_COEFFICIENT = 0.9  # Early changes are large, so they need more precision.
+DIRECT_BITS_PER_COEFFICIENT = 0.22
+MERGED_BITS_PER_COEFFICIENT = 1.2  # Higher, because each merge quantizes again. Mean over the sketch and the delta.
+INITIAL_BITS_PER_COEFFICIENT = 0.7  # Early changes are large, so they need more precision.
 RANK_WARMUP_EPOCHS = 8  # The first epoch with the final ranks.
-MAX_COEFFICIENT_COUNT = 2**26  # Bounds the memory, unless it would leave more than `LARGE_MODEL_BITS` per coefficient.
-LARGE_MODEL_BITS = 1.25
+MAX_COEFFICIENT_COUNT = 2**27  # Of all partitions together. It bounds the memory of a direct exchange.
 MAX_DENSE_RANK = 1024  # The cost of a dense basis is cubic in its rank.
 RANK_MULTIPLE = 32  # The kernels pad products to this size, so large ranks are rounded to it.
-MAX_PARTITION_COUNT = 2
+MAX_PARTITION_COUNT = 4
 
 CoreShapes: TypeAlias = dict[str, tuple[int, int]]  # By weight: (left rank, right rank)
 
@@ -60,7 +59,7 @@ def _fit_core_shapes(model: ModelConfig, count_limit: float, partition_count: in
     )
 
 
-def _get_coefficient_limit(layout: SketchLayout, epoch: int) -> float:
+def _get_coefficient_limit(layout: SketchLayout, epoch: int, partition_count: int) -> float:
     sketch_bits, delta_bits = (
         8 * (limit - OVERHEAD_BYTES) for limit in (layout.sketch_slice_bytes, layout.delta_slice_bytes)
     )
@@ -68,7 +67,8 @@ def _get_coefficient_limit(layout: SketchLayout, epoch: int) -> float:
     if not layout.is_direct:
         bit_count = layout.group_count * math.isqrt(sketch_bits * delta_bits)
         bits_per_coefficient = MERGED_BITS_PER_COEFFICIENT
-    final_count = min(bit_count / bits_per_coefficient, max(bit_count / LARGE_MODEL_BITS, MAX_COEFFICIENT_COUNT))
+    max_count = max(bit_count / MERGED_BITS_PER_COEFFICIENT, MAX_COEFFICIENT_COUNT / partition_count)
+    final_count = min(bit_count / bits_per_coefficient, max_count)
     initial_count = min(final_count, bit_count / INITIAL_BITS_PER_COEFFICIENT)
     progress = min(1, max(0, epoch - 1) / (RANK_WARMUP_EPOCHS - 1))
     return initial_count + (final_count - initial_count) * progress * math.sqrt(progress)
@@ -82,8 +82,11 @@ def get_partition_count(model: ModelConfig, layout: SketchLayout) -> int:
 def select_core_shapes(model: ModelConfig, layout: SketchLayout, epoch: int, is_union: bool) -> CoreShapes:
     """Return the shapes for one group, or for the union of all groups. No rank exceeds its final value."""
     partition_count, shapes = get_partition_count(model, layout), {}
-    final_shapes = _fit_core_shapes(model, _get_coefficient_limit(layout, RANK_WARMUP_EPOCHS), partition_count)
-    for name, shape in _fit_core_shapes(model, _get_coefficient_limit(layout, epoch), partition_count).items():
+    epoch_shapes, final_shapes = (
+        _fit_core_shapes(model, _get_coefficient_limit(layout, value, partition_count), partition_count)
+        for value in (epoch, RANK_WARMUP_EPOCHS)
+    )
+    for name, shape in epoch_shapes.items():
         left_rank, right_rank = map(min, shape, final_shapes[name])
         factor = partition_count if is_union and get_weight_role(model, name).is_partitioned else 1
         shapes[name] = (left_rank * factor, right_rank)

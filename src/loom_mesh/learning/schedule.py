@@ -3,32 +3,36 @@
 import math
 from typing import NamedTuple
 
+from loom_mesh.learning.interface import SketchLayout
 from loom_mesh.learning.training_config import TrainingConfig
 
 # Tuned values; see journal/learning-tuning.md.
-BASE_LEARNING_RATE = 0.17
+BASE_LEARNING_RATE = 0.155
 MIN_RATE_STEP_COUNT = 32  # Shorter tasks use the inner rate of this step count.
-FINAL_STEP_RATE_SHARE = 0.55
+FINAL_STEP_RATE_SHARE = 0.75
 COOLDOWN_EPOCH_SHARE = 0.35
-COOLDOWN_RATE_SHARE = 0.3
+COOLDOWN_RATE_SHARE = 0.4
 FIRST_TASK_SHARE = 0.3
-UNPIPELINED_OUTER_RATE = 1.05
-PIPELINED_OUTER_RATE = 0.55
-SHORT_TASK_RATE_INCREASE = 0.35
+UNPIPELINED_OUTER_RATE = 1.1
+PIPELINED_OUTER_RATE = 0.66
+SHORT_TASK_RATE_INCREASE = 0.27
 SHORT_TASK_TOKEN_COUNT = 50_000
+MERGE_ROUND_GAIN = 1.05  # Each round of merging averages noise out, and its quantizer weakens the signal.
 SKETCH_RMS_FACTOR = 4.0
 OVERLAP_SHARE = 0.7
-OVERLAP_DECAY_EPOCHS = 4.0
+OVERLAP_DECAY_EPOCHS = 5.0
 
 
 class Schedule(NamedTuple):
     training: TrainingConfig
     task_token_count: int
-    pipeline_depth: int
+    layout: SketchLayout
 
     def get_step_count(self, epoch: int) -> int:
         """The links are idle during the first task of a pipeline, so that task is short."""
-        return math.ceil(self.training.local_step_count * (FIRST_TASK_SHARE if epoch < self.pipeline_depth else 1))
+        return math.ceil(
+            self.training.local_step_count * (FIRST_TASK_SHARE if epoch < self.layout.pipeline_depth else 1)
+        )
 
     def get_learning_rate(self, epoch: int, step_index: int) -> float:
         """Return the RMS change of the coefficients in one local step."""
@@ -46,11 +50,12 @@ class Schedule(NamedTuple):
 
     def get_outer_learning_rate(self, epoch: int) -> float:
         """Consecutive pipelined deltas correct the same errors, and more so after long tasks."""
-        rate = UNPIPELINED_OUTER_RATE
-        if self.pipeline_depth > 1 and epoch > 1:
-            rate = PIPELINED_OUTER_RATE + SHORT_TASK_RATE_INCREASE / (
-                1 + self.task_token_count / SHORT_TASK_TOKEN_COUNT
-            )
+        rate, short_task_weight = UNPIPELINED_OUTER_RATE, 1 / (1 + self.task_token_count / SHORT_TASK_TOKEN_COUNT)
+        if self.layout.pipeline_depth > 1 and epoch > 1:
+            rate = PIPELINED_OUTER_RATE + SHORT_TASK_RATE_INCREASE * short_task_weight
+        if not self.layout.is_direct and self.layout.group_count > 4:
+            round_count = 2 if self.layout.group_count <= 16 else 3  # With the default fan-in.
+            rate *= math.prod([MERGE_ROUND_GAIN + SHORT_TASK_RATE_INCREASE * short_task_weight] * round_count)
         return rate * self.training.outer_learning_rate
 
     def get_overlap_share(self, epoch: int) -> float:

@@ -22,7 +22,7 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     local_step_count: int = 32
     sequences_per_step: int = 4
     learning_rate_scale: float = 1.0  # Multiplies the inner rate that is derived from the model and the task size.
-    learning_rate_decay_epochs: float = 1.0  # The inner rate is divided by sqrt(1 + epoch / this value).
+    learning_rate_decay_epochs: float = 1.5  # The inner rate is divided by sqrt(1 + epoch / this value).
     outer_learning_rate: float = 1.0  # Multiplies the outer rate that is derived from the pipeline and the task size.
     # If positive, the inner rate falls further over the last third of this many epochs, and stays low. That lowers the
     # loss at that epoch by about 0.01 but slows later progress, so set it only for a run with a known end. See

@@ -23,8 +23,8 @@ class WeightRole(NamedTuple):
 
 WEIGHT_ROLES = {
     "embedding": WeightRole(1, 1.5, 3.0, 4.0, 1.2, 1.0, 0, has_selection=True),
-    "query_key_value": WeightRole(3, 0.7, 1.3, 0.85, 1.0, 0.05, 1),
-    "attention_output": WeightRole(1, 0.7, 1.3, 0.7, 1.0, 0.02, 1),
+    "query_key_value": WeightRole(3, 0.8, 1.3, 0.85, 1.0, 0.05, 1),
+    "attention_output": WeightRole(1, 0.8, 1.3, 0.7, 1.0, 0.02, 1),
     "gate_up": WeightRole(2, 1.0, 4.0, 1.0, 1.0, 0.05, 1, has_selection=True, is_partitioned=True),
     "down": WeightRole(1, 1.0, 4.0, 0.6, 1.0, 0.02, 1, has_selection=True, is_partitioned=True, is_transposed=True),
     "head": WeightRole(1, 5.0, 2.5, 0.65, 1.3, 0.02, 2, has_selection=True),
