@@ -119,6 +119,9 @@ def _summarize_traffic(history: History) -> Report:
         "traffic_cap_bytes": plan.traffic_cap_bytes,
         "max_traffic_fraction": worst.charged_bytes / model_bytes if worst else 0.0,
         "max_literal_traffic_fraction": worst_literal.total_bytes / model_bytes if worst_literal else 0.0,
+        "renewed_epoch_count": len(
+            {window.epoch for window in single if window.total_bytes - window.flood_bytes >= plan.traffic_cap_bytes}
+        ),
         "worst_window": worst,
         "worst_literal_window": worst_literal,
         "largest_resync_window": max(resyncs, key=lambda window: window.total_bytes, default=None),
