@@ -116,6 +116,11 @@ class Distributor:
         has_room = not downloads or used <= BULK_CAP_SHARE * self._context.plan.traffic_cap_bytes
         return has_room and not any(map(self._get_progress, downloads))
 
+    def count_inbound_bytes(self) -> int:
+        """Return the bytes that were requested and have not arrived yet."""
+        running = (download for download in self._downloads.values() if download.source is not None)
+        return sum(max(0, download.size - self._get_progress(download)) for download in running)
+
     def cancel_download(self, item: ItemId) -> None:
         download = self._downloads.pop(item, None)
         self._timers.cancel(item)
@@ -187,7 +192,7 @@ class Distributor:
                 reserved += max(0, download.size - self._get_progress(download))
             elif other.epoch <= next_epoch and item not in self._downloads:
                 reserved += download.size
-        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BULK)
+        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.PREFETCH)
         share = DOWNLOAD_CAP_SHARE if item in self._downloads else BULK_CAP_SHARE
         if item.epoch > next_epoch:
             # The window renews during a long epoch, but only what that epoch needs may use the new allowance.

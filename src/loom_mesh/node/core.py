@@ -70,6 +70,7 @@ class NodeCore:
         checkpoint_bytes = sum(
             memoryview(part).nbytes for part in environment.learner.serialize_checkpoint(self.tip.checkpoint)
         )
+        self._distributor = Distributor(context)
         self._sync = SyncService(
             context,
             self.archive,
@@ -78,13 +79,13 @@ class NodeCore:
             bootstrap_peers=settings.bootstrap_peers,
             is_reachable=settings.advertised_address is not None,
             checkpoint_bytes=checkpoint_bytes,
+            count_inbound_bytes=self._distributor.count_inbound_bytes,
             inspect_entry=self._votes.inspect_entry,
             on_entries=self._handle_entries,
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
         self._poller = Poller(context, self.ledger, self._recency, self)
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
-        self._distributor = Distributor(context)
         self._pool = OperationPool(rules)
         self._submitter = Submitter(context, settings, self._pool)
         self._trainer = Trainer(context, environment, self.archive, self._is_base_current, self._submit_update)

@@ -60,8 +60,6 @@ class BatchServer:
         if not request.keys:
             return
         requester.subscription = replace(requester.subscription, snapshot_epoch=request.snapshot_epoch)
-        if requester.subscription.is_repair:  # Each batch of a repair queues anew.
-            requester.subscription = replace(requester.subscription, start_epoch=context.state.epoch + 1)
         blobs = self._read_blobs(request, byte_count)
         if not self._budget.fits_window(sum(map(len, filter(None, blobs)))):
             blobs = []
@@ -115,7 +113,8 @@ class BatchServer:
 
     def _charge_bytes(self, requester: Requester, byte_count: int) -> None:
         self._budget.charge_bytes(byte_count)
-        self._queue.charge_bytes(requester.peer.transport_key, byte_count)
+        uses_allowance = not (requester.subscription.is_repair or self._queue.is_catching_up(requester))
+        self._queue.charge_bytes(requester.peer.transport_key, byte_count, uses_allowance)
 
     def _schedule_offer(self, round_count: float) -> None:
         self._timers.schedule("offer", round_count * get_round_seconds(self._context), self._send_offer)
@@ -125,9 +124,12 @@ class BatchServer:
         if not (subscribers := self._list_subscribers()):
             return
         self._schedule_offer(CHECK_INTERVAL)
-        requester = next((item for item in subscribers if item.next_offer_time <= now), None)
-        if requester is None or not (byte_count := self._get_offer_bytes(requester)):
+        requester = next(
+            (item for item in subscribers if item.next_offer_time <= now and self._get_offer_bytes(item)), None
+        )
+        if requester is None:
             return
+        byte_count = self._get_offer_bytes(requester)
         requester.offered_bytes = byte_count
         requester.next_offer_time = now + OFFER_RETRY_INTERVAL * get_round_seconds(context)
         requester.unanswered_count += 1
@@ -145,7 +147,9 @@ class BatchServer:
             return 0  # A node that is behind needs its traffic to catch up.
         round_bytes = transport.uplink_bytes_per_second * get_round_seconds(context)
         max_bytes = get_batch_bytes(context.plan)
-        spare_bytes = self._budget.get_spare_bytes(self._queue.get_guaranteed_share(requester))
+        spare_bytes = self._budget.get_spare_bytes(
+            self._queue.get_guaranteed_share(requester), self._queue.is_catching_up(requester)
+        )
         queued_bytes = transport.get_queued_bytes(Priority.PREFETCH)
         byte_count = int(
             min(max_bytes, spare_bytes, max(MIN_BATCH_SHARE * max_bytes, MAX_BATCH_DURATION * round_bytes))

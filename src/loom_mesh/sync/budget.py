@@ -11,18 +11,22 @@ from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
 
 WINDOW_COUNT = 4
-PAUSE_WINDOW_COUNT = 2  # An epoch that has lasted fewer windows is only slow, and still needs its traffic.
+PAUSE_WINDOW_COUNT = 2  # An epoch that has lasted fewer windows is only slow, and renews no spare traffic.
 # Shares of the traffic cap.
-TARGET_SHARE = 0.86  # Spare traffic fills a typical window up to this.
+TARGET_SHARE = 0.7  # Spare traffic fills a typical window up to this...
+CATCH_UP_TARGET_SHARE = 0.8  # ...or up to this for a node that will join.
 CONTROL_SHARE = 0.12  # Without this reserve, a fast server fills its window before the epoch's votes arrive.
 IDLE_SHARE = 0.5  # Is spare while the run is finished or paused.
-REPAIR_MARGIN_SHARE = 0.25  # History can be recomputed, so its repair leaves this much spare traffic unused.
+REPAIR_MARGIN_SHARE = 0.1  # History can be recomputed, so its repair leaves this much spare traffic unused.
 REPAIR_SHARE = 0.02  # A node downloads this much history per window even without spare traffic.
 
 
 class SpareBudget:
-    def __init__(self, context: NodeContext, on_window: Callable[[], None]) -> None:
-        self._context, self._on_window = context, on_window
+    def __init__(
+        self, context: NodeContext, count_inbound_bytes: Callable[[], int], on_window: Callable[[], None]
+    ) -> None:
+        """`count_inbound_bytes` returns what the exchange has requested and not yet received."""
+        self._context, self._count_inbound_bytes, self._on_window = context, count_inbound_bytes, on_window
         self._own_bytes: deque[int] = deque(maxlen=WINDOW_COUNT)  # Of the latest epochs, without `charged_bytes`.
         self.charged_bytes = self.window_index = self._renewal_count = self._download_bytes = 0
         self.is_lagging = False  # The latest epoch was not finalized live.
@@ -54,13 +58,14 @@ class SpareBudget:
         self._download_bytes = byte_count
         self._context.transport.reserve_bytes(byte_count + int(CONTROL_SHARE * self._context.plan.traffic_cap_bytes))
 
-    def get_spare_bytes(self, min_share: float = 0) -> float:
+    def get_spare_bytes(self, min_share: float = 0, is_catch_up: bool = False) -> float:
         """Return what is left of this window's spare traffic or, if that is more, of `min_share` of the cap."""
         cap_bytes = self._context.plan.traffic_cap_bytes
         if self.is_idle():
             return IDLE_SHARE * cap_bytes - self.charged_bytes
         own_bytes = statistics.fmean(self._own_bytes or [TARGET_SHARE * sum(self._context.plan.budget_bytes.values())])
-        return max(min_share * cap_bytes, TARGET_SHARE * cap_bytes - own_bytes) - self.charged_bytes
+        target_share = CATCH_UP_TARGET_SHARE if is_catch_up else TARGET_SHARE
+        return max(min_share * cap_bytes, target_share * cap_bytes - own_bytes) - self.charged_bytes
 
     def allows_repair(self) -> bool:
         batch_bytes = get_batch_bytes(self._context.plan)
@@ -71,13 +76,16 @@ class SpareBudget:
 
     def fits_window(self, payload_bytes: int) -> bool:
         transport, plan = self._context.transport, self._context.plan
-        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND)
+        used = (
+            transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND) + self._count_inbound_bytes()
+        )
         return used + compute_wire_bytes(payload_bytes, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes
 
     def _open_window(self, is_idle: bool) -> None:
         context = self._context
         self._is_idle = is_idle or context.state.epoch == context.config.final_epoch
         self._end_time = context.clock.time() + context.plan.nominal_epoch_seconds
-        self.charged_bytes = 0
+        if self._is_idle or not self._renewal_count:
+            self.charged_bytes = 0
         self.window_index += 1
         self._on_window()

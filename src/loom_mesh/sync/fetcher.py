@@ -92,6 +92,13 @@ class Fetcher:
         if backlog_seconds > get_urgent_timeout(context) / 2:  # The request would time out in this node's own queue.
             self._timers.schedule(key, backlog_seconds, functools.partial(self._send_request, key))
             return
+        if (
+            isinstance(key, bytes)
+            and fetch.size >= context.plan.delta_part_bytes
+            and not self._budget.fits_window(fetch.size)
+        ):
+            self._timers.schedule(key, get_urgent_timeout(context) / 4, functools.partial(self._send_request, key))
+            return
         avoided_peers = [*self._failed_peers, *(other.peer for other in self._requests.values() if other.peer)]
         request.peer = min(self._sources.select_sources(CANDIDATE_COUNT), key=avoided_peers.count, default=None)
         if request.peer:
@@ -121,8 +128,9 @@ class Fetcher:
         if request.peer:
             self._failed_peers.append(request.peer)
             self._context.send_to_peer(request.peer, BlobRequest(key, is_cancelled=True))
-        self._send_request(key)
+        request.peer = None
         self._update_reservation()
+        self._send_request(key)
 
 
 class BlobFetcher:

@@ -19,7 +19,7 @@ from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
-DATA_SHARE = 0.06
+DATA_SHARE = 0.06  # More if the window has spare traffic.
 SHORT_REPLY_SHARE = 0.1
 SHORT_REPLY_SHARE_PER_PEER = 0.01
 
@@ -66,20 +66,21 @@ class SyncServer:
             self.reply_within_quota(peer, BlobReply(key, None))
             return
         self._served_bytes += len(blob)
-        self._queue.charge_bytes(peer.transport_key, len(blob))
+        self._budget.charge_bytes(len(blob))
+        self._queue.charge_bytes(peer.transport_key, len(blob), uses_allowance=True)
         # A registered node counts towards the quorum, so it does not wait for idle time.
         priority = Priority.BULK if node_id in state.registry else Priority.PREFETCH
         self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
 
     def _has_capacity(self, peer: Peer) -> bool:
-        """A node that has used up its turns falls behind if it needs more, and then gets spare traffic in batches."""
+        """A node that has used up its allowance gets spare traffic in batches instead."""
         transport, plan = self._context.transport, self._context.plan
         if self._budget.is_idle():
             limit = IDLE_SHARE * plan.traffic_cap_bytes
-        elif self._queue.is_overdrawn(peer.transport_key):
+        elif self._queue.has_used_allowance(peer.transport_key):
             return False
         else:
-            limit = DATA_SHARE * plan.traffic_cap_bytes + (plan.traffic_cap_bytes - sum(plan.budget_bytes.values())) / 2
+            limit = max(DATA_SHARE * plan.traffic_cap_bytes, self._served_bytes + self._budget.get_spare_bytes())
         backlog_seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
         return backlog_seconds <= get_urgent_timeout(self._context) / 2 and self._served_bytes < limit
 
@@ -95,7 +96,8 @@ class SyncServer:
     def _renew_window(self) -> None:
         self._budget.renew_window()
         if self._window_index != self._budget.window_index:
-            self._window_index, self._served_bytes = self._budget.window_index, 0
+            self._window_index = self._budget.window_index
+            self._served_bytes = min(self._served_bytes, self._budget.charged_bytes)
             self._short_reply_bytes.clear()
 
     def _can_reply(self, peer: Peer) -> bool:

@@ -43,13 +43,14 @@ class SyncService:
         bootstrap_peers: Sequence[Peer],
         is_reachable: bool,
         checkpoint_bytes: int,
+        count_inbound_bytes: Callable[[], int],
         inspect_entry: Callable[[ChainState, LedgerEntry], None],
         on_entries: Callable[[], None],
     ) -> None:
         self._context, self._finalization_bytes = context, 0
         self.tickets = TicketExchange(context, ticket)
         self._queue = RequesterQueue(context, self.tickets, checkpoint_bytes)
-        self._budget = SpareBudget(context, self._queue.start_window)
+        self._budget = SpareBudget(context, count_inbound_bytes, self._queue.start_window)
         self.ledger = Ledger(context, archive, self._budget, ticket, bootstrap_peers, inspect_entry, on_entries)
         self.ledger.fetcher.subscriber.is_reachable = is_reachable
         self.fetcher = BlobFetcher(context, archive.store, self.ledger.fetcher)
