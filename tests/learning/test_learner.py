@@ -66,7 +66,7 @@ def test_validation_loss_falls(depth, is_direct):
 
 
 @pytest.mark.parametrize("create_backend", [NumpyBackend, lambda: select_backend("cpu")])
-@pytest.mark.parametrize(("is_direct", "expected_digest"), [(False, "96fc7132895d3edf"), (True, "d30ec8d078fb84b6")])
+@pytest.mark.parametrize(("is_direct", "expected_digest"), [(False, "2c066569e1d528a4"), (True, "ccc3d8e3c1450af7")])
 def test_chain_matches_stored_digest(create_backend, is_direct, expected_digest):
     learner = create_learner(is_direct=is_direct, backend=create_backend())
     checkpoints, updates, _ = run_chain(learner, 4)

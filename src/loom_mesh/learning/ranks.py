@@ -12,7 +12,7 @@ from loom_mesh.learning.weight_roles import get_weight_role
 
 DIRECT_BITS_PER_COEFFICIENT = 0.22
 MERGED_BITS_PER_COEFFICIENT = 1.2  # Higher, because each merge quantizes again. Mean over the sketch and the delta.
-INITIAL_BITS_PER_COEFFICIENT = 0.7  # Early changes are large, so they need more precision.
+INITIAL_BITS_PER_COEFFICIENT = {1: 0.95, 2: 0.7}  # By pipeline depth. Early changes are large and need more precision.
 RANK_WARMUP_EPOCHS = 8  # The first epoch with the final ranks.
 MAX_COEFFICIENT_COUNT = 2**27  # Of all partitions together. It bounds the memory of a direct exchange.
 MAX_DENSE_RANK = 1024  # The cost of a dense basis is cubic in its rank.
@@ -69,7 +69,7 @@ def _get_coefficient_limit(layout: SketchLayout, epoch: int, partition_count: in
         bits_per_coefficient = MERGED_BITS_PER_COEFFICIENT
     max_count = max(bit_count / MERGED_BITS_PER_COEFFICIENT, MAX_COEFFICIENT_COUNT / partition_count)
     final_count = min(bit_count / bits_per_coefficient, max_count)
-    initial_count = min(final_count, bit_count / INITIAL_BITS_PER_COEFFICIENT)
+    initial_count = min(final_count, bit_count / INITIAL_BITS_PER_COEFFICIENT[layout.pipeline_depth])
     progress = min(1, max(0, epoch - 1) / (RANK_WARMUP_EPOCHS - 1))
     return initial_count + (final_count - initial_count) * progress * math.sqrt(progress)
 
