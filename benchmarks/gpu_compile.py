@@ -20,20 +20,25 @@ class ShapeOnlyBackend(CudaBackend):
         return np.ones(values.shape, np.float32)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--architecture", type=int, default=90, help="compute capability times 10")
-    target, kernels, run_kernel = GPUTarget("cuda", parser.parse_args().architecture, 32), {}, JITFunction.run
+def intercept_launches(architecture, handle_launch):
+    """Make each launch compile its kernel and call `handle_launch(kernel, grid, arguments)`."""
+    target, run_kernel = GPUTarget("cuda", architecture, 32), JITFunction.run
     driver = types.SimpleNamespace(
         get_current_device=lambda: 0, get_current_stream=lambda device: 0, get_current_target=lambda: target
     )
     triton.runtime.driver.set_active(driver)
 
-    def compile_kernel(*arguments, **options):
-        kernel = run_kernel(*arguments, **options | {"warmup": True})
-        kernels[kernel.hash] = kernel
+    def compile_kernel(function, *arguments, **options):
+        handle_launch(run_kernel(function, *arguments, **options | {"warmup": True}), options["grid"], arguments)
 
     JITFunction.run = compile_kernel
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--architecture", type=int, default=90, help="compute capability times 10")
+    kernels = {}
+    intercept_launches(parser.parse_args().architecture, lambda kernel, *_: kernels.setdefault(kernel.hash, kernel))
     config, backend = MODEL_PRESETS["1.3b"], ShapeOnlyBackend("meta")
     weights = {name: backend.create_zeros(shape) for name, shape in config.weight_shapes.items()}
     tokens = np.zeros((1, config.sequence_length + 1), np.int64)

@@ -85,7 +85,7 @@ def test_reduction_that_can_overflow_is_refused(backend):
         multiply_operands(operand, operand)
 
 
-@pytest.mark.parametrize("shape", [(70, 40, 130), pytest.param((2048, 2048, 5248), marks=requires_gpu)])
+@pytest.mark.parametrize("shape", [(70, 40, 130), pytest.param((2048, 2048, 5248), marks=requires_gpu, id="large")])
 @pytest.mark.parametrize("gradient_bits", [8, 22])
 def test_linear_layer(backend, shape, gradient_bits):
     def compute_results(device, inputs, weight, residual, gradient):
@@ -99,7 +99,9 @@ def test_linear_layer(backend, shape, gradient_bits):
     )
 
 
-@pytest.mark.parametrize(("length", "head_width"), [(1, 2), (260, 24), pytest.param(2048, 128, marks=requires_gpu)])
+@pytest.mark.parametrize(
+    ("length", "head_width"), [(1, 2), (260, 24), pytest.param(2048, 128, marks=requires_gpu, id="large")]
+)
 @pytest.mark.parametrize("scale", [0.1, 4.0])
 def test_attention(backend, length, head_width, scale):
     def compute_results(device, projections, tables, gradient):
@@ -113,7 +115,7 @@ def test_attention(backend, length, head_width, scale):
     assert_matches_reference(backend, compute_results, projections, build_rotary_tables(length, head_width), gradient)
 
 
-@pytest.mark.parametrize("shape", [(1, 2), (19, 2048), pytest.param((4096, 2048), marks=requires_gpu)])
+@pytest.mark.parametrize("shape", [(1, 2), (19, 2048), pytest.param((4096, 2048), marks=requires_gpu, id="large")])
 def test_norm(backend, shape):
     def compute_results(device, inputs, gradient, gain):
         outputs, backpropagate = device.apply_norm(inputs, gain)
