@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import dataclasses
 import functools
 import itertools
 import platform
@@ -30,6 +31,7 @@ from loom_mesh.cli.probes import poll_peers, probe_own_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.interface import Task, TaskCancelledError
+from loom_mesh.learning.ranks import RANK_WARMUP_EPOCHS
 from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.udp import format_address
@@ -159,9 +161,13 @@ class Doctor:
             step_times.append(time.monotonic())
             return len(step_times) > 2 and step_times[-1] - step_times[0] > SPEED_TEST_SECONDS
 
-        task = Task(1, b"speed test", (False,) * genesis.plan.group_count, record_step)
+        # Tasks are slower once the ranks have their final size.
+        base = dataclasses.replace(learner.create_initial_checkpoint(), epoch=RANK_WARMUP_EPOCHS)
+        task = Task(
+            base.epoch + config.mesh.pipeline_depth, b"speed test", (False,) * genesis.plan.group_count, record_step
+        )
         with contextlib.suppress(TaskCancelledError):
-            learner.compute_change(learner.create_initial_checkpoint(), task)
+            learner.compute_change(base, task)
             record_step()
         # The median leaves out a first step that compiles kernels.
         step_seconds = statistics.median_low(end - start for start, end in itertools.pairwise(step_times))
