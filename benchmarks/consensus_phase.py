@@ -54,6 +54,7 @@ class Phase:
             plan=PLAN,
             state=SimpleNamespace(epoch=0, incomplete_streak=0, missed_heartbeats={}, registry=self.nodes),
             timing=SimpleNamespace(hop_seconds=0.32, latency_seconds=32),
+            round_trips=SimpleNamespace(get_min_timeout=lambda: 0),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=lambda _: SIGNATURE)),
             verifier=SimpleNamespace(verify_vote=lambda *_: True),
             sign_vote=lambda *_: SIGNATURE,

@@ -34,6 +34,7 @@ class FloodMesh:
             clock=self._clock,
             state=SimpleNamespace(incomplete_streak=0, missed_heartbeats={}, registry=members),
             timing=SimpleNamespace(hop_seconds=0.5, latency_seconds=32),
+            round_trips=SimpleNamespace(get_min_timeout=lambda: 0),
             plan=SimpleNamespace(datagram_bytes=1000, uplink_bytes_per_second=2000),
             send_message=functools.partial(self._send_message, node_id),
         )

@@ -1,6 +1,6 @@
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import create_plan
-from loom_mesh.gossip.timing import LatencyEstimator, Timers
+from loom_mesh.gossip.timing import LatencyEstimator, RoundTripEstimator, Timers
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
 
 
@@ -24,3 +24,13 @@ def test_latency_estimate_ignores_an_outlier_and_follows_a_lasting_change():
     for _ in range(30):
         estimator.record_latency(200)
     assert estimator.latency_seconds == 200
+
+
+def test_transfer_timeout_follows_the_majority_of_recent_round_trips():
+    scheduler, plan = Scheduler(), create_plan(RunConfig(), 32)
+    estimator = RoundTripEstimator(plan, ProcessClock(scheduler))
+    for seconds, expected_timeout in [(9, 0), (1, 0), (1, 2), (5, 2), (5, 10)]:
+        estimator.record_round_trip(seconds)
+        assert estimator.get_min_timeout() == expected_timeout
+    scheduler.advance_time(plan.nominal_epoch_seconds)
+    assert estimator.get_min_timeout() == 0

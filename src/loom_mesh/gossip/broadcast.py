@@ -138,6 +138,8 @@ class Flood:
 
     def _schedule_request(self, announcement: Announcement, crossing_count: float) -> None:
         delay = crossing_count * estimate_crossing_seconds(self._context)
+        if self._request_counts[announcement]:
+            delay = max(delay, self._context.round_trips.get_min_timeout())
         self._timers.schedule(announcement, delay, functools.partial(self._send_request, announcement))
 
     def _send_request(self, announcement: Announcement) -> None:

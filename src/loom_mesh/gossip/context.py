@@ -11,7 +11,7 @@ from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.gossip.timing import LatencyEstimator
+from loom_mesh.gossip.timing import LatencyEstimator, RoundTripEstimator
 from loom_mesh.network.interface import Clock, Peer, Priority, Transport
 from loom_mesh.network.messages import Message
 
@@ -31,6 +31,7 @@ class NodeContext:
         self.rules, self.key, self.clock, self.transport = rules, key, clock, transport
         self.plan, self.config, self.run_id = rules.genesis.plan, rules.genesis.config.mesh, rules.genesis.run_id
         self.timing = LatencyEstimator(self.plan)
+        self.round_trips = RoundTripEstimator(self.plan, clock)
         self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
         self._record_event = record_event
         self.storage_error: str | None = None  # The latest failed write since the last finalization.

@@ -316,7 +316,8 @@ class Distributor:
         is_overdue = elapsed > context.timing.latency_seconds * (0.25 if is_cheap else 0.5)
         # A holder that was asked at random and has neither declined nor sent a byte is probably offline.
         is_overdue |= bool(download.holders) and not progress and download.request_count <= MAX_QUICK_REQUESTS
-        if (is_stalled or progress < expected) and (is_overdue or (download.offers and is_cheap)):
+        is_slow = (is_stalled or progress < expected) and elapsed > context.round_trips.get_min_timeout()
+        if is_slow and (is_overdue or (download.offers and is_cheap)):
             context.send_message([download.source], Cancellation(item))
             self._distrusted[download.source] = item.epoch
             download.source = None

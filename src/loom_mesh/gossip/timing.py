@@ -66,6 +66,22 @@ class LatencyEstimator:
         self.latency_seconds = max(floor, statistics.median_low(self._samples))
 
 
+class RoundTripEstimator:
+    """Tracks the round trips of polls. A transfer that is repeated sooner than one of them arrives several times."""
+
+    def __init__(self, plan: Plan, clock: Clock) -> None:
+        self._clock, self._max_seconds = clock, plan.nominal_epoch_seconds / 2
+        self._samples: deque[tuple[float, float]] = deque(maxlen=SAMPLE_COUNT)  # Expiry time and seconds.
+
+    def record_round_trip(self, seconds: float) -> None:
+        self._samples.append((self._clock.time() + self._max_seconds, seconds))
+
+    def get_min_timeout(self) -> float:
+        """Nodes poll only while finalization is overdue, so this is usually zero."""
+        samples = [seconds for expiry_time, seconds in self._samples if expiry_time > self._clock.time()]
+        return min(2 * statistics.median_low(samples), self._max_seconds) if len(samples) >= MIN_SAMPLE_COUNT else 0
+
+
 class Timers:
     """Named timers that end together."""
 

@@ -106,7 +106,8 @@ class Fetcher:
             context.send_to_peer(request.peer, BlobRequest(key))
             self._update_reservation()
         request.start_progress = self._get_progress(request)
-        self._schedule_check(key, 0, backlog_seconds + get_urgent_timeout(context), 1)
+        timeout = max(get_urgent_timeout(context), context.round_trips.get_min_timeout())
+        self._schedule_check(key, 0, backlog_seconds + timeout, 1)
 
     def _update_reservation(self) -> None:
         self._budget.reserve_download(sum(request.fetch.size for request in self._requests.values() if request.peer))

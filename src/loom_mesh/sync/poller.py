@@ -59,7 +59,9 @@ class Poller:
         context = self._context
         self.finalization_time = context.clock.time()
         self._timers.cancel("behind")
-        if self._needs_observation():
+        # By the next tick, a fast mesh would be ahead again.
+        has_reached_claims = not self._ledger.is_caught_up and context.state.epoch >= self._ledger.reported_epoch
+        if has_reached_claims or self._needs_observation():
             self._poll_peers(CONFIRMATION_COUNT + 1)
 
     def has_majority_claim(self) -> bool:
@@ -75,6 +77,7 @@ class Poller:
         ledger, send_time = self._ledger, self._send_times.pop((peer.transport_key, reply.nonce), None)
         if send_time is None:
             return
+        self._context.round_trips.record_round_trip(self._context.clock.time() - send_time)
         self._claims.append(reply.latest_epoch)
         ledger.record_claims(peer, reply.latest_epoch, statistics.median_low(self._claims), max(self._claims))
         self._confirmations.pop(peer.transport_key, None)

@@ -1,0 +1,48 @@
+# Recovery after outages, and traffic during them
+
+All figures are simulated, with 31 nodes and a usual epoch of 15 s unless stated.
+
+| Fault | Before | After |
+|---|---|---|
+| One-way partition: slowest of the first two epochs after healing (10 / 20 seeds) | 66 s | 46 s; the first takes at most 21 s |
+| Restart of all nodes: first epoch (10 seeds) | 39 s | 17 s |
+| Exactly a quorum: mean and slowest of 11 epochs (6 / 10 seeds) | 78 s, 805 s | 34 s, 125 s |
+| The same with 100 nodes (5 seeds) | 110 s, 338 s | 39 s, 72 s |
+
+## A bare quorum
+
+I expected lost votes to be the cause. A record of each node's state at every view change showed that in most failed
+views, one to four nodes lacked a slice. Changes are cumulative:
+
+| Change | Mean | Slowest |
+|---|---|---|
+| [Flat vote tree and push tree](push-tree-and-dense-ranges.md) (6 seeds) | 48 s | 155 s |
+| Three more announcers after a failed view | 45 s | 242 s |
+| A silent holder is replaced after 6 hops instead of 16; no wait for a group that cannot attest; view 1 accepts incomplete blocks | 41 s | 275 s |
+| The limit of two unsolicited requests per part renews. A node could be refused a part for good. | 39 s | 118 s |
+| Timeouts of later views grow more slowly; refusals of incomplete blocks expire | 37 s | 89 s |
+
+Later changes moved these to 34 s and 125 s. What remains is structural. Every epoch waits for the
+slowest node, a third of the leaders are dead until heartbeats reach the chain 6 to 12 epochs later, and the first
+eviction takes 11 epochs or more.
+
+## Campaign seeds above the traffic cap
+
+Seeds 833, 1503 and later 2449 delay a node's datagrams by up to 10 s in a mesh whose epochs take 3 s. Every timeout was
+a share of that epoch, so the node retried faster than its allowance renews. It requested each part several times within
+one round trip, and the copies arrived after it had stopped sending. Its own NACKs caused 4 to 10 kB of duplicates, which
+the meter ignored.
+
+The table gives the worst window as a share of the cap, over 30 perturbations of each seed's jitter.
+
+| Version | 833 | 1503 | 2449 |
+|---|---|---|---|
+| Duplicates are metered; vote retries and polls back off | 1.03 | 1.19 | 1.04 |
+| Also: an overdue window reserves its projected control bytes | 1.03 | 1.19 | 1.15 |
+| Also: blob requests wait for room | 0.88 | 0.96 | 1.16 |
+| Also: late duplicates reserve a quarter of the window | 0.86 | 0.96 | 1.16 |
+| First row, and no transfer is repeated within two measured round trips (chosen) | 0.88 | 0.91 | 0.83 |
+
+The first row fixed the two seeds on the commit where they had failed (0.78 and 0.83), and I took that for the cause
+until the perturbations showed otherwise. Reservations also did harm: they delayed slow nodes, whose longer windows then
+held more bytes.
