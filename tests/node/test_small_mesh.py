@@ -1,5 +1,7 @@
 """The operator guide's mesh has one group, so no slice travels unless a node that does not train needs it."""
 
+import itertools
+
 import pytest
 
 from loom_mesh.testbed.simulator.config import SimulationConfig
@@ -19,3 +21,12 @@ def test_volunteer_keeps_up_with_four_founders_and_earns_credit(uplink_factor, t
     assert simulation.list_lagging_hosts(59) == []
     assert simulation.get_credit(volunteer) >= 20  # Its era starts with epoch 33.
     assert simulation.monitor.records.violations == []
+
+
+def test_paced_epochs_do_not_end_in_pairs():
+    simulation, end_times = Simulation(SimulationConfig(node_count=4)), []
+    for epoch in range(1, 9):
+        assert simulation.run_to_epoch(epoch)
+        end_times.append(simulation.scheduler.now)
+    durations = [end - start for start, end in itertools.pairwise(end_times)]
+    assert durations == pytest.approx([simulation.genesis.plan.min_epoch_seconds] * 7, rel=0.3)

@@ -33,6 +33,8 @@ INPUT_DEADLINE = 0.35
 DELTA_DEADLINE = 0.55
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
 LEADER_SOURCE_COUNT = 5
+# Share of `min_epoch_seconds`. If paced epochs ended in pairs, a node that is late for one would be two behind.
+MIN_EPOCH_SPACING = 0.8
 
 
 class ExchangeHost(Protocol):
@@ -85,6 +87,8 @@ class Exchange:
 
     def start_deadlines(self) -> None:
         """The previous epoch is finalized. Until now it had priority on all links, so nothing could be overdue."""
+        spaced_time = self._context.clock.time() + MIN_EPOCH_SPACING * self._context.plan.min_epoch_seconds
+        self._earliest_end_time = max(self._earliest_end_time, spaced_time)
         for stage, items in enumerate(self._inputs):
             if any(item in self.parts for item in items):
                 self._schedule_deadlines(stage)
@@ -257,10 +261,11 @@ class Exchange:
         elif self._context.state.incomplete_streak:
             missing = list(filter(self._can_attest, missing))
         proceed = self._end_wait if stage == self._last_stage else functools.partial(self._merge_outputs, stage)
-        if not missing:
+        is_next = self._epoch == self._context.state.epoch + 1
+        if not missing and (is_next or not self._context.plan.min_epoch_seconds):
             delay = max(0.0, self._earliest_end_time - self._context.clock.time())
             self._timers.schedule(("deadline", stage), delay if stage == self._last_stage else 0, proceed)
-        elif self._epoch == self._context.state.epoch + 1:
+        elif is_next:
             pursue = functools.partial(self._pursue_items, self._inputs[stage])
             self._timers.schedule(("pursuit", stage), PURSUIT_DELAY * self._context.timing.latency_seconds, pursue)
             share = DELTA_DEADLINE if stage == self._last_stage else INPUT_DEADLINE
