@@ -15,6 +15,7 @@ from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_js
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.network.interface import Address
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
@@ -100,8 +101,7 @@ class _Routes:
         await resources.enter_async_context(self._weight_transfers)
         checkpoint = (await self._history.load_tip(epoch)).checkpoint
         # The encoding of a packed checkpoint is larger than the checkpoint, so only one tensor of it is held at a time.
-        sizes = (memoryview(buffer).nbytes for buffer in self._learner.serialize_checkpoint(checkpoint))
-        byte_count = await self._run_job(lambda: sum(sizes))
+        byte_count = await self._run_job(lambda: count_checkpoint_bytes(self._learner, checkpoint))
         buffers = iter(self._learner.serialize_checkpoint(checkpoint))
         return Response(BodyStream(byte_count, lambda: self._run_job(lambda: next(buffers, None))))
 

@@ -16,8 +16,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    from loom_mesh.node.learner_setup import count_usable_cores
     from loom_mesh.testbed.cluster.demo import DemoProgress, create_demo_scenario
-    from loom_mesh.testbed.cluster.launcher import LaunchOptions, count_usable_cores, run_machine
+    from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
 
     scenario = create_demo_scenario(count_usable_cores(), arguments.node_count, arguments.duration_epochs)
     output_directory = arguments.output_directory or Path("runs") / time.strftime("demo-%Y%m%d-%H%M%S")

@@ -1,6 +1,5 @@
 """Estimates of the memory and disk space that a run needs on each machine."""
 
-import os
 from typing import NamedTuple
 
 import psutil
@@ -11,6 +10,7 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import Plan, create_sketch_layout
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.memory import estimate_memory
+from loom_mesh.node.learner_setup import count_usable_cores
 from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT, RETAINED_SNAPSHOT_COUNT
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
@@ -51,7 +51,8 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
 def select_worker_count(genesis: Genesis, device: str, task_count: int) -> int:
     if select_backend(device).name == "cuda":
         return 1  # More workers would compete for the memory of one GPU.
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     worker_bytes = estimate_memory_needs(genesis.config, genesis.plan).cpu_node_bytes
     process_count = psutil.virtual_memory().available // worker_bytes - 1
-    return max(1, min(core_count, task_count, process_count * TRAINERS_PER_SKETCHER // (TRAINERS_PER_SKETCHER + 1)))
+    return max(
+        1, min(count_usable_cores(), task_count, process_count * TRAINERS_PER_SKETCHER // (TRAINERS_PER_SKETCHER + 1))
+    )

@@ -74,3 +74,7 @@ class Learner(Protocol):
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
         """Invert `serialize_checkpoint`; `chunks` may split the encoding anywhere."""
+
+
+def count_checkpoint_bytes(learner: Learner, checkpoint: Checkpoint) -> int:
+    return sum(memoryview(buffer).nbytes for buffer in learner.serialize_checkpoint(checkpoint))

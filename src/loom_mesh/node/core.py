@@ -18,7 +18,7 @@ from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.gossip.parts import StageResult, merge_parts
 from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
-from loom_mesh.learning.interface import Update
+from loom_mesh.learning.interface import Update, count_checkpoint_bytes
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     Announcement,
@@ -67,9 +67,7 @@ class NodeCore:
         self._timers = Timers(clock)
         self._votes = VoteStore(self.archive, settings.key.transport_key)
         self._recency = Recency(context)
-        checkpoint_bytes = sum(
-            memoryview(part).nbytes for part in environment.learner.serialize_checkpoint(self.tip.checkpoint)
-        )
+        checkpoint_bytes = count_checkpoint_bytes(environment.learner, self.tip.checkpoint)
         self._distributor = Distributor(context)
         self._sync = SyncService(
             context,

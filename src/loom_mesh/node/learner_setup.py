@@ -1,6 +1,7 @@
 """Builds the learner of a run on this machine."""
 
 import functools
+import os
 
 import psutil
 from threadpoolctl import threadpool_limits
@@ -18,6 +19,10 @@ MIN_THREADED_WIDTH = 512  # The operations of narrower models are too short to r
 MAX_LEARNER_THREAD_COUNT = 4  # Each holds several copies of one weight matrix while it applies a delta.
 
 
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
 def create_learner(
     genesis: Genesis, data_location: str | None = None, device: str = "auto", thread_count: int | None = None
 ) -> SketchLearner:
@@ -25,7 +30,7 @@ def create_learner(
     config = genesis.config
     dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
     is_wide = config.model.width >= MIN_THREADED_WIDTH
-    cpu_thread_count = (thread_count or psutil.cpu_count() or 1) if is_wide else 1
+    cpu_thread_count = (thread_count or count_usable_cores()) if is_wide else 1
     backend = select_backend(device, cpu_thread_count)
     if thread_count is not None:
         threadpool_limits(thread_count)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.flood_graph import DEGREE
 from loom_mesh.network.interface import Peer
+from loom_mesh.sync.batches import insert_bounded
 
 MAX_RESPONSIVE_PEERS = 32
 
@@ -17,10 +18,7 @@ class PeerSelector:
 
     def record_response(self, peer: Peer) -> None:
         """Remember a peer that answered a poll."""
-        self._responsive.pop(peer.transport_key, None)
-        self._responsive[peer.transport_key] = peer
-        if len(self._responsive) > MAX_RESPONSIVE_PEERS:
-            del self._responsive[next(iter(self._responsive))]
+        insert_bounded(self._responsive, peer.transport_key, peer, MAX_RESPONSIVE_PEERS)
 
     def select_peers(self, state: ChainState, is_state_current: bool, count: int) -> list[Peer]:
         """The relays of an old state may all have left, so a node that is behind also asks peers known otherwise."""

@@ -14,7 +14,7 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply
-from loom_mesh.sync.batches import get_round_seconds
+from loom_mesh.sync.batches import get_round_seconds, insert_bounded
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.recency import Observation, Recency
 
@@ -170,7 +170,6 @@ class Poller:
 
     def _send_poll(self, peer: Peer) -> None:
         context, nonce = self._context, self._context.random.randrange(2**16)
-        self._poll_time = self._send_times[peer.transport_key, nonce] = context.clock.time()
-        if len(self._send_times) > MAX_OPEN_POLLS:
-            del self._send_times[next(iter(self._send_times))]
+        self._poll_time = context.clock.time()
+        insert_bounded(self._send_times, (peer.transport_key, nonce), self._poll_time, MAX_OPEN_POLLS)
         context.send_to_peer(peer, self._host.create_poll(nonce))

@@ -3,13 +3,13 @@
 import contextlib
 import gc
 import math
-import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 from loom_mesh.network.interface import Address
+from loom_mesh.node.learner_setup import count_usable_cores
 from loom_mesh.testbed.checker.history import (
     AnyObservation,
     EntryFetched,
@@ -50,10 +50,6 @@ class LaunchOptions:
     core_count: int | None = None  # For the report and the final replay. By default all usable cores.
     log: Callable[[str], object] = lambda text: None
     on_epoch: Callable[["Launcher"], object] = lambda launcher: launcher.log_epoch()
-
-
-def count_usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def run_machine(scenario: Scenario, options: LaunchOptions) -> None:
