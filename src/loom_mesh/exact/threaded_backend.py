@@ -6,6 +6,7 @@ of a result has the same bits as in the whole, and the thread count cannot chang
 
 import functools
 import itertools
+import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -33,17 +34,24 @@ def _split_product(row_count: int, column_count: int, block_count: int) -> list[
     return list(itertools.product(_split_axis(row_count, count), _split_axis(column_count, block_count // count)))
 
 
+class _CallerPool(threading.local):
+    """One pool per calling thread, so that a delta never queues behind a task and an audit keeps its low priority."""
+
+    def __init__(self, thread_count: int) -> None:
+        self.executor = ThreadPoolExecutor(thread_count, "exact")
+
+
 class ThreadedBackend(CpuBackend):
     def __init__(self, thread_count: int) -> None:
         super().__init__()
         self._serial, self._thread_count = CpuBackend(), thread_count
-        self._pool = ThreadPoolExecutor(thread_count, "exact")
+        self._pool = _CallerPool(thread_count)
 
     def _assemble_blocks(
         self, shape: tuple[int, ...], indices: Iterable[Any], compute_block: Callable[[Any], FloatArray]
     ) -> FloatArray:
         result = np.empty(shape, np.float32)
-        list(self._pool.map(lambda index: result.__setitem__(index, compute_block(index)), indices))
+        list(self._pool.executor.map(lambda index: result.__setitem__(index, compute_block(index)), indices))
         return result
 
     def multiply_matrices(
