@@ -34,7 +34,47 @@ Measured on a busy Zen 5 machine, at 512 tokens per step unless stated. Differen
   instructions per 32 multiply-adds, as float32 FMA does, so AVX2 cannot approach the ratio of VNNI.
 - numba's cache ignores changes to callees in other files. Cache names now include a hash of all kernel sources.
 
+## All cores busy
+Nodes trained 22,000 tokens/s, against 38,000 to 60,000 for a bare step on an idle core. `benchmarks/busy_cores.py` on
+two 8-core Zen 5 virtual machines, with one process and with eight:
+
+| Workload | Quiet host | Busy host |
+|---|---|---|
+| Product within the L2 cache, billion multiply-adds/s | 342; 304 | 243; 241 |
+| Memory read and rewritten, GB/s | 25.6; 12.1 | 10.9; 7.5 |
+| AdamW step, tokens/s | 43,700; 39,000 | 23,700; 22,900 |
+| The mesh's task, tokens/s | 38,700; 30,500 | 20,100; 20,000 |
+
+So the host's load matters more than our own. The virtual cores behave as hyperthreads, although the guest reports one
+thread per core: the clock stayed near 2.9 GHz while independent `vpdpbusd` ran at 3.6 to 5.9 billion a second. The task's
+optimizer added 13 to 28%. There were no page faults, Python took 7 to 9%, and the task was as slow outside a node as
+inside, which rules out the GIL.
+
+No change below alters a bit. Versions alternated every few steps, at 1,024 tokens per step:
+
+| Change | Time |
+|---|---|
+| Together: quantize four rows at a time and both axes in one pass; attention saves int8 operands and softmax statistics; fused feed-forward block that recomputes its projections; `hide_value` | -9% |
+| Of that, `hide_value`, which stops LLVM from spilling one pointer per row, with `vpermt2b` packing | about -5% |
+| Save the projections instead of recomputing them (the loser is commit dacb9ae) | -5% |
+| One kernel call per linear layer and feed-forward block | -2% |
+| Task only: fused Newton-Schulz iterations, and bases quantized once | -4% |
+| Task only: skip the weight gradients of hidden units that the group does not train | -6% |
+| Prefetching in the quantizer or inside products; blocking for the L1 cache; a 16 x 1 tile | within 1%; dropped |
+| Huge pages for the heap | -2 to -4%; dropped, because glibc reads the setting only at process start |
+
+The step of the 10M model became 10% faster, that of the 100M model 5%, and AVX2 code about 6%. For the whole task, three
+alternations with eight processes gave these thousands of tokens/s, old to new:
+
+| Machine | 8 sequences per step | 16 |
+|---|---|---|
+| 1 | 20.2 to 34.0; 26.3 to 36.0; 25.6 to 35.2 | 30.0 to 34.6; 21.2 to 36.4; 23.8 to 27.8 |
+| 2 | 21.5 to 28.8; 23.0 to 34.0; 27.7 to 38.3 | 31.3 to 46.5; 33.6 to 48.7; 38.4 to 53.7 |
+
+We blamed memory first and predicted a factor of 1.7 from keeping activations in the L2 cache. But a busy sibling slows
+a cached product by 1.5 and the whole step by only 1.7, so recomputation spent the scarcer resource.
+
 ## Remaining time
-By sampling at 512 tokens: products 38%, quantization 19%, Python and allocation 14%, softmax and rotation 8%,
-SwiGLU 7%, AdamW 5%, norms 4%. Fusing SwiGLU with the quantizer and the products, so that the widest activations stay in
-the L2 cache, is the next candidate. It is untried; column steps span all tokens of a batch, so it needs two passes.
+By sampling an AdamW step: products about 50%, quantization 16%, Python and allocation 8%, softmax and rotation 6%,
+norms 6%, SwiGLU 5%, AdamW 3%. Column steps span all tokens of a batch, which forces a second pass over each gradient.
+Steps per sequence would remove it, but change the bits.
