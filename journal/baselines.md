@@ -3,7 +3,7 @@
 ## Problem
 "Twice as fast as any peer" means something only against tuned rivals. Published settings assume links thousands of
 times faster, relative to the processor, than the stand-in's: one kilobyte takes as long as 20,000 tokens.
-About 500 runs are in `benchmarks/baselines/results/`. Losses below are on `code_tune` with two peers and one seed;
+About 740 runs are in `benchmarks/baselines/results/`. Losses below are on `code_tune` with two peers and one seed;
 seeds differ by up to 0.04. Times are simulated.
 
 ## Targets
@@ -48,10 +48,32 @@ measure one node alone. The table scores the public mean, which needs densities 
 - Residual decay 0.9 gave 1.747 and 0.5 gave 1.622. The library has no decay, so the harness keeps the residuals.
 - Sweeps used a NumPy port, which needs no torch. Over four rounds its output was within 0.16% of the library's.
 
-## What this says about the mesh
-On the stand-in, two trusting peers with a good compressor beat it. A round of theirs takes 2 to 5 s and has no votes.
-More peers barely lower any method's loss at this size, so the mesh gains little from its nodes either.
+## Muon
+Muon (4 Newton-Schulz iterations on the layers' matrices, AdamW elsewhere) saves one node 4 to 29% of its tokens, and
+its 10 ms a step take that back. With SparseLoCo it lost in all 33 tuning runs. Our guess is that an orthogonalized
+change has few large entries, so top-k captures less of it.
+
+| SparseLoCo | AdamW | Muon at AdamW's settings | Best Muon |
+|---|---|---|---|
+| 56 s | 1.498 | 1.76 to 2.08, by its rate | 1.565 (momentum 0.8, outer rate 3.5, residual decay 0.7) |
+| 180 s | 1.154 | | 1.209 (outer rate 2.5) |
+
+With DiLoCo it got one setting of the rates, won on one target of six, and missed the two hardest by 0.02 and 0.001.
+
+## Other speeds and node counts
+- We first restated the runs for a slower core without retuning, which flattered the mesh. Early SparseLoCo is bound by
+  its link: on a core 6.5 times slower it needs 81 s instead of 47, about what retiming gave for one 1.7 times slower.
+- When 32 nodes need the checkpoint, two peers' messages halve the useful link rate. One peer that streams its own
+  top-k changes is faster, though it is hardly distributed training.
+- More peers add upload time and barely lower the loss. Seconds and loss at 400,000 tokens per peer, with the two-peer settings:
+
+| Method | 2 peers | 4 | 16 | 64 |
+|---|---|---|---|---|
+| SparseLoCo | 47; 1.82 | 140; 1.80 | 699; 1.78 | 2,932; 1.77 |
+| DiLoCo | 155; 1.52 | 226; 1.51 | 280; 1.49 | 293; 1.49 |
+| CHOCO-SGD | 164; 1.65 | 316; 1.65 | 316; 1.65 | 316; 1.66 |
+| PowerSGD (port) | 565; 1.67 | 868; 1.66 | 1,442; 1.63 | not run |
 
 ## Not tried
-Muon as the baselines' inner optimizer; summing top-k messages in transit; retuning for each peer count; real throttled
-links, where retransmissions would slow hivemind further.
+Summing top-k messages in transit; retuning for 32 training peers; one node that broadcasts a quantized checkpoint at
+the end; `torch.compile`; real throttled links, where retransmissions would slow hivemind further.

@@ -17,8 +17,8 @@ from benchmarks.baselines.compression import TOP_K_BLOCK_SIZE, compute_dense_byt
 UPLINK_BYTES_PER_SECOND = 15_400 / 8
 PACKET_OVERHEAD = 1500 / 1472  # IPv4 and UDP headers on full packets.
 # Seconds on one core for the default model: per step, per sequence, and Muon's extra per step. measure_step_time.py
-# prints them. "idle" is the rate for which the oldest stored runs were scheduled.
-STEP_TIMES = {"idle": (0.003, 0.003, 0.006), "busy": (0.004, 0.0035, 0.009), "pytorch": (0.01, 0.018, 0.05)}
+# prints them. "idle" is the rate for which the oldest stored runs were scheduled. Muon was not timed in PyTorch.
+STEP_TIMES = {"idle": (0.003, 0.003, 0.006), "busy": (0.002, 0.0031, 0.01), "pytorch": (0.005, 0.0214, math.inf)}
 HIVEMIND_TRAFFIC_PATH = Path(__file__).parent / "results" / "hivemind_traffic.csv"
 
 
@@ -36,7 +36,9 @@ class Schedule(NamedTuple):
 
 def compute_step_seconds(settings):
     step_seconds, sequence_seconds, muon_seconds = STEP_TIMES[settings.speed]
-    return step_seconds + sequence_seconds * settings.sequence_count + muon_seconds * bool(settings.muon_rate_factor)
+    return (
+        step_seconds + sequence_seconds * settings.sequence_count + (muon_seconds if settings.muon_rate_factor else 0)
+    )
 
 
 def resolve_density(settings, parameter_count):

@@ -1,6 +1,7 @@
 """Print each method's shortest simulated time to each target in benchmarks/targets.toml, as a Markdown table."""
 
 import argparse
+import math
 import tomllib
 from pathlib import Path
 
@@ -14,10 +15,21 @@ TARGETS_PATH = Path(__file__).parents[1] / "targets.toml"
 RECORDS_PATH = Path(__file__).parent / "results" / "report.jsonl"
 
 
-def retime_record(record, speed, node_count):
-    settings = msgspec.structs.replace(record.settings, speed=speed, node_count=node_count)
+def retime_record(record, speed, node_count, peer_count):
+    peer_count = peer_count or record.settings.peer_count
+    settings = msgspec.structs.replace(record.settings, speed=speed, node_count=node_count, peer_count=peer_count)
     upload_bytes = round(compute_upload_bytes(settings, ModelConfig().parameter_count))
     return msgspec.structs.replace(record, settings=settings, upload_bytes=upload_bytes)
+
+
+def is_comparable(settings, trained_peer_count):
+    """Return whether a run with `trained_peer_count` peers has a meaningful time under `settings`."""
+    node_count = settings.node_count or settings.peer_count
+    if trained_peer_count > min(node_count, settings.peer_count) or compute_step_seconds(settings) == math.inf:
+        return False
+    if settings.method == "choco_local":
+        return not settings.node_count
+    return (node_count == 1) == (settings.method == "single")
 
 
 def compute_time_to_target(record, target_loss):
@@ -46,16 +58,20 @@ def main():
     parser.add_argument("records_path", type=Path, nargs="?", default=RECORDS_PATH)
     parser.add_argument("--speed", default="busy", choices=STEP_TIMES)
     parser.add_argument("--node-count", type=int, default=0, help="nodes that must all get the checkpoint")
-    parser.add_argument("--peer-count", type=int, help="use only the runs in which this many nodes train")
+    parser.add_argument(
+        "--peer-count", type=int, help="extrapolate: charge smaller runs the traffic of this many peers"
+    )
     arguments = parser.parse_args()
     targets = tomllib.loads(TARGETS_PATH.read_text())
     groups = {}
     for record in msgspec.json.Decoder(Record).decode_lines(arguments.records_path.read_bytes()):
-        settings = record.settings
-        is_private = settings.method in ("single", "choco_local")
-        if arguments.peer_count in (None, settings.peer_count) and not (is_private and arguments.node_count):
-            key = settings.dataset, settings.method + " with Muon" * bool(settings.muon_rate_factor)
-            groups.setdefault(key, []).append(retime_record(record, arguments.speed, arguments.node_count))
+        retimed = retime_record(record, arguments.speed, arguments.node_count, arguments.peer_count)
+        if is_comparable(retimed.settings, record.settings.peer_count):
+            key = (
+                record.settings.dataset,
+                record.settings.method + " with Muon" * bool(record.settings.muon_rate_factor),
+            )
+            groups.setdefault(key, []).append(retimed)
     print("| Dataset | Method | Target | Seconds | Peers | Rounds | Local steps | Traffic per round |")
     print("|---" * 8 + "|")
     for (dataset, method), records in sorted(groups.items()):
