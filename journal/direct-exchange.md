@@ -46,6 +46,10 @@ view changes.
 |---|---|---|---|---|
 | Mean epoch | 13.2 s | 19.0 s | 28.3 s | 60.7 s |
 
+The limit is lower in small groups, which only a real 16-node run showed: with a withholder and a joiner, its epochs
+took up to 59 s, because the remaining sources had used their allowance. Simulated with two hostile nodes of 16 and six
+seeds, deltas of 36, 32 and 28 kB gave mean epochs of 23.2, 17.9 and 15.1 s. Groups below 16 nodes now get less payload.
+
 ## Transfer tuning
 
 Mean simulated epoch in seconds at 64 nodes, two or three seeds. Differences below 0.3 s are noise.
