@@ -45,14 +45,15 @@ class Resync:
             return False
         self._check_snapshot_timeout()
         snapshot_epoch = self._select_snapshot(latest_epoch)
-        if snapshot_epoch == self._select_snapshot(max(latest_epoch, self._ledger.reported_epoch)):
+        if snapshot_epoch is not None:
+            self._discard_snapshot()
+            self._slices.cancel()
+        if self._snapshot is None:
+            if snapshot_epoch != self._select_snapshot(max(latest_epoch, self._ledger.reported_epoch)):
+                return False  # Entries that are still to come change the choice.
             if snapshot_epoch is not None:
-                self._discard_snapshot()
-                self._slices.cancel()
                 self._snapshot = SnapshotDownload(self._archive, self._fetcher, snapshot_epoch, self._handle_progress)
                 self._ledger.fetcher.subscriber.snapshot_epoch = snapshot_epoch
-        elif self._snapshot is None:
-            return False  # Entries that are still to come change the choice.
         if (snapshot := self._snapshot) is None:
             self._request_slices(tip_epoch + 2)  # The block assembler fetches the next epoch.
             return True

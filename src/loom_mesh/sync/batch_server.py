@@ -1,6 +1,5 @@
 """The serving side of bulk transfers: offers idle uplink time and spare traffic to the first subscriber."""
 
-import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import is_valid_address
@@ -28,6 +27,7 @@ from loom_mesh.sync.requesters import Requester, RequesterQueue
 MAX_UNANSWERED_OFFERS = 2
 MIN_BATCH_SHARE = 0.4
 MAX_PREEMPTING_UPLINK_SHARE = 0.3
+NODES_PER_DOWNLOAD = 6
 OFFER_BYTES = 10
 # In rounds.
 CHECK_INTERVAL = 1 / 32  # Also the time after which an unanswered offer goes to the next subscriber.
@@ -104,6 +104,17 @@ class BatchServer:
     def _list_subscribers(self) -> list[Requester]:
         return [requester for requester in self._queue.list_requesters() if requester.is_subscribed]
 
+    def _limit_concurrent_downloads(self, subscribers: list[Requester]) -> list[Requester]:
+        """In a small mesh, batches for later downloads slow the first one until the chain outgrows it."""
+        context, queue = self._context, self._queue
+        oldest_time = context.clock.time() - get_round_seconds(context) / 2
+        downloads = filter(queue.is_catching_up, queue.list_requesters())
+        active_keys = [
+            item.peer.transport_key for item in downloads if item.is_subscribed or item.last_time > oldest_time
+        ]
+        waiting_keys = active_keys[1 + len(context.state.registry) // NODES_PER_DOWNLOAD :]
+        return [item for item in subscribers if item.peer.transport_key not in waiting_keys]
+
     def _may_preempt(self, requester: Requester) -> bool:
         """Return whether the next batch is guaranteed, and so need not wait for the exchange to leave idle time."""
         if self._context.clock.time() < self._next_preemption_time:
@@ -124,6 +135,7 @@ class BatchServer:
         if not (subscribers := self._list_subscribers()):
             return
         self._schedule_offer(CHECK_INTERVAL)
+        subscribers = self._limit_concurrent_downloads(subscribers)
         requester = next(
             (item for item in subscribers if item.next_offer_time <= now and self._get_offer_bytes(item)), None
         )
@@ -135,9 +147,7 @@ class BatchServer:
         requester.unanswered_count += 1
         requester.is_subscribed = requester.unanswered_count < MAX_UNANSWERED_OFFERS and not requester.is_referred
         self._charge_bytes(requester, OFFER_BYTES)
-        # The ledger of a referred node may not hold this node's key yet.
-        payload = msgspec.msgpack.encode(BatchOffer(byte_count))
-        context.transport.send_message(requester.peer, payload, Priority.CONTROL, introduce=requester.is_referred)
+        context.send_to_peer(requester.peer, BatchOffer(byte_count))
 
     def _get_offer_bytes(self, requester: Requester) -> int:
         context, transport = self._context, self._context.transport

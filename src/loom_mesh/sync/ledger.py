@@ -51,7 +51,7 @@ class Ledger:
         self._inspect_entry, self._on_download = inspect_entry, on_download
         self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
         self._fetches: dict[int, Fetch] = {}  # By epoch, until the entry is verified.
-        self._downloads: dict[int, LedgerEntry] = {}  # They can only be verified in order.
+        self._downloads: dict[int, bytes] = {}  # Encoded entries, which can only be verified in order.
         self._highest_claim = 0
         self._repaired_epoch: int | None = None
         self.fetcher = Fetcher(context, self, budget)
@@ -118,21 +118,19 @@ class Ledger:
         return True
 
     def _accept_entry(self, epoch: int, data: bytes) -> bool:
-        try:
-            self._downloads[epoch] = msgspec.msgpack.decode(data, type=LedgerEntry)
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            return False
+        self._downloads[epoch] = data
         self.fetcher.cancel_fetch(epoch)
         self._append_downloads()
         return True
 
     def _append_downloads(self) -> None:
         previous_epoch = self.state.epoch
-        while entry := self._downloads.get(epoch := self.state.epoch + 1):
+        while (epoch := self.state.epoch + 1) in self._downloads:
             try:
+                entry = msgspec.msgpack.decode(self._downloads[epoch], type=LedgerEntry)
                 self._context.rules.verify_entry(self.state, entry)
                 self.append_entry(entry)
-            except ChainError:
+            except (msgspec.DecodeError, UnicodeDecodeError, ChainError):
                 del self._downloads[epoch]
                 self.fetcher.report_invalid_blob(self._fetches.pop(epoch))
             except StorageError as error:

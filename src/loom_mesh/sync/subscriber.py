@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from loom_mesh.chain.genesis import is_valid_address
+from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer, Priority
@@ -79,6 +80,7 @@ class _Batch(NamedTuple):
 
 
 class SourceDirectory(Protocol):
+    state: ChainState
     reported_epoch: int
 
     def select_sources(self, count: int) -> list[Peer]: ...
@@ -116,7 +118,10 @@ class Subscriber:
 
     def handle_offer(self, peer: Peer, offer: BatchOffer) -> None:
         context, now = self._context, self._context.clock.time()
-        if self._is_uplink_busy(2):
+        is_known = (
+            peer.transport_key in self._servers or self._sources.state.find_node_id(peer.transport_key) is not None
+        )
+        if not is_known or self._is_uplink_busy(2):
             return
         server, byte_count = self._get_server(peer), min(offer.byte_count, get_batch_bytes(context.plan))
         fetches = self._select_fetches(server, byte_count) if self._is_usable(server) else []
@@ -154,10 +159,9 @@ class Subscriber:
             server.failure_count, server.has_delivered = 0, True
         else:
             self._back_off(server)
-        if reply.contact and is_valid_address(reply.contact.address) and not self._sources.has_recent_registry():
-            suggested = self._get_server(Peer(reply.contact.transport_key, reply.contact.address))
-            if max(suggested.subscription_end_time, suggested.backoff_end_time) <= now:
-                self._send_subscription(suggested, is_repair=False)
+        contact = None if self._sources.has_recent_registry() else reply.contact
+        if contact and contact.transport_key not in self._servers and is_valid_address(contact.address):
+            self._send_subscription(self._get_server(Peer(contact.transport_key, contact.address)), is_repair=False)
 
     def suspend_server(self, peer: Peer) -> None:
         server = self._get_server(peer)
@@ -172,7 +176,9 @@ class Subscriber:
         fetch.source = peer
         if blob is not None and fetch.accept(blob):
             return True
-        if data is not None:
+        if data is None:  # Other blobs go first, in case no server holds this one.
+            self._fetches[fetch.key] = self._fetches.pop(fetch.key)
+        else:
             self.suspend_server(peer)
         if fetch.holders:
             fetch.failed_keys.append(peer.transport_key)
