@@ -109,10 +109,41 @@ Sixteen epochs at depth 2, about 260 s.
 | Straight-through; fading into error feedback | 0.646; 0.635 | 1.246; 1.221 |
 | No compression, full rank | 0.558 | 1.096 |
 
+## Long runs of the product's learner
+
+These used `experiments/convergence/measure.py` without a network: 2 groups, depth 2, 18 kB, 328k tokens per task, and a
+cooldown to the last epoch. Each cell is synthetic / code*.
+
+| Change | Epochs | Before | After |
+|---|---|---|---|
+| The cooldown | 20 | 0.585 / 1.200 | 0.574 / 1.185 |
+| 0.27 bits per coefficient instead of 0.38 | 20 | 0.574 / 1.185 | 0.568 / 1.170 |
+| 1.6 times the attention rates | 20 | 0.574 / 1.185 | 0.569 / 1.176 |
+| A task's rate falls to 0.15 instead of 0.55 | 20 | 0.574 / 1.185 | 0.581 / 1.208 |
+| 0.22 bits instead of 0.27, with larger attention cores | 20 | 0.570 / 1.156 | 0.567 / 1.141 |
+| Residual decay 0.3 instead of 0.5 | 20 | 0.567 / 1.141 | 0.577 / 1.151 |
+| Both groups train all units, at the better of two outer rates | 20 | 0.567 / 1.141 | 0.574 / 1.139 |
+| 32 sequences per step instead of 16, at 1.3 times the rate | 20 | 0.567 / 1.141 | 0.564 / 1.143 |
+| Weight decay of 2% an epoch | 36 / 26 | 0.531 / 1.108 | 0.545 / 1.114 |
+| The outer rate grows by 40% | 36 / 26 | 0.531 / 1.108 | 0.538 / 1.122 |
+| 0.17 bits | 36 / 26 | 0.531 / 1.108 | 0.531 / 1.097, with larger attention cores |
+| 450k tokens per task | 26 | - / 1.108 | - / 1.083 |
+
+Fourteen further variants of the synthetic run ended between 0.529 and 0.539. More tokens were the only large gain left.
+
+The final constants, with 100 steps of 32 sequences, `learning_rate_scale` 1.4 and all 128 validation sequences:
+
+| Target | Shorter run: epochs, loss | Longer run: epochs, loss |
+|---|---|---|
+| Code 4M, 1.323 | 8, 1.372 | 10, 1.296 |
+| Code 16M, 1.108 | 24, 1.121 | 28, 1.096 |
+| Synthetic 4M, 0.587 | 14, 0.592 | 16, 0.574 |
+| Synthetic 16M, 0.522 | 38, 0.523 with a longer cooldown | 44, 0.519 |
+
 ## Wrong guesses
 
-- **That bytes were the only limit.** Without compression, the synthetic 4M target still took 12 epochs (200 s), so no
-  coder could have halved SparseLoCo's time with this optimizer. Depth 2 halves the sequential tokens, and averaging
+- **That bytes were the only limit.** Without compression, the synthetic 4M target still took 12 epochs (200 s), so a
+  better coder alone was unlikely to halve SparseLoCo's time. Depth 2 halves the sequential tokens, and averaging
   parallel tasks removes noise but does not add their progress. One task of 1.2M tokens went from 0.712 to 0.608; fourteen
   tasks with 4.2M tokens in all went to 0.595.
 - **That the eigenbasis matters.** With straight-through Adam, the standard basis on all sides gave 0.801 against 0.795.
