@@ -45,8 +45,10 @@ class EpochSession:
         self._early_claims: dict[tuple[int, bool], Contribution] = {}
         distributor.expect_item(self._body_item, context.plan.body_bytes + BODY_HEADER_BYTES, self._accept_body)
         # Near a bare quorum, evictions are urgent, and heartbeats lost at dead aggregators would prevent them.
-        is_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
-        self.is_degraded = is_overdue or 5 * len(context.state.missed_heartbeats) > len(assignment.registry)
+        self._is_attendance_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
+        self.is_degraded = self._is_attendance_overdue or 5 * len(context.state.missed_heartbeats) > len(
+            assignment.registry
+        )
         if self.is_degraded or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
             self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
         if not context.is_reachable(node_id) and node_id in assignment.registry:
@@ -146,7 +148,8 @@ class EpochSession:
         self, topic: Topic, committee: tuple[int, ...], relays: Sequence[int], secret: bytes = b""
     ) -> None:
         tree = AggregationTree(len(committee), relays, topic)
-        has_retries = self.is_degraded and topic.kind == Kind.HEARTBEAT
+        # Nodes that a recent attendance lacks are no aggregators, so retries would only take uplink from catch-up.
+        has_retries = self._is_attendance_overdue and topic.kind == Kind.HEARTBEAT
         aggregation = Aggregation(self._context, topic, committee, tree, len(committee), None, secret, has_retries)
         self._aggregations[topic.kind] = aggregation
         aggregation.cast_vote(b"")
