@@ -21,6 +21,7 @@ DENSE_MARGIN = 0.7  # In the lowest ranges of a large committee: the slowest are
 SURPLUS_MARGIN = 0.25  # Beyond this, further votes are reported slowly.
 NEAR_SHARE = 0.7
 DELAY_GROWTH = 1.6  # Per report.
+MAX_DELAY_EXPONENT = 64  # Each retry is a report, so a long pause would overflow the power.
 # In crossings of a busy link.
 DEBOUNCE_DELAY = 1.0
 DENSE_DELAY = 2.0
@@ -144,7 +145,7 @@ class Aggregation:
         share = self._threshold * size / len(self._committee)
         is_dense = level == 1 and self._tree.is_expendable(level)
         margin = DENSE_MARGIN if is_dense else MARGIN_PER_LEVEL * (self._tree.root_level - level)
-        target, growth = share + margin * (size - share), DELAY_GROWTH**pool.flush_count
+        target, growth = share + margin * (size - share), DELAY_GROWTH ** min(pool.flush_count, MAX_DELAY_EXPONENT)
         max_seconds = min(8 * growth, 16) * self._context.timing.hop_seconds
         if count == size or (self._on_certificate and pool.sent_count < target <= count):
             return 0
