@@ -1,5 +1,9 @@
 import pytest
 
+from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.records import Aggregate, Kind, Topic, hash_statement
+from loom_mesh.gossip.parts import build_result
+from loom_mesh.network.messages import ItemId, Part
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -31,3 +35,25 @@ def test_group_that_cannot_attest_is_left_out():
     assert simulation.run_to_epoch(1)
     assert simulation.monitor.chain[1].entry.manifest[0] is None
     assert simulation.run_until(lambda: all(simulation.monitor.latest_state.recent[-1].commitments))
+
+
+@pytest.mark.parametrize(("contributor_masks", "is_complete"), [((3, 3), True), ((3, 1), False)])
+def test_slice_consists_of_parts_of_one_attested_merge(contributor_masks, is_complete):
+    """Two halves of a group that merge different inputs can each reach the threshold."""
+    simulation = Simulation(create_small_config({"max_direct_group_count": 0, "payload_bytes": 30_000}))
+    assert simulation.run_to_epoch(1)
+    core = simulation.hosts[0].process.core
+    plan, assignment = core.context.plan, core.context.state.assignments[-1]
+    attesters, threshold = assignment.era.get_attesters(0), assignment.era.threshold
+    assert plan.parts_per_slice == 2 and 2 * threshold <= len(attesters)
+    exchange, topic = core._sessions[assignment.epoch].exchange, Topic(Kind.ATTEST, assignment.epoch, 1, 0)
+    for index, mask in enumerate(contributor_masks):
+        result = build_result(plan, 1, [bytes([mask]) * 100], mask, None)
+        digest = hash_statement(assignment.base_hash, result.statement)
+        signers = attesters[index * threshold : (index + 1) * threshold]
+        votes = [simulation.hosts[node_id].process.core.context.sign_vote(topic, digest) for node_id in signers]
+        bitmap = encode_mask(2**threshold - 1 << index * threshold)
+        aggregate = Aggregate(bitmap, simulation.rules.scheme.combine_signatures(votes))
+        item = ItemId(assignment.epoch, 1, 0, index)
+        assert exchange._accept_part(Part(item, result.statement, aggregate, result.proofs[index], result.parts[index]))
+    assert bool(exchange.list_delta_slices()[0]) == is_complete

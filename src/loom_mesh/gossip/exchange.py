@@ -94,12 +94,15 @@ class Exchange:
                 self._schedule_deadlines(stage)
 
     def list_delta_slices(self) -> list[list[Part]]:
-        """Return the parts of each slice, or none of them while one is missing."""
+        """Return the parts of each slice, or none of them if one is missing or belongs to another attested merge."""
         plan = self._context.plan
         slices: list[list[Part]] = [[] for _ in range(plan.group_count)]
         for item in filter(self.parts.__contains__, self._inputs[-1]):
             slices[item.group].append(self.parts[item])
-        return [parts if len(parts) == plan.parts_per_slice else [] for parts in slices]
+        return [
+            parts if sum(part.statement == parts[0].statement for part in parts) == plan.parts_per_slice else []
+            for parts in slices
+        ]
 
     def pursue_delta(self, slice_mask: int, delay: float) -> None:
         """A block names these slices, so they exist."""
