@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import http.client
 import json
@@ -10,7 +11,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from loom_mesh.api import http_server, server
-from loom_mesh.api.history import MAX_LOSS_POINT_COUNT, select_loss_epochs
+from loom_mesh.api.history import MAX_LOSS_POINT_COUNT, History, select_loss_epochs
 
 
 def send_request(url, path, method="GET"):
@@ -127,7 +128,7 @@ def test_blocked_rebuild_bounds_its_queue_and_leaves_other_routes_working(stored
     monkeypatch.setattr(
         stored_chain.archive, "advance_tip", lambda *args: can_continue.wait(120) and advance_tip(*args)
     )
-    monkeypatch.setattr(server, "MAX_WEIGHT_REQUEST_COUNT", 3)
+    monkeypatch.setattr(server, "MAX_HISTORY_REQUEST_COUNT", 3)
     url = start_api(stored_chain)
     with ThreadPoolExecutor(4) as executor:
         responses = as_completed([executor.submit(send_request, url, "/v1/checkpoints/1/weights") for _ in range(4)])
@@ -135,6 +136,55 @@ def test_blocked_rebuild_bounds_its_queue_and_leaves_other_routes_working(stored
         assert get_json(url, "/v1/status")["finalized_epoch"] == get_json(url, "/v1/credits")["epoch"] == 6
         can_continue.set()
         assert [response.result()[0] for response in responses] == [200] * 3
+
+
+def delete_part(chain, epoch):
+    """Return the API path of the deleted part."""
+    digest = chain.archive.read_entry(epoch).manifest[0].digests[0]
+    chain.archive.store.delete_blobs([digest])
+    return f"/v1/checkpoints/{epoch}/parts/{digest.hex()}"
+
+
+def test_requests_for_missing_parts_are_bounded(create_stored_chain, start_api, monkeypatch):
+    chain, can_continue = create_stored_chain().append_epochs(1), threading.Event()
+    compute_update = chain.learner.compute_update
+    monkeypatch.setattr(chain.learner, "compute_update", lambda *args: can_continue.wait(120) and compute_update(*args))
+    monkeypatch.setattr(server, "MAX_HISTORY_REQUEST_COUNT", 3)
+    url, path = start_api(chain), delete_part(chain, 1)
+    stored_digest = chain.archive.read_entry(1).manifest[1].digests[0]
+    with ThreadPoolExecutor(4) as executor:
+        responses = as_completed([executor.submit(send_request, url, path) for _ in range(4)], timeout=60)
+        try:
+            assert next(responses).result()[0] == 429
+            assert send_request(url, f"/v1/checkpoints/1/parts/{stored_digest.hex()}")[0] == 200
+        finally:
+            can_continue.set()
+        assert [response.result()[0] for response in responses] == [200] * 3
+
+
+def test_restoration_is_cancelled_when_its_client_disconnects(create_stored_chain, start_api, monkeypatch):
+    chain, has_started, is_cancelled = create_stored_chain().append_epochs(1), threading.Event(), threading.Event()
+
+    async def wait_for_cancellation(history, entry):
+        has_started.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            is_cancelled.set()
+
+    monkeypatch.setattr(History, "restore_delta", wait_for_cancellation)
+    monkeypatch.setattr(http_server, "HALF_CLOSE_TIMEOUT_SECONDS", 0.01)
+    with open_socket(start_api(chain)) as connection:
+        connection.sendall(f"GET {delete_part(chain, 1)} HTTP/1.0\r\n\r\n".encode())
+        assert has_started.wait(60)
+    assert is_cancelled.wait(60)
+
+
+def test_half_closed_connection_gets_its_response(create_stored_chain, start_api):
+    with open_socket(start_api(create_stored_chain())) as connection:
+        connection.sendall(b"GET /v1/genesis HTTP/1.0\r\n\r\n")
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(12) == b"HTTP/1.1 200"
 
 
 def test_metrics_are_in_the_prometheus_format(stored_chain, start_api):

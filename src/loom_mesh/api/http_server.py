@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 MAX_CONNECTION_COUNT = 64
 MAX_REQUEST_BYTES = 16_384
 REQUEST_TIMEOUT_SECONDS = 10.0
+HALF_CLOSE_TIMEOUT_SECONDS = 10.0  # A client that has only stopped sending looks like one that has disconnected.
 WRITE_TIMEOUT_SECONDS = 30.0  # For each `WRITE_CHUNK_BYTES` of a response.
 WRITE_CHUNK_BYTES = 2**18
 _COMMON_HEADERS = [
@@ -90,7 +91,8 @@ async def _serve_connection(
         try:
             request = await _read_request(connection, reader)
             has_body = request.method != b"HEAD"
-            response = await handle_request(request.target.decode("ascii").partition("?")[0], resources)
+            async with _cancel_on_disconnect(reader):
+                response = await handle_request(request.target.decode("ascii").partition("?")[0], resources)
         except HttpError as error:
             response = create_json_response({"error": str(error)}, error.status)
         except Exception:  # A failed request must not stop the node.
@@ -98,6 +100,25 @@ async def _serve_connection(
             response = create_json_response({"error": "see the node's log"}, HTTPStatus.INTERNAL_SERVER_ERROR)
         with contextlib.suppress(OSError, h11.LocalProtocolError):  # The client is gone or has stopped reading.
             await _write_response(connection, writer, response, has_body)
+
+
+@contextlib.asynccontextmanager
+async def _cancel_on_disconnect(reader: asyncio.StreamReader) -> AsyncIterator[None]:
+    """Cancel the current task after `reader` has ended, because a handler may otherwise replay epochs for hours."""
+    connection_task = asyncio.current_task()
+
+    async def wait_for_disconnect() -> None:
+        with contextlib.suppress(OSError, EOFError):
+            await reader.readexactly(MAX_REQUEST_BYTES)  # A client that keeps sending is treated as disconnected.
+        await asyncio.sleep(HALF_CLOSE_TIMEOUT_SECONDS)
+        if connection_task:
+            connection_task.cancel()
+
+    disconnect_task = asyncio.create_task(wait_for_disconnect())
+    try:
+        yield
+    finally:
+        disconnect_task.cancel()
 
 
 async def _read_request(connection: h11.Connection, reader: asyncio.StreamReader) -> h11.Request:

@@ -19,7 +19,7 @@ from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.network.interface import Address
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
-MAX_WEIGHT_REQUEST_COUNT = 16  # Transfers and waiting requests together.
+MAX_HISTORY_REQUEST_COUNT = 16  # Transfers and waiting requests together.
 _DASHBOARD_FILES = {
     "": ("index.html", "text/html; charset=utf-8"),
     "dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
@@ -44,7 +44,7 @@ class _Routes:
         self._loss_curve = LossCurve(node, learner, self._history)
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-read")
         self._weight_transfers = asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT)
-        self._weight_requests = asyncio.Semaphore(MAX_WEIGHT_REQUEST_COUNT)
+        self._history_requests = asyncio.Semaphore(MAX_HISTORY_REQUEST_COUNT)
 
     def close(self) -> None:
         self._loss_curve.close()
@@ -72,8 +72,9 @@ class _Routes:
             case ["v1", "checkpoints", epoch, "weights"]:
                 return await self._load_weights(_parse_epoch(epoch, state), resources)
             case ["v1", "checkpoints", epoch, "parts", digest] if _parse_epoch(epoch, state):
-                entry = await self._history.run_job(self._node.archive.read_entry, _parse_epoch(epoch, state))
-                if digest in map(bytes.hex, await self._history.list_missing_parts(entry)):
+                entry = await self._run_job(lambda: self._node.archive.read_entry(_parse_epoch(epoch, state)))
+                if digest in map(bytes.hex, await self._run_job(lambda: self._node.archive.list_missing_parts(entry))):
+                    await self._admit_history_request(resources)
                     await self._history.restore_delta(entry)
                 return await self._run_job(lambda: self._read_blob(digest))
             case ["v1", "blobs", digest]:
@@ -93,11 +94,14 @@ class _Routes:
     async def _run_job(self, job: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job)
 
-    async def _load_weights(self, epoch: int, resources: contextlib.AsyncExitStack) -> Response:
-        if self._weight_requests.locked():
-            message = f"{MAX_WEIGHT_REQUEST_COUNT} requests for weights are in progress; retry later"
+    async def _admit_history_request(self, resources: contextlib.AsyncExitStack) -> None:
+        if self._history_requests.locked():
+            message = f"{MAX_HISTORY_REQUEST_COUNT} requests for weights or missing parts are in progress; retry later"
             raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, message)
-        await resources.enter_async_context(self._weight_requests)
+        await resources.enter_async_context(self._history_requests)
+
+    async def _load_weights(self, epoch: int, resources: contextlib.AsyncExitStack) -> Response:
+        await self._admit_history_request(resources)
         await resources.enter_async_context(self._weight_transfers)
         checkpoint = (await self._history.load_tip(epoch)).checkpoint
         # The encoding of a packed checkpoint is larger than the checkpoint, so only one tensor of it is held at a time.
