@@ -42,7 +42,7 @@ Preference created an attack: a registered node that kept requesting slices bloc
 current heartbeats now use another budget. Under `drain_servers` on a tenth of 32 nodes, the joiner then needed 828 s,
 against 162 s without the attack.
 
-## The limit that remains
+## The limit of that design
 
 A newcomer needs 13 kB per epoch of the chain, up to the 5 MB of a snapshot. At 30% churn an hour, with 60% of the returns
 on empty disks, a long chain needs 4.3 kB per node in a 17 s epoch, and 9 kB in a 35 s epoch. The first is at the supply
@@ -58,6 +58,76 @@ Registered nodes after about three hours of 30% churn, with 5 MB checkpoints:
 The median catch-up takes 4 to 6 minutes and the longest took an hour. Above the supply the registry shrinks: at 90%
 churn an hour, earlier versions fell from 32 nodes to 13 and 14, and one of them lost its quorum. A smaller `payload_bytes` leaves more of the cap for serving; we did
 not measure that. Smaller snapshots would remove the cause.
+
+## Subscriptions instead of requests
+
+With 128 real nodes at 30% churn an hour, that design lost 57 registrations in 370 epochs. A request named its blob
+before the server knew whether it had budget, so blobs waited at servers that could not send them, and refusals cost
+traffic. Now a server offers capacity and the requester then picks the blobs. Offers, requests, subscriptions and tickets
+add 7% to the replies.
+
+| Change | Before | After |
+|---|---|---|
+| Snapshot in 4 kB chunks, real learner: DEFLATE | 5.39 MB | 2.13 MB |
+| bz2 instead | | 1.75 MB |
+| Byte planes and DEFLATE | | 1.56 MB |
+| Grid values as integers, then byte planes (chosen) | | 1.39 MB |
+| A snapshot every 4 epochs, not 32 (computed) | 16 deltas after it | 2 |
+| Duplicate requests after three measured reply times, not a fixed time | 316 kB duplicated | 48 kB |
+| Outbound-only nodes serve (48 uneven nodes, median resync in three spans of 100 epochs) | 537, 868, 993 s | 350, 594, 823 s |
+| Servers fill 78% of the cap, not 70% | 520, 901, 1,313 s | 350, 594, 823 s |
+| 86% instead | | 301, 460, 647 s, but two nodes exceeded the cap. We use 80% |
+| Order by the requester's start epoch, not by arrival (12 joiners on 4 nodes; together with the reply times) | over 1,500 s | 400 s |
+
+We did not build differences against an old disk: every weight changes in every epoch, and deltas already are that
+difference.
+
+Faults found on the way:
+
+- Fast servers exceeded the cap by up to 2%. They filled their window early, and then votes and parts in flight arrived.
+  Serving now reserves 12% for control messages, and the exchange and the servers count each other's bytes in flight. In
+  three overloaded runs the second change cut the windows above 75 kB from 7 to 2, and the largest from 81.0 to 75.9 kB.
+- Guaranteed batches ran back to back and starved the exchange, so joiners of a four-node mesh fell behind again. They
+  now pre-empt at most 30% of the uplink. Of 30 seeds with 12 joiners and 3 kB deltas, 2 still need over 1,000 s.
+- A tenth of the nodes running `drain_servers` made ten epochs in a row take 50 to 68 s. A smaller urgent budget made it
+  worse: the attackers took all of it, and 15 honest nodes fell behind. An allowance per requester gave 20 to 21 s.
+- A slow epoch renewed the serving budget, which kept epochs slow and let them use two caps. Ending that cost supply: with
+  the other cap fixes, 48 uneven nodes hold 41 to 42 registrations where they held 45 to 48.
+- Lowering a server's budget after each slow epoch (additive increase, multiplicative decrease) shortened 40 epochs from
+  48 to 34 s with ten empty disks among 31 nodes, but fewer nodes had returned by epoch 160: 6 against 9. Not adopted.
+
+The remaining cause is the plan. On uneven links the fast nodes already send up to their cap, so each served byte moves
+to a slow link; longer epochs then bring more departures per epoch. A smaller payload removes that feedback.
+
+## Three nodes that did not recover
+
+- Recovery seed 244 (at `9368794`): a task spanned a 57 s pause, which raised the latency estimate to 143 s. A node that
+  is behind takes no new samples, so its timeouts stayed eight times too long, while a `drain_servers` node took 96% of the
+  replies. Catch-up timeouts are now bounded by the plan. In seed 225 the same estimate let a node train on a stale base.
+- Seed 251: a node with a sixth of the typical uplink queued polls faster than it sent them, and forgot each nonce before
+  the reply.
+- A founder of four missed one delta, then sent 53 kB in that epoch while a joiner synced, filled its window and was
+  evicted. A node that is behind now makes no offers. We did not reproduce the eviction in 30 simulated seeds, but in 17
+  the joiner was not registered after 600 s. Now, with direct exchange too, all 30 take under 190 s.
+
+## Old deltas
+
+Back-filling everything costs each newcomer the whole history. `experiments/history_redundancy.py` models one delta on
+96 nodes, 13 of them hostile, for 20,000 node lifetimes:
+
+| Scheme | Deltas transferred per lifetime | Times unreadable |
+|---|---|---|
+| Every node (computed) | 96 | |
+| 4, 6 and 8 replicas | 5.4, 7.7, 10.0 | 99, 3, 0 |
+| 4 of 16 shards, repaired at 12 | 7.0 | 0 |
+| 8 of 28 shards, repaired at 20 | 6.0 | 0 |
+
+Erasure codes need 30 to 40% less repair, but under every scheme repair grows with the chain, and so outgrows a fixed cap.
+Only recomputation does not: P3 makes every delta a function of the ledger and the public data. With that as the
+guarantee, we chose replicas, because the chain's digests verify a replica but not a shard.
+
+The ledger still grows for every newcomer. Starting from a state snapshot would need a state root in the block, and
+entries cannot be recomputed, so they would need repair too. We estimated a gain of 3 to 5 times, and did not build it.
 
 ## Evidence that a base is current
 
