@@ -1,5 +1,8 @@
 # Choosing the compressor
 
+This entry describes the first learner. [learning-direct-exchange.md](learning-direct-exchange.md) replaced its
+quantizer and several of its conclusions.
+
 An epoch carries 24 kB for 1M parameters: 0.1 bit per parameter in each direction. The starting design trained densely
 and compressed the change by power iteration, with a model-sized residual. Designs were screened in floating point with
 `experiments/convergence_screen/screen.py`: 4 groups, 16k tokens per task, real code, one seed, validation loss in nats

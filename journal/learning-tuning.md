@@ -1,5 +1,8 @@
 # Tuning the learner
 
+This entry describes the first learner. [learning-direct-exchange.md](learning-direct-exchange.md) replaced its
+quantizer and several of its conclusions.
+
 Each row changes one thing from the defaults of its time, so compare only within a row. Runs used
 `experiments/convergence/measure.py` on the tuning data, with one seed, 24 kB and depth 2. The figures are losses on
 code, at epoch 24 unless stated. Differences below 0.015 are noise.

@@ -16,7 +16,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 from driver import run_epochs
-from forgery import AVERAGES, forge_sketches
+from forgery import compute_mean, forge_sketches
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import create_plan, create_sketch_layout, factor_group_count
@@ -48,7 +48,8 @@ DEFAULTS = {
     "loss_rate": 0.0,  # Probability that a slice of a sketch is lost.
     "empty_rate": 0.0,  # Probability that a whole delta is empty.
     "attack": "",  # See forgery.py.
-    "average": "centered_clipping",
+    "average": "robust",  # "mean" is the plain mean, without any clipping.
+    "stop_loss": 0.0,  # End the run at the first evaluation at or below this loss.
     "processes": 4,
 }
 TARGETS_PATH = Path(__file__).parents[2] / "benchmarks" / "targets.toml"
@@ -107,7 +108,8 @@ def main():
     layout, fan_ins = create_layout(config, model)
     dataset = open_dataset(data, model.vocabulary_size)
     learner = learner_module.SketchLearner(model, training, layout, dataset, select_backend("cpu"))
-    learner_module.compute_robust_average = AVERAGES[config.average]
+    if config.average == "mean":
+        learner_module.compute_robust_average, learner_module.clip_slice = compute_mean, lambda item, max_rms: item
     checkpoints = []
 
     def transform_sketches(epoch, sketches):
@@ -143,7 +145,9 @@ def main():
         if targets:
             print(*sys.argv[1:], f"{epoch=} {loss=:.3f}", target_epochs, file=sys.stderr)
         if is_reported:
-            losses.append(round(loss, 3))
+            losses.append(round(loss, 4))
+        if loss is not None and loss <= config.stop_loss:
+            break
     print(*sys.argv[1:], losses, target_epochs or "", f"{time.monotonic() - start_time:.0f}s")
 
 

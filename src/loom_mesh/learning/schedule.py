@@ -6,7 +6,7 @@ from typing import NamedTuple
 from loom_mesh.learning.interface import SketchLayout
 from loom_mesh.learning.training_config import TrainingConfig
 
-# Tuned values; see journal/learning-tuning.md.
+# Tuned values; see journal/learning-direct-exchange.md.
 BASE_LEARNING_RATE = 0.155
 MIN_RATE_STEP_COUNT = 32  # Shorter tasks use the inner rate of this step count.
 FINAL_STEP_RATE_SHARE = 0.75

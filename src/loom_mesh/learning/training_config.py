@@ -26,7 +26,7 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     outer_learning_rate: float = 1.0  # Multiplies the outer rate that is derived from the pipeline and the task size.
     # If positive, the inner rate falls further over the last third of this many epochs, and stays low. That lowers the
     # loss at that epoch by about 0.01 but slows later progress, so set it only for a run with a known end. See
-    # journal/learning-tuning.md.
+    # journal/learning-direct-exchange.md.
     cooldown_end_epoch: int = 0
     residual_decay: float = 0.5  # Share of the residual that is carried into the next epoch; 0 disables error feedback.
     initial_attention_patterns: bool = True  # See initialization.py; false gives purely random weights.
