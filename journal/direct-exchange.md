@@ -48,7 +48,13 @@ view changes.
 
 The limit is lower in small groups, which only a real 16-node run showed: with a withholder and a joiner, its epochs
 took up to 59 s, because the remaining sources had used their allowance. Simulated with two hostile nodes of 16 and six
-seeds, deltas of 36, 32 and 28 kB gave mean epochs of 23.2, 17.9 and 15.1 s. Groups below 16 nodes now get less payload.
+seeds, deltas of 36, 32 and 28 kB gave mean epochs of 23.2, 17.9 and 15.1 s.
+
+The first remedy shrank the payload only for groups below 16 nodes, and was wrong. In all six long real runs with 32
+nodes and a 34 kB delta, some epochs took 46 to 54 s instead of 16, seven in a row in one run. Slow machines, restarted
+members and joiners all download their group's sketch and serve nobody. Short simulations had hidden this, because such
+nodes accumulate during an era. The default is now three quarters of the largest payload (`payload_share`), and the
+benchmark uses 28 kB with eras of 12 epochs.
 
 ## Transfer tuning
 

@@ -19,8 +19,8 @@ from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 
-RUN_ID = "494c7ba140f3bd40986ab91c5a10149ae33f8f2e06e9b038f7fda4f0f3c9dbd4"
-FINAL_HASH = "b4566a54e99a1ba20bb812ff18ebbac85a9bedf2684adc5b888c5f8bdf6b0ed8"
+RUN_ID = ""
+FINAL_HASH = "838fd411f0757d96b55c642399ebe6c14efb41a2a46b080aa10226fe230634bf"
 FINAL_EPOCH = 7
 SNAPSHOT_EPOCH = 4
 
@@ -53,4 +53,4 @@ def test_node_opens_its_key_vote_log_snapshot_and_chain(directory):
 def test_verify_replays_the_run(directory, run_loom):
     result = run_loom(f"verify --device numpy --workers 1 --run-id {RUN_ID}", directory.path)
     assert result.exit_status == 0, result.stderr
-    assert f"epoch {FINAL_EPOCH}, hash {FINAL_HASH}" in result.stdout and "13 updates" in result.stdout
+    assert f"epoch {FINAL_EPOCH}, hash {FINAL_HASH}" in result.stdout and "14 updates" in result.stdout

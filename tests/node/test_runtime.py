@@ -26,7 +26,7 @@ from loom_mesh.storage.disk import DATABASE_NAME
 
 pytestmark = pytest.mark.skipif(sys.platform == "win32", reason="the tests send POSIX signals")
 
-NODE_COUNT = 4
+PROCESS_COUNT = 4
 TIMEOUT_SECONDS = 90
 
 
@@ -65,10 +65,10 @@ def nodes(request, tmp_path):
     host = getattr(request, "param", "127.0.0.1")
     try:
         with ExitStack() as stack:
-            addresses = [stack.enter_context(closing(UdpSocket((host, 0)))).local_address for _ in range(NODE_COUNT)]
+            addresses = [stack.enter_context(closing(UdpSocket((host, 0)))).local_address for _ in range(PROCESS_COUNT)]
     except OSError:
         pytest.skip(f"{host} is not configured")
-    nodes = [NodeProcess(tmp_path / f"nœud {index}") for index in range(NODE_COUNT)]
+    nodes = [NodeProcess(tmp_path / f"nœud {index}") for index in range(PROCESS_COUNT)]
     members = [
         create_member(NodeKey(create_key_file(node.directory.key_path, bytes([index]) * 32)), f"node{index}", address)
         for index, (node, address) in enumerate(zip(nodes, addresses, strict=True))

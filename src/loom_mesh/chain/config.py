@@ -18,8 +18,11 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     expected_node_count: Annotated[int, Meta(gt=0, le=20_000)] | None = None
     # Traffic cap per node and epoch, as a share of the model size.
     traffic_fraction: Annotated[float, Meta(gt=0, le=1000)] = 0.02
-    # Size of a delta, plus that of a sketch if there are gossip rounds. By default the largest that fits the cap.
+    # Size of a delta, plus that of a sketch if there are gossip rounds. By default `payload_share` sets it.
     payload_bytes: PositiveInt | None = None
+    # Share of the largest payload that fits the cap. The rest lets nodes cover for slow, silent and joining ones.
+    # 1 needs fewer epochs, but suits only large groups on even links. See journal/direct-exchange.md.
+    payload_share: Annotated[float, Meta(gt=0, le=1)] = 0.75
     # By default the largest count that is safe, available and affordable.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
     # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.

@@ -22,9 +22,9 @@ ORIGINAL_FIELD_COUNTS = {
     "RunConfig": 6,
     "ModelConfig": 6,
     "DataConfig": 5,
-    "TrainingConfig": 8,
-    "MeshConfig": 13,
-    "Plan": 16,
+    "TrainingConfig": 9,
+    "MeshConfig": 15,
+    "Plan": 18,
 }
 
 

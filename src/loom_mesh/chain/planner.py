@@ -27,8 +27,6 @@ SLICE_ENTRY_BYTES = 120  # Upper bound on an encoded SliceEntry without its dige
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.0
-FULL_PAYLOAD_GROUP_SIZE = 16
-SMALL_GROUP_SHARE = 0.6
 MIN_SLICE_BYTES = 256
 MAX_PART_CAP_SHARE = 0.08  # Leaves room to transfer a part again.
 MAX_PARTS_PER_SLICE = 4
@@ -164,9 +162,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     affordable_bytes = int((cap_bytes - sum(budget.values())) / cost_per_byte)
     max_part_bytes = int(MAX_PART_CAP_SHARE * cap_bytes)
     max_part_count = group_count * (1 / sketch_share if fan_ins else MAX_PARTS_PER_SLICE)
-    # In a small group, few members take over from each silent one, and they would wait for their next allowance.
-    default_share = min(1, SMALL_GROUP_SHARE + (1 - SMALL_GROUP_SHARE) * group_size / FULL_PAYLOAD_GROUP_SIZE)
-    default_bytes = int(min(default_share * affordable_bytes, max_part_count * max_part_bytes))
+    default_bytes = int(min(mesh.payload_share * affordable_bytes, max_part_count * max_part_bytes))
     payload_bytes = max(mesh.payload_bytes or default_bytes, int(MIN_SLICE_BYTES * group_count / (1 - sketch_share)))
     budget["sketches and deltas"] = int(payload_bytes * cost_per_byte)
     if payload_bytes > affordable_bytes:

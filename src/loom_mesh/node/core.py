@@ -350,8 +350,8 @@ class NodeCore:
         )
         self._sync.handle_finalization(is_live)
         transport.start_window()
+        self._close_consensus()  # No task starts until the trainer has the new tip.
         self._poller.handle_finalization()
-        self._close_consensus()
         for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - RETAINED_SESSION_COUNT]:
             self._sessions.pop(old_epoch).close()
         if epoch in self._sessions:

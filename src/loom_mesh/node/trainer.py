@@ -15,6 +15,7 @@ from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.learning.interface import Residual, TaskCancelledError, Update
+from loom_mesh.learning.schedule import FIRST_TASK_SHARE
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.storage.archive import Archive
 
@@ -144,7 +145,8 @@ class Trainer:
 
     def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
         context, seconds = self._context, self._task_seconds
-        context.timing.record_training(seconds, context.state.incomplete_streak > 1)
+        task_share = FIRST_TASK_SHARE if step.epoch < context.config.pipeline_depth else 1
+        context.timing.record_training(seconds / task_share, context.state.incomplete_streak > 1)
         if is_replay:
             context.record_event("residual_replayed", epoch=step.epoch)
             return

@@ -45,6 +45,7 @@ class Poller:
         self._timers = Timers(context.clock)
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
+        self._claimants: deque[bytes] = deque(maxlen=CLAIM_COUNT)  # The latest distinct peers that replied.
         self._confirmations: dict[bytes, Observation] = {}
         self._is_first_start = self._has_vote_log = False
         self.finalization_time = self._poll_time = context.clock.time()
@@ -65,8 +66,9 @@ class Poller:
             self._poll_peers(CONFIRMATION_COUNT + 1)
 
     def has_majority_claim(self) -> bool:
-        """Return whether enough replies have arrived that no single one decides the ledger's `reported_epoch`."""
-        return len(self._claims) == CLAIM_COUNT
+        """Return whether enough peers have replied that no single one decides the ledger's `reported_epoch`."""
+        peer_count = min(CLAIM_COUNT, len(self._ledger.state.assignments[-1].relays) // 2)
+        return len(self._claims) == CLAIM_COUNT and len(self._claimants) >= peer_count
 
     def schedule_poll(self, peer: Peer) -> None:
         """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
@@ -79,6 +81,8 @@ class Poller:
             return
         self._context.round_trips.record_round_trip(self._context.clock.time() - send_time)
         self._claims.append(reply.latest_epoch)
+        if peer.transport_key not in self._claimants:
+            self._claimants.append(peer.transport_key)
         ledger.record_claims(peer, reply.latest_epoch, statistics.median_low(self._claims), max(self._claims))
         self._confirmations.pop(peer.transport_key, None)
         if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations:
