@@ -19,8 +19,8 @@ from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 
-RUN_ID = ""
-FINAL_HASH = "838fd411f0757d96b55c642399ebe6c14efb41a2a46b080aa10226fe230634bf"
+RUN_ID = "8684fe12694474e02dd2688b7e427855e1b5bdc7be222af6ea010966d065d1d1"
+FINAL_HASH = "8292460959cf07a4ece646878b3ee038d8788ea8cc2011ed427dc94da51f3aaa"
 FINAL_EPOCH = 7
 SNAPSHOT_EPOCH = 4
 

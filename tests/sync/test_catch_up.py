@@ -157,6 +157,21 @@ def test_nodes_that_request_old_slices_without_end_cannot_block_a_joiner():
     assert simulation.run_until(lambda: joiner.index not in simulation.list_lagging_hosts(20))
 
 
+def test_repeated_replies_of_one_peer_are_no_majority():
+    simulation = Simulation(create_small_config())
+    simulation.run_to_epoch(3)
+    joiner = simulation.admit_host()
+    simulation.stop_process(joiner)
+    joiner.disk.restore_backup(MemoryStore())
+    simulation.start_process(joiner)
+    poller = joiner.process.core._poller
+    peer = joiner.settings.bootstrap_peers[0]
+    for nonce in range(3):
+        poller._send_times[peer.transport_key, nonce] = 0
+        poller.handle_reply(peer, PollReply(nonce, 1, 0))
+    assert not poller.has_majority_claim()
+
+
 def test_one_false_poll_reply_does_not_replace_the_lost_vote_log_of_a_joiner():
     simulation = Simulation(create_small_config(node_count=5))
     joiner = simulation.admit_host()
