@@ -1,5 +1,7 @@
 # Consensus among 4,000 nodes on 15 kbit/s
 
+[A later change](push-tree-and-dense-ranges.md) replaced the flood and the tree shapes measured here.
+
 **Problem.** A certificate is 650 B at 4,000 nodes, a third of a second per copy. Flooding it takes 7 to 9 s, and an
 epoch needs a proposal, two aggregations and two floods. In the first simulation the delta was complete before the
 previous block was final: consensus, not payload, set the pace.

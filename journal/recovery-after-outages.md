@@ -1,13 +1,14 @@
 # Recovery after outages, and traffic during them
 
-All figures are simulated, with 31 nodes and a usual epoch of 15 s unless stated.
+All figures are simulated, with 31 nodes and a usual epoch of 15 s unless stated. "Before" is `13404ac` and "after" is
+`1cfbef9`, both with direct exchange.
 
 | Fault | Before | After |
 |---|---|---|
-| One-way partition: slowest of the first two epochs after healing (10 / 20 seeds) | 66 s | 46 s; the first takes at most 21 s |
-| Restart of all nodes: first epoch (10 seeds) | 39 s | 17 s |
-| Exactly a quorum: mean and slowest of 11 epochs (6 / 10 seeds) | 78 s, 805 s | 34 s, 125 s |
-| The same with 100 nodes (5 seeds) | 110 s, 338 s | 39 s, 72 s |
+| One-way partition: slowest of the first two epochs after healing (10 / 20 seeds) | 66 s | 28 s; the first takes at most 18 s |
+| Restart of all nodes: first epoch (10 seeds) | 39 s | 15 s |
+| Exactly a quorum: mean and slowest of 11 epochs (6 / 10 seeds) | 78 s, 805 s | 31 s, 103 s |
+| The same with 100 nodes (5 seeds) | 110 s, 338 s | 46 s, 160 s |
 
 ## A bare quorum
 
@@ -22,7 +23,7 @@ views, one to four nodes lacked a slice. Changes are cumulative:
 | The limit of two unsolicited requests per part renews. A node could be refused a part for good. | 39 s | 118 s |
 | Timeouts of later views grow more slowly; refusals of incomplete blocks expire | 37 s | 89 s |
 
-Later changes moved these to 34 s and 125 s. What remains is structural. Every epoch waits for the
+Later changes moved these to 31 s and 103 s. What remains is structural. Every epoch waits for the
 slowest node, a third of the leaders are dead until heartbeats reach the chain 6 to 12 epochs later, and the first
 eviction takes 11 epochs or more.
 
@@ -37,12 +38,19 @@ The table gives the worst window as a share of the cap, over 30 perturbations of
 
 | Version | 833 | 1503 | 2449 |
 |---|---|---|---|
-| Duplicates are metered; vote retries and polls back off | 1.03 | 1.19 | 1.04 |
+| Duplicates are metered; vote retries and polls back off; fewer heartbeat retries | 1.03 | 1.19 | 1.04 |
 | Also: an overdue window reserves its projected control bytes | 1.03 | 1.19 | 1.15 |
 | Also: blob requests wait for room | 0.88 | 0.96 | 1.16 |
 | Also: late duplicates reserve a quarter of the window | 0.86 | 0.96 | 1.16 |
 | First row, and no transfer is repeated within two measured round trips (chosen) | 0.88 | 0.91 | 0.83 |
 
-The first row fixed the two seeds on the commit where they had failed (0.78 and 0.83), and I took that for the cause
+Metering and backoff fixed the two seeds on the commit where they had failed (0.78 and 0.83), and I took that for the cause
 until the perturbations showed otherwise. Reservations also did harm: they delayed slow nodes, whose longer windows then
 held more bytes.
+
+## Heartbeat retries
+
+Heartbeats were retried five times whenever a fifth of the registry was absent. In a mesh of four with one absent node,
+that took 1.0 MB of uplink beside 1.3 MB of catch-up data, and two joiners never reached the tip (seed 208). Cutting the
+retries to one was dropped, since joiners of an overloaded mesh stalled in 9 of 30 seeds instead of 3. They now run only
+while the chain lacks a recent attendance. At `1cfbef9`, all 2,000 seeds of the consensus campaign pass.
