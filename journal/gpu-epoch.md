@@ -1,12 +1,10 @@
 # An epoch at 1.3B
 
-## Method
+## First method: a mock device
 
 Without a GPU, the real learner and real nodes ran on PyTorch's `meta` device, with kernel launches skipped and downloads
 replaced by fixed random values. That exercises every host path at full size and counts device memory. The machine was a
 loaded 32-core virtual machine, and each figure is one run.
-
-## Findings
 
 | Problem | Change | Result |
 |---|---|---|
@@ -15,16 +13,33 @@ loaded 32-core virtual machine, and each figure is one run.
 | A task, an audit and the derivation of the bases each need about 17 GB of GPU memory | With recomputation they share a lock | One job's peak. An audit can delay that node's task and vote by one task |
 | Applying a delta took 23 s, 17 s of it in page faults, at 3 s per GB | None in the product | With `MALLOC_MMAP_MAX_=0` and a large `MALLOC_TRIM_THRESHOLD_`, one learner reused its pages and took 4 s from the third epoch on |
 
-A pool of host buffers would make the last gain permanent, at the cost of keeping an audit's peak allocated. It was not
-built, because the cost of a fault may be specific to this virtual machine.
+`ans_decoder.py` was later removed with the entropy coder.
 
-## Model-size series
+## Second method: real nodes on CPUs
 
-At 100M parameters the loss was 4.17 after 4 epochs, against 2.01 at 10M. The first guess, too high a learning rate, was
-wrong: after one epoch, scales of 1, 0.4 and 0.15 gave 2.55, 2.96 and 3.54. The cause was the transfer between
-consecutive bases, whose spectral norms had a median of 3.9 and a maximum of 29. With wider inverse roots and a bound on
-the transfer's gain, the loss is 2.04. Later epochs at 100M, and any epoch at width 2,048, are untested.
+The mock hid the cost of device work, and its 28 GB excluded audits. Real runs on four machines needed threads and less
+memory. docs/gpu.md has the results.
 
-DiLoCo got 12 settings at 1M on the tuning corpus. The best, at 1.486 after 12 epochs, had an inner rate of 0.004, an outer
-rate of 1 and outer momentum 0.3. At an inner rate of 0.002 that outer step gave 1.558, and the usual outer rate of 0.7 with
-momentum 0.9 gave 1.663.
+| Problem | Option | Result |
+|---|---|---|
+| Six checkpoints of 7.3 GB during an audit | Map checkpoints from files | Not built: it would write 5 GB to a volunteer's disk in each epoch |
+| | **int16 levels, with an escape for other values** | 2.6 GB less per checkpoint, the same bits. After one epoch of a 3-layer model, the levels had deviations of 21 to 255 and no escapes |
+| Decoding a snapshot needed one buffer of its whole size | **Decode and pack one tensor at a time** | The largest temporary is 0.27 GB instead of 7.3 GB, by calculation |
+| The CPU kernels use one thread | **Split products into blocks and attention into heads** | Each block quantizes its own operands again, which costs 9% to 56% of the rate per core with 8 blocks |
+| The head's dense basis had rank 10,700, from 4,096 tokens | **Cap the rank at 2,048** | The initial checkpoint had not finished after 6 minutes, at 20.5 GB; it then took 4 to 5 minutes and 14 GB |
+| | The later learner, which selects tokens and hidden units and caps ranks at 1,024 | 2.2 to 3 minutes and 11 GB |
+| Page faults cost 3 s per GB, against 0.07 s for memory that was freed just before | Make glibc keep all freed memory | Rejected: the peak rose from 20.5 to 23.9 GB. The virtual machine seems to return free pages to its host |
+| | Huge pages for the backend's large arrays | No gain: 1.9 to 2.8 s against 1.8 to 2.4 s per delta, with 3 layers |
+| Coding and applying used one thread | Four threads | Not measured alone |
+| Applying a delta took up to 187 s | One thread pool per calling thread | A wrong guess: the long cases were waiting for the bases. It stays, because audits then keep their low priority. Not measured alone |
+
+Applying a delta on a CPU still takes 10 to 25 s. It makes about a dozen passes over each float32 matrix, and 40% of its
+CPU time is in the kernel. A GPU would leave the host only unpacking, packing and hashing.
+
+## Stalls in the exchange
+
+With links capped in both directions, one node waited 100 to 280 s for its inputs in each epoch. The first guess was loss
+from three senders on one downlink. A stall then recurred with uplink caps alone and no dropped packet. A source that once
+failed to deliver is distrusted for 32 epochs, and its offers wait 12 hops for a better one. A hop is 1/64 of the epoch
+latency, so 12 hops are 120 s when computing dominates. That predicted the end of the next stall within 2 s. Only a group
+of one node has no other source, so the rule was left unchanged. Whether capped downlinks cause further stalls is open.

@@ -51,3 +51,12 @@ maxima into the kernels that produce the operands, and mask only the diagonal at
 
 An eager PyTorch backend for CI would be a fourth copy of the arithmetic and would test none of the kernels. CI runs the
 real kernels in Triton's interpreter. The whole self-test passed there too, but takes a minute, so CI runs a smaller model.
+
+The interpreter skips the compiler. `benchmarks/gpu_ptx.py` therefore emulates the compiled PTX, with bounds and alignment
+checks. With Triton 3.7.1, all 25 tests but the 6 large ones pass for sm_89 and sm_120, in 2 to 3 minutes each. It found no
+bug in the kernels; a mismatch on sm_120 was the emulator's own, which ignored the third operand of `max`. With FMA
+contraction turned on, the SwiGLU and AdamW tests fail, so CI runs these two in the emulator. It lacks Hopper's `wgmma`,
+and three epochs of the learner did not finish in 10 minutes.
+
+For sm_100 and sm_120, Triton emits paired `mul.rn.f32x2` and `add.rn.f32x2`. The assembler does not contract them: the
+forward attention kernel has 244 fused multiply-adds there, as on sm_89.
