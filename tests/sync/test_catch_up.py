@@ -206,3 +206,20 @@ def test_finished_run_stays_fetchable():
 @pytest.mark.parametrize("seed", range(3))
 def test_random_faults_with_lost_disks(seed):
     assert run_seed("recovery", seed).violations == []
+
+
+def test_confirmations_of_epoch_zero_do_not_confirm_epoch_one():
+    simulation = Simulation(create_small_config())
+    simulation.run_to_epoch(6)
+    host = simulation.hosts[0]
+    simulation.stop_process(host)
+    host.disk.restore_backup(MemoryStore())
+    simulation.start_process(host)
+    core = host.process.core
+    for node_id in range(1, 5):
+        if node_id == 4:
+            core.ledger.append_entry(simulation.monitor.chain[1].entry)
+        peer = core.context.get_peer(node_id)
+        core._poller._send_times[peer.transport_key, 0] = core.context.clock.time()
+        core._poller.handle_reply(peer, PollReply(0, 0, None))
+    assert not core.ledger.is_caught_up

@@ -110,7 +110,9 @@ class Poller:
         count = self._get_confirmation_count()
         peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {context.node_id})
         needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
-        recent = [item for item in self._confirmations.items() if item[1].epoch >= state.epoch - 1]
+        # Every node with an empty disk reports epoch 0, so such replies do not end a resync at epoch 1.
+        min_epoch = state.epoch if state.epoch == 1 and not ledger.is_caught_up else state.epoch - 1
+        recent = [item for item in self._confirmations.items() if item[1].epoch >= min_epoch]
         recent.sort(key=lambda item: self._recency.estimate_time(state.epoch, item[1]), reverse=True)
         self._confirmations = dict(recent[:needed])
         if len(recent) < needed or not ledger.has_trusted_epoch():
