@@ -31,3 +31,18 @@ the era, and is for checking the bytes that a group sent.
 
 A group can contribute to other groups' slices while its own slice, which carries its commitment, is missing from the
 block. Comparing commitments alone would pass a forged update there; recomputing the merges catches it.
+
+## Using more cores
+
+The useful cores are about the training time of an epoch divided by its sequential time. With 16k-token tasks that was
+7 to 9 for one group. The first three rows are from 32 idle AVX2 cores, with three runs each.
+
+| Change | Gain |
+|---|---|
+| Tasks that fill the link time (260k tokens) | 24 to 25 cores busy with one group. The chain has only two tasks per core, and they start one per delta applied |
+| Sketches in their own processes | Three groups, 16k tokens, alternating runs: 29.0 s (28.2 to 30.4) became 25.4 s (24.9 to 26.4) |
+| Idle OpenBLAS threads stop spinning sooner | `loom keygen` used 3.7 s of CPU in 0.35 s, and every worker starts such threads. With a short spin it uses 0.4 s (loaded machine) |
+| Sketches on threads of the main process | None, on a loaded machine: contention for the GIL raised the time to apply 64 deltas from 8.8 s to 16.3 s |
+
+Two options for short tasks were not built. Computing the dense bases in other processes would remove at most half of the
+sequential time, and would send the activations through pipes. Starting at stored snapshots helps only near the tip.

@@ -12,8 +12,8 @@ from loom_mesh.chain.planner import create_plan
 from loom_mesh.cli.files import convert_document, parse_file
 from loom_mesh.learning.model_config import ModelConfig
 
-# Training speeds in parameters times tokens per second. They are those of slow machines, because a node that is
-# slower than its group earns no credit.
+# Training speeds in parameters times tokens per second. They are those of a busy core with VNNI and of a slow GPU,
+# because a node that is slower than its group earns no credit.
 CPU_CORE_SPEED = 2e10
 GPU_SPEED = 4e12
 MAX_CPU_PARAMETER_COUNT = 50_000_000
