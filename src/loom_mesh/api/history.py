@@ -67,8 +67,10 @@ class History:
             await self.run_job(self._continue_restoration, entry)
 
     def _continue_restoration(self, entry: LedgerEntry) -> None:
-        archive, is_passed = self._node.archive, self._restored_epoch >= entry.block.epoch
-        if is_passed and archive.list_missing_parts(entry):  # The replay has failed, or a part was damaged since.
+        archive = self._node.archive
+        if not archive.list_missing_parts(entry):
+            return  # Another request has restored it, and a further step could pass the end of the chain.
+        if self._restored_epoch >= entry.block.epoch:  # The replay has failed, or a part was damaged since.
             self._restoration = restore_deltas(archive, self._learner)
         self._restored_epoch = next(self._restoration, entry.block.epoch)
 
