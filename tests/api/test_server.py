@@ -203,3 +203,17 @@ def test_loss_points_are_bounded_and_reused():
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="requires IPv6")
 def test_api_listens_on_ipv6(create_stored_chain, start_api):
     assert get_json(start_api(create_stored_chain(), "::1"), "/v1/status")["name"] == "ada"
+
+
+@pytest.mark.parametrize("request_count", [2, 3, 4])
+def test_concurrent_requests_restore_the_latest_delta(create_stored_chain, request_count):
+    chain = create_stored_chain().append_epochs(1)
+    delete_part(chain, 1)
+    entry = chain.archive.read_entry(1)
+
+    async def restore_concurrently():
+        with contextlib.closing(History(chain, chain.learner)) as history:
+            await asyncio.gather(*(history.restore_delta(entry) for _ in range(request_count)))
+
+    asyncio.run(restore_concurrently())
+    assert chain.archive.list_missing_parts(entry) == []
