@@ -36,6 +36,9 @@ memory. docs/gpu.md has the results.
 Applying a delta on a CPU still takes 10 to 25 s. It makes about a dozen passes over each float32 matrix, and 40% of its
 CPU time is in the kernel. A GPU would leave the host only unpacking, packing and hashing.
 
+At commit c78266a, the replay command of docs/gpu.md prints `change 422979324382d85e` and `checkpoint e853e3b70a36bf81`
+on a CPU. A GPU must print the same. With 4 threads, applying took 10.5 s and hashing 3.2 s.
+
 ## Stalls in the exchange
 
 With links capped in both directions, one node waited 100 to 280 s for its inputs in each epoch. The first guess was loss
