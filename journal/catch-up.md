@@ -97,7 +97,8 @@ Faults found on the way:
   48 to 34 s with ten empty disks among 31 nodes, but fewer nodes had returned by epoch 160: 6 against 9. Not adopted.
 
 The remaining cause is the plan. On uneven links the fast nodes already send up to their cap, so each served byte moves
-to a slow link; longer epochs then bring more departures per epoch. A smaller payload removes that feedback.
+to a slow link; longer epochs then bring more departures per epoch. A smaller payload removes that feedback. To
+measure it, we stopped the third real run at epoch 149, with 126 nodes registered, and restarted it with 16 kB.
 
 ## Three nodes that did not recover
 
