@@ -56,6 +56,10 @@ members and joiners all download their group's sketch and serve nobody. Short si
 nodes accumulate during an era. The default is now three quarters of the largest payload (`payload_share`), and the
 benchmark uses 28 kB with eras of 12 epochs.
 
+That alone made nodes of a fault-free mesh fall behind: 7 to 34 late finalizations in 60 simulated epochs of 31 nodes.
+The limit on prefetching no longer took effect, so sources declined the stragglers. It now scales with the payload, as
+does the part size.
+
 ## Transfer tuning
 
 Mean simulated epoch in seconds at 64 nodes, two or three seeds. Differences below 0.3 s are noise.

@@ -4,6 +4,7 @@ from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import Aggregate, Kind, Topic, hash_statement
 from loom_mesh.gossip.parts import build_result
 from loom_mesh.network.messages import ItemId, Part
+from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -57,3 +58,9 @@ def test_slice_consists_of_parts_of_one_attested_merge(contributor_masks, is_com
         item = ItemId(assignment.epoch, 1, 0, index)
         assert exchange._accept_part(Part(item, result.statement, aggregate, result.proofs[index], result.parts[index]))
     assert bool(exchange.list_delta_slices()[0]) == is_complete
+
+
+def test_no_node_of_a_fault_free_mesh_falls_behind_at_the_default_payload():
+    simulation = run_simulation(SimulationConfig(seed=1, node_count=31, epoch_count=40))
+    events = simulation.monitor.records.events
+    assert [event for event in events if event.name == "finalized" and not event.fields["is_live"]] == []

@@ -160,7 +160,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     # A node that did not train also fetches its own group's slices.
     cost_per_byte = framing * max(PAYLOAD_HEADROOM * exchanged_share, 2 * exchanged_share + 1 / group_count)
     affordable_bytes = int((cap_bytes - sum(budget.values())) / cost_per_byte)
-    max_part_bytes = int(MAX_PART_CAP_SHARE * cap_bytes)
+    max_part_bytes = int(MAX_PART_CAP_SHARE * mesh.payload_share * cap_bytes)
     max_part_count = group_count * (1 / sketch_share if fan_ins else MAX_PARTS_PER_SLICE)
     default_bytes = int(min(mesh.payload_share * affordable_bytes, max_part_count * max_part_bytes))
     payload_bytes = max(mesh.payload_bytes or default_bytes, int(MIN_SLICE_BYTES * group_count / (1 - sketch_share)))

@@ -18,7 +18,10 @@ from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Reques
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
 DOWNLOAD_CAP_SHARE = 0.83
 BULK_CAP_SHARE = 0.78
-PREFETCH_CAP_SHARE = 0.7  # For an epoch whose predecessor is not final yet.
+# For an epoch whose predecessor is not final yet. If this did not shrink with the payload, sources would be busy with
+# that epoch and decline the nodes that still need the predecessor.
+PREFETCH_CONTROL_SHARE = 0.1
+PREFETCH_PAYLOAD_SHARE = 0.6
 FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.25  # An offer leaves this long before the uplink runs idle.
 BACKUP_OFFER_HOPS = 0.2  # Between backup offers. Most are ignored, but a burst would draw several requests at once.
@@ -199,7 +202,7 @@ class Distributor:
             used += (
                 transport.sent_bytes + transport.received_bytes - self._epoch_start_bytes - transport.get_window_bytes()
             )
-            share = PREFETCH_CAP_SHARE
+            share = PREFETCH_CONTROL_SHARE + PREFETCH_PAYLOAD_SHARE * context.config.payload_share
         return used + FRAMING * (size + reserved) <= share * context.plan.traffic_cap_bytes
 
     def _count_backlog_hops(self) -> float:
