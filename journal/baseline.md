@@ -20,4 +20,5 @@ It had only the NumPy backend, so it was compute-bound. Nodes more than two epoc
 registry shrank to about 50.
 
 Commit `bd77a0c` reaches that target in 463 s in the same scenario with half the cores and the same task size (one run,
-seed 1): at least 6.6 times as fast. These runs did not alternate, and the baseline was not run on synthetic data.
+seed 1): at least 6.6 times as fast. Commit `71eb91c` takes 304 s, at least 10 times as fast.
+These runs did not alternate, and the baseline was not run on synthetic data.

@@ -29,8 +29,13 @@ def test_outage_without_a_quorum_costs_only_time(action, node_count):
     simulation = Simulation(create_small_config(node_count=10, faults=(fault,)))
     simulation.advance_time(22)
     epoch = simulation.monitor.latest_state.epoch
+    allowed_epochs = {epoch}
+    if action == "drop_outbound":  # One side still receives a quorum's commit votes for a block that is already locked.
+        events = simulation.monitor.records.events
+        allowed_epochs.add(max(event.fields["epoch"] for event in events if event.name == "locked"))
     simulation.advance_time(57)
-    assert simulation.monitor.latest_state.epoch == epoch > 0
+    epoch = simulation.monitor.latest_state.epoch
+    assert epoch > 0 and epoch in allowed_epochs
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch + 3))
     assert simulation.monitor.records.violations == []
 
