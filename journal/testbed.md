@@ -61,7 +61,7 @@ All on real processes, with seed 1. The commit is the head of the working tree t
 | `597a0ae` | `churn` at 90% an hour | P5 reported as broken (2.97%) under the earlier rule for interrupted resyncs. A newcomer on a slow uplink received 2.06 MB for a 0.7 MB chain; late replies were discarded | Late replies are accepted; not rerun at this rate |
 | `843a040` | `churn`, 370 epochs | P5 broken twice (2.07%) in one epoch with a late commit certificate | Transfers stop earlier; 1.82% over 180 epochs |
 | `843a040` | `churn`, 370 epochs | 22 of 110 newcomers finished syncing; the registry fell to 71, with 59 genesis identities | Open |
-| `843a040` | `machine-faults`, with a destroyed and replaced machine | P4 broken: six of ten empty nodes trained on checkpoint 0 at epoch 71 | Changed in `e286638`; not rerun on separate machines |
+| `843a040` | `machine-faults`, with a destroyed and replaced machine | P4 broken: six of ten empty nodes trained on checkpoint 0 at epoch 71 | Changed in `e286638`; see `promise-check.md` |
 
 The churn limit looks like one of capacity: 0.25 newcomers an epoch each need 13 kB per epoch of history, which at 150
 epochs is about 5 kB an epoch from every reachable node. The loss did not suffer: over epochs 335 to 339 it was 0.8127,
