@@ -134,8 +134,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
     stage_count = len(fan_ins) + 1
     part_count = sum(fan_in - 1 for fan_in in fan_ins) + group_count - 1
-    if group_count > 1:
-        part_count = max(part_count, MAX_PARTS_PER_SLICE * (not fan_ins))
+    if group_count > 1 and not fan_ins:
+        part_count = max(part_count, MAX_PARTS_PER_SLICE)
     certificate_bytes = SIGNED_MESSAGE_BYTES + min(node_count // 8, 25 + node_count // 15)  # Bitmaps are compressed.
     attestation_bytes = stage_count * _estimate_flood_bytes(SIGNED_MESSAGE_BYTES + group_size // 8)
     typical = {

@@ -15,7 +15,8 @@ import numpy as np
 
 from loom_mesh.exact.cpu.backend import CpuBackend
 from loom_mesh.exact.formulas import OPERAND_BITS
-from loom_mesh.exact.interface import Backward, FloatArray, LinearBackward
+from loom_mesh.exact.interface import Backward, FloatArray
+from loom_mesh.exact.numpy_backend import NumpyBackend
 
 MIN_THREADED_MULTIPLY_COUNT = 2**25
 _BLOCK_MULTIPLE = 32
@@ -68,20 +69,7 @@ class ThreadedBackend(CpuBackend):
         blocks = _split_product(*shape, self._thread_count)
         return self._assemble_blocks(shape, blocks, lambda block: multiply_blocks(left[block[0]], right[:, block[1]]))
 
-    def apply_linear(
-        self,
-        inputs: FloatArray,
-        weight: FloatArray,
-        residual: FloatArray | None = None,
-        gradient_bits: int = OPERAND_BITS,
-    ) -> tuple[FloatArray, LinearBackward]:
-        outputs = self.multiply_matrices(inputs, weight.T)
-        if residual is not None:
-            outputs += residual
-        return outputs, lambda gradient: (
-            self.multiply_matrices(gradient, weight, gradient_bits),
-            self.multiply_matrices(gradient.T, inputs, gradient_bits),
-        )
+    apply_linear = NumpyBackend.apply_linear  # Unlike the single-threaded kernel, it calls `multiply_matrices`.
 
     def _decline_fusion(self, *arguments: Any, **options: Any) -> None:
         """The fused kernels run on one thread, so callers must use the separate operations."""

@@ -62,6 +62,12 @@ class NodeContext:
         account = self.state.accounts[node_id]
         return Peer(account.identity.transport_key, account.address)
 
+    def get_backlog_seconds(self, lowest_priority: Priority) -> float:
+        return self.transport.get_queued_bytes(lowest_priority) / self.transport.uplink_bytes_per_second
+
+    def count_traffic_bytes(self) -> int:
+        return self.transport.sent_bytes + self.transport.received_bytes
+
     def is_reachable(self, node_id: int | None) -> bool:
         return node_id is not None and self.state.accounts[node_id].address is not None
 

@@ -138,7 +138,7 @@ class Distributor:
         last_stage = len(self._context.plan.fan_ins)
         self._refusal_counts.clear()
         self._epoch_start_time = self._context.clock.time()
-        self._epoch_start_bytes = self._context.transport.sent_bytes + self._context.transport.received_bytes
+        self._epoch_start_bytes = self._context.count_traffic_bytes()
         for item in [item for item in self._uploads if (item.epoch, item.stage) < (epoch, last_stage)]:
             for receiver in self._uploads.pop(item).served:
                 self._context.transport.cancel_messages((item, receiver))
@@ -199,16 +199,12 @@ class Distributor:
         share = DOWNLOAD_CAP_SHARE if item in self._downloads else BULK_CAP_SHARE
         if item.epoch > next_epoch:
             # The window renews during a long epoch, but only what that epoch needs may use the new allowance.
-            used += (
-                transport.sent_bytes + transport.received_bytes - self._epoch_start_bytes - transport.get_window_bytes()
-            )
+            used += context.count_traffic_bytes() - self._epoch_start_bytes - transport.get_window_bytes()
             share = PREFETCH_CONTROL_SHARE + PREFETCH_PAYLOAD_SHARE * context.config.payload_share
         return used + FRAMING * (size + reserved) <= share * context.plan.traffic_cap_bytes
 
     def _count_backlog_hops(self) -> float:
-        transport = self._context.transport
-        seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
-        return seconds / self._context.timing.hop_seconds
+        return self._context.get_backlog_seconds(Priority.BULK) / self._context.timing.hop_seconds
 
     def _send_offers(self) -> None:
         context, hop_seconds = self._context, self._context.timing.hop_seconds

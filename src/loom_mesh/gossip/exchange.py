@@ -28,9 +28,9 @@ from loom_mesh.network.messages import Contribution, ItemId, Part, SignedBody
 # and the previous epoch is final.
 PURSUIT_DELAY = 0.35
 # From the start of those requests:
-INTERRUPTED_DEADLINE = 0.25
 INPUT_DEADLINE = 0.35
 DELTA_DEADLINE = 0.55
+INTERRUPTED_DEADLINE = 0.25  # From the start of an exchange that a restart has interrupted.
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
 LEADER_SOURCE_COUNT = 5
 # Share of `min_epoch_seconds`. If paced epochs ended in pairs, a node that is late for one would be two behind.

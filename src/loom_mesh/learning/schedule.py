@@ -23,16 +23,18 @@ OVERLAP_SHARE = 0.7
 OVERLAP_DECAY_EPOCHS = 5.0
 
 
+def get_task_share(epoch: int, pipeline_depth: int) -> float:
+    """The links are idle during the first task of a pipeline, so that task is short."""
+    return FIRST_TASK_SHARE if epoch < pipeline_depth else 1
+
+
 class Schedule(NamedTuple):
     training: TrainingConfig
     task_token_count: int
     layout: SketchLayout
 
     def get_step_count(self, epoch: int) -> int:
-        """The links are idle during the first task of a pipeline, so that task is short."""
-        return math.ceil(
-            self.training.local_step_count * (FIRST_TASK_SHARE if epoch < self.layout.pipeline_depth else 1)
-        )
+        return math.ceil(self.training.local_step_count * get_task_share(epoch, self.layout.pipeline_depth))
 
     def get_learning_rate(self, epoch: int, step_index: int) -> float:
         """Return the RMS change of the coefficients in one local step."""

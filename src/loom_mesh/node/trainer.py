@@ -15,7 +15,7 @@ from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.learning.interface import Residual, TaskCancelledError, Update
-from loom_mesh.learning.schedule import FIRST_TASK_SHARE
+from loom_mesh.learning.schedule import get_task_share
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.storage.archive import Archive
 
@@ -52,7 +52,7 @@ class Trainer:
         self._is_base_current, self._on_update = is_base_current, on_update
         self._tips: dict[int, Tip] = {}
         self._history: tuple[int, Iterator[Tip]] | None = None  # Yields old tips from the given epoch on.
-        self._finished = _Step(0, 0, 0)
+        self._finished_epoch = 0
         self._residual: Residual | None = None
         self._current: _Computation | None = None
         self._proposed_tip: Tip | None = None
@@ -140,12 +140,12 @@ class Trainer:
         if current.cancellation.is_set():
             self._current = None
         elif current.proposed_hash is None:
-            self._current, self._finished, self._residual = None, current.step, current.update.residual
+            self._current, self._finished_epoch, self._residual = None, current.step.epoch, current.update.residual
             self._report_update(current.step, current.update, current.is_replay)
 
     def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
         context, seconds = self._context, self._task_seconds
-        task_share = FIRST_TASK_SHARE if step.epoch < context.config.pipeline_depth else 1
+        task_share = get_task_share(step.epoch, context.config.pipeline_depth)
         context.timing.record_training(seconds / task_share, context.state.incomplete_streak > 1)
         if is_replay:
             context.record_event("residual_replayed", epoch=step.epoch)
@@ -164,9 +164,9 @@ class Trainer:
         last_era = assignments[-1].era
         for assignment in assignments:
             era, group = assignment.era, assignment.era.find_group(context.node_id)
-            if group is None or not self._finished.epoch < assignment.epoch <= (config.final_epoch or assignment.epoch):
+            if group is None or not self._finished_epoch < assignment.epoch <= (config.final_epoch or assignment.epoch):
                 continue
-            epoch = max(era.start_epoch, self._finished.epoch + 1)
+            epoch = max(era.start_epoch, self._finished_epoch + 1)
             is_last_era = era.start_epoch == last_era.start_epoch
             end_epoch = era.start_epoch + config.era_epochs if is_last_era else last_era.start_epoch
             backlog_seconds = (assignment.epoch - epoch) * self._task_seconds

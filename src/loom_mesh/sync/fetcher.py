@@ -88,7 +88,7 @@ class Fetcher:
         if is_bulk or not self._sources.is_participating():
             self.subscriber.add_fetch(fetch)
             return
-        backlog_seconds = transport.get_queued_bytes(Priority.CONTROL) / transport.uplink_bytes_per_second
+        backlog_seconds = context.get_backlog_seconds(Priority.CONTROL)
         if backlog_seconds > get_urgent_timeout(context) / 2:  # The request would time out in this node's own queue.
             self._timers.schedule(key, backlog_seconds, functools.partial(self._send_request, key))
             return

@@ -164,8 +164,7 @@ class Poller:
         self._host.apply_stored_entries()
 
     def _poll_peers(self, count: int) -> None:
-        transport = self._context.transport
-        backlog_seconds = transport.get_queued_bytes(Priority.CONTROL) / transport.uplink_bytes_per_second
+        backlog_seconds = self._context.get_backlog_seconds(Priority.CONTROL)
         if backlog_seconds > OVERDUE_POLL_INTERVAL * self._context.timing.latency_seconds:
             return  # On a slow uplink, polls would otherwise queue until each expires before it is sent.
         peers = self._ledger.select_peers(count)

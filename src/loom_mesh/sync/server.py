@@ -74,14 +74,14 @@ class SyncServer:
 
     def _has_capacity(self, peer: Peer) -> bool:
         """A node that has used up its allowance gets spare traffic in batches instead."""
-        transport, plan = self._context.transport, self._context.plan
+        plan = self._context.plan
         if self._budget.is_idle():
             limit = IDLE_SHARE * plan.traffic_cap_bytes
         elif self._queue.has_used_allowance(peer.transport_key):
             return False
         else:
             limit = max(DATA_SHARE * plan.traffic_cap_bytes, self._served_bytes + self._budget.get_spare_bytes())
-        backlog_seconds = transport.get_queued_bytes(Priority.BULK) / transport.uplink_bytes_per_second
+        backlog_seconds = self._context.get_backlog_seconds(Priority.BULK)
         return backlog_seconds <= get_urgent_timeout(self._context) / 2 and self._served_bytes < limit
 
     def _send_short_reply(self, peer: Peer, message: Message) -> None:

@@ -60,7 +60,7 @@ class SyncService:
 
     def handle_finalization(self, is_live: bool) -> None:
         """Call before the transport starts its next window."""
-        self._finalization_bytes = self._count_total_bytes()
+        self._finalization_bytes = self._context.count_traffic_bytes()
         self._budget.start_window(is_live)
         if is_live:
             self.ledger.fetcher.subscriber.count_live_epoch()
@@ -71,13 +71,10 @@ class SyncService:
         context = self._context
         epoch_count = self.ledger.state.epoch - context.state.epoch - MAX_URGENT_LAG_EPOCHS
         if (
-            self._count_total_bytes() - self._finalization_bytes
+            context.count_traffic_bytes() - self._finalization_bytes
             < epoch_count * BULK_CAP_SHARE * context.plan.traffic_cap_bytes
         ):
             context.transport.start_window()
-
-    def _count_total_bytes(self) -> int:
-        return self._context.transport.sent_bytes + self._context.transport.received_bytes
 
     def handle_message(self, peer: Peer, message: SyncMessage) -> None:
         match message:

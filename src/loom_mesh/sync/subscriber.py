@@ -203,8 +203,7 @@ class Subscriber:
         return server.backoff_end_time <= now and open_count < MAX_OPEN_BATCHES_PER_SERVER
 
     def _is_uplink_busy(self, tick_count: int) -> bool:
-        transport = self._context.transport
-        backlog_seconds = transport.get_queued_bytes(Priority.CONTROL) / transport.uplink_bytes_per_second
+        backlog_seconds = self._context.get_backlog_seconds(Priority.CONTROL)
         return backlog_seconds > tick_count * TICK_INTERVAL * get_round_seconds(self._context)
 
     def _get_reply_seconds(self) -> float:
