@@ -107,6 +107,7 @@ class Consensus:
 
     def close(self) -> None:
         self._timers.close()
+        self._context.transport.set_renewal(True)
         for aggregation in self._aggregations.values():
             aggregation.close()
 
@@ -241,7 +242,7 @@ class Consensus:
 
     def _restart_view_timer(self) -> None:
         view = self.log.view
-        if not (self._is_ready or view or self.log.lock):
+        if self._timers.is_closed or not (self._is_ready or view or self.log.lock):
             return  # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         # A later view leaves time for the retries that a bare quorum needs.
         is_voting = self.has_proposal() or self.log.lock_view == view
@@ -249,6 +250,7 @@ class Consensus:
         timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
         timeout = max(timeout, (COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT) * bitmap_seconds)
+        self._context.transport.set_renewal(False)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
 
@@ -302,4 +304,6 @@ class Consensus:
     def _vote_timeout(self, view: int) -> None:
         """A timeout only asks for the next view. It cannot conflict with another vote, so it needs no log entry."""
         if self._is_current(view):
+            # A reachable quorum answers with a certificate. Without one, finalization is paused.
+            self._context.transport.set_renewal(True)
             self._get_aggregation(Kind.TIMEOUT, view).cast_vote(b"")

@@ -98,6 +98,13 @@ class Endpoint:
         self._meter.start_window()
         self._pacer.send_due_datagrams()
 
+    def set_renewal(self, is_enabled: bool) -> None:
+        self._meter.set_renewal(is_enabled)
+        self._pacer.send_due_datagrams()
+
+    def get_window_index(self) -> int:
+        return self._meter.get_window().index
+
     def get_window_bytes(self) -> int:
         window = self._meter.get_window()
         return max(window.used_bytes, window.bulk_bytes + window.reserved_bytes)

@@ -58,6 +58,11 @@ class Transport(Protocol):
     def start_window(self) -> None:
         """Start a new accounting window. Sending stops while `get_window_bytes()` is at the window limit."""
 
+    def set_renewal(self, is_enabled: bool) -> None:
+        """While enabled, as it is at first, a new window starts every `TransportLimits.window_seconds`."""
+
+    def get_window_index(self) -> int: ...
+
     def get_window_bytes(self) -> int:
         """Return the IP bytes sent and received in this window, less what peers sent beyond their quota."""
 

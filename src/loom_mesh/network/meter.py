@@ -1,5 +1,6 @@
 """Traffic accounting: the window that caps a node's bytes, and the quotas that keep peers from exhausting it."""
 
+import math
 from enum import Enum, auto
 
 from loom_mesh.network.interface import Clock, Priority
@@ -29,12 +30,12 @@ class Allowance:
 
 
 class Window:
-    def __init__(self, index: int, start_time: float, limits: TransportLimits) -> None:
+    def __init__(self, index: int, end_time: float, limits: TransportLimits) -> None:
         def create_allowance(share: float) -> Allowance:
             return Allowance(max(share * limits.window_limit_bytes, limits.datagram_bytes))
 
         self.index = index
-        self.end_time = start_time + limits.window_seconds
+        self.end_time = end_time
         self.used_bytes = 0
         self.bulk_bytes = 0  # Those of `used_bytes` that were requested, or sent below CONTROL.
         self.reserved_bytes = 0
@@ -48,14 +49,21 @@ class Meter:
     def __init__(self, clock: Clock, limits: TransportLimits) -> None:
         self._clock = clock
         self._limits = limits
-        self._window = Window(0, clock.time(), limits)
+        self._window_seconds = limits.window_seconds
+        self._window = Window(0, clock.time() + self._window_seconds, limits)
         shares = {Priority.CONTROL: 1.0, Priority.BACKGROUND: limits.background_stop_share}
         self._send_limits = [
             shares.get(priority, 1 - limits.control_reserve_share) * limits.window_limit_bytes for priority in Priority
         ]
 
     def start_window(self) -> None:
-        self._window = Window(self._window.index + 1, self._clock.time(), self._limits)
+        self._window = Window(self._window.index + 1, self._clock.time() + self._window_seconds, self._limits)
+
+    def set_renewal(self, is_enabled: bool) -> None:
+        window_seconds = self._limits.window_seconds if is_enabled else math.inf
+        if window_seconds != self._window_seconds:
+            self.get_window().end_time = self._clock.time() + window_seconds
+            self._window_seconds = window_seconds
 
     def get_window(self) -> Window:
         if self._clock.time() >= self._window.end_time:

@@ -130,7 +130,7 @@ class Pacer:
             self._set_timer(due_time, now)
             return False
         if not self._meter.try_charge_sent(message.priority, byte_count):
-            self._set_timer(self._meter.get_window().end_time, now)
+            self._set_timer(min(self._meter.get_window().end_time, now + limits.window_seconds), now)
             return False
         duration = (byte_count + limits.link_overhead_bytes) / limits.uplink_bytes_per_second
         self._idle_time = max(self._idle_time, now - TIMER_SLACK_SECONDS) + duration
