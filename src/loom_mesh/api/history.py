@@ -48,7 +48,7 @@ class History:
         self._node, self._learner = node, learner
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
         self._cached_tip: Tip | None = None  # With it, reading the epochs in order costs one delta each.
-        self._restoration, self._restored_epoch = restore_deltas(node.archive, learner), 0
+        self._restoration, self._restored_epoch = restore_deltas(node.archive, learner, lambda: False), 0
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
@@ -71,7 +71,7 @@ class History:
         if not archive.list_missing_parts(entry):
             return  # Another request has restored it, and a further step could pass the end of the chain.
         if self._restored_epoch >= entry.block.epoch:  # The replay has failed, or a part was damaged since.
-            self._restoration = restore_deltas(archive, self._learner)
+            self._restoration = restore_deltas(archive, self._learner, lambda: False)
         self._restored_epoch = next(self._restoration, entry.block.epoch)
 
     async def load_tip(self, epoch: int, may_restore: bool = True) -> Tip:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.bitmaps import build_mask, decode_mask
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import LedgerEntry, Manifest
 from loom_mesh.chain.topology import list_partners
@@ -37,9 +37,9 @@ def recompute_slice(
 def recompute_parts(
     learner: Learner, plan: Plan, entry: LedgerEntry, slice_index: int, updates: Mapping[int, Update]
 ) -> list[bytes] | None:
-    """Return the parts of a slice of `entry`, or None unless the `updates` of all groups reproduce its digests."""
+    """Return the parts of a slice of `entry`, or None unless the epoch's `updates`, by group, reproduce its digests."""
     item = entry.manifest[slice_index]
-    if item is None or (mask := decode_mask(item.contributors)) >> len(updates):
+    if item is None or (mask := decode_mask(item.contributors)) & ~build_mask(updates):
         return None
     sketches = {group: update.slices for group, update in updates.items() if mask >> group & 1}
     payload = recompute_slice(learner, plan.fan_ins, entry.block.epoch, slice_index, sketches)

@@ -1,23 +1,81 @@
-"""Replays one group's tasks from a reset, to audit its update, sketch and residual."""
+"""Replays the tasks of groups in order, and passes each group's residual on until its era ends."""
 
-from collections.abc import Callable
+import dataclasses
+import functools
+from collections.abc import Callable, Iterator, Sequence
+from typing import Generic, NamedTuple, TypeVar
 
-from loom_mesh.chain.checkpoints import create_commitment, create_task
+from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
+from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.state import AuditCase
-from loom_mesh.learning.interface import Learner
+from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
 from loom_mesh.storage.archive import Archive
+
+Result = TypeVar("Result")  # An update, or the future of one.
+
+
+class EpochTasks(NamedTuple):
+    base_epoch: int
+    groups: Sequence[int]
+
+
+def get_epoch_tasks(genesis: Genesis, epoch: int) -> EpochTasks:
+    """Return the groups that train in `epoch`, and their base. The base never decreases from one epoch to the next."""
+    return EpochTasks(max(0, epoch - genesis.config.mesh.pipeline_depth), range(genesis.plan.group_count))
+
+
+class Replayer(Generic[Result]):
+    def __init__(
+        self,
+        genesis: Genesis,
+        read_tip: Callable[[int], Tip],
+        compute_update: Callable[[Checkpoint, Task, Result | None], Result],
+    ) -> None:
+        """The last argument of `compute_update` is the group's previous result, or None after a reset."""
+        self._genesis, self._read_tip, self._compute_update = genesis, read_tip, compute_update
+        self._previous: dict[int, Result] = {}
+
+    def iterate_updates(self, epoch: int, only_group: int | None = None) -> Iterator[tuple[int, Result]]:
+        """Yield each group that trains in `epoch` with its update.
+
+        The sketches and residuals are the chain's only if the preceding calls covered all earlier epochs of the era.
+        """
+        base_epoch, groups = get_epoch_tasks(self._genesis, epoch)
+        state, checkpoint = self._read_tip(base_epoch)
+        if state.get_assignment(epoch).era.start_epoch == epoch:
+            self._previous = {}
+        for group in groups:
+            if only_group in (None, group):
+                task = create_task(state, epoch, group)
+                self._previous[group] = self._compute_update(checkpoint, task, self._previous.get(group))
+                yield group, self._previous[group]
+
+
+class TipCursor:
+    """Reads the tips of an archive in ascending order, with one checkpoint in memory."""
+
+    def __init__(self, archive: Archive, learner: Learner, first_epoch: int) -> None:
+        self._archive, self._learner = archive, learner
+        self.tip = archive.read_nearest_snapshot(learner, first_epoch)
+
+    def read_tip(self, epoch: int) -> Tip:
+        while self.tip.state.epoch < epoch:
+            self.tip = self._archive.advance_tip(self._learner, self.tip)
+        return self.tip
+
+
+def compute_next_update(
+    learner: Learner, is_cancelled: Callable[[], bool], base: Checkpoint, task: Task, previous: Update | None
+) -> Update:
+    task = dataclasses.replace(task, is_cancelled=is_cancelled)
+    return learner.compute_update(base, task, previous.residual if previous else None)
 
 
 def replay_case(archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]) -> bool:
     """Return whether the update of `case` is valid. Raises ChainError if the archive lacks a base checkpoint."""
-    depth = archive.rules.genesis.config.mesh.pipeline_depth
-    tips = archive.iterate_tips(learner, max(0, case.era_start_epoch - depth))
-    base, residual = next(tips), None
+    genesis = archive.rules.genesis
+    cursor = TipCursor(archive, learner, get_epoch_tasks(genesis, case.era_start_epoch).base_epoch)
+    replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
     for epoch in range(case.era_start_epoch, case.epoch + 1):
-        if base.state.epoch < epoch - depth:
-            base = next(tips)
-        update = learner.compute_update(
-            base.checkpoint, create_task(base.state, epoch, case.group, is_cancelled), residual
-        )
-        residual = update.residual
-    return create_commitment(update) == case.commitment
+        updates = dict(replayer.iterate_updates(epoch, case.group))
+    return case.group in updates and create_commitment(updates[case.group]) == case.commitment

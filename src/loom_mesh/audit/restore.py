@@ -1,10 +1,11 @@
 """Recomputes the deltas that an archive lacks. They are a function of the ledger and the public training data."""
 
+import functools
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from loom_mesh.audit.merges import recompute_parts
-from loom_mesh.chain.checkpoints import create_task
+from loom_mesh.audit.replay import Replayer, TipCursor, compute_next_update, get_epoch_tasks
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner, Update
@@ -12,23 +13,21 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 
 
-def restore_deltas(archive: Archive, learner: Learner) -> Iterator[int]:
+def restore_deltas(archive: Archive, learner: Learner, is_cancelled: Callable[[], bool]) -> Iterator[int]:
     """After each task or delta, yield the epoch up to which all deltas are stored. Raises ChainError at the end."""
-    genesis, tips = archive.rules.genesis, archive.iterate_tips(learner, 0)
-    base, replayed_epoch = next(tips), 0
-    updates: dict[int, Update] = {}
+    genesis, cursor, replayed_epoch = archive.rules.genesis, TipCursor(archive, learner, 0), 0
+    replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
     for epoch in itertools.count(1):
         entry = archive.read_entry(epoch)
         if archive.list_missing_parts(entry):
             era_start_epoch = archive.read_state(epoch).recent[-1].assignment.era.start_epoch
             for task_epoch in range(max(era_start_epoch, replayed_epoch + 1), epoch + 1):
-                while base.state.epoch < task_epoch - genesis.config.mesh.pipeline_depth:
-                    base = next(tips)
+                while cursor.tip.state.epoch < get_epoch_tasks(genesis, task_epoch).base_epoch:
+                    cursor.read_tip(cursor.tip.state.epoch + 1)
                     yield epoch - 1
-                for group in range(genesis.plan.group_count):
-                    residual = updates[group].residual if task_epoch > era_start_epoch else None
-                    task = create_task(base.state, task_epoch, group)
-                    updates[group] = learner.compute_update(base.checkpoint, task, residual)
+                updates = {}
+                for group, update in replayer.iterate_updates(task_epoch):
+                    updates[group] = update
                     yield epoch - 1
             replayed_epoch = epoch
             _store_delta(archive, learner, entry, updates)

@@ -4,7 +4,7 @@ A group's residual passes through every epoch of its era, so updates that were n
 """
 
 import collections
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -19,9 +19,10 @@ from loom_mesh.audit.ledger import (
     load_verified_tip,
 )
 from loom_mesh.audit.merges import list_merged_groups, recompute_parts
+from loom_mesh.audit.replay import Replayer, get_epoch_tasks
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
+from loom_mesh.chain.checkpoints import Tip, create_commitment
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.transition import ChainError
@@ -47,6 +48,9 @@ class _PendingEpoch(NamedTuple):
     entry: LedgerEntry
     updates: dict[int, Future[Update]]  # By group.
 
+    def wait_for_updates(self) -> dict[int, Update]:
+        return {group: future.result() for group, future in self.updates.items()}
+
 
 def verify_chain(
     source: ChainSource,
@@ -64,11 +68,11 @@ def verify_chain(
     try:
         _check_records(source, last_epoch)
         learner = create_learner()
-        tip, groups = create_initial_tip(source.rules, learner), range(genesis.plan.group_count)
+        tip = create_initial_tip(source.rules, learner)
         with open_update_pool(learner, create_learner, worker_count) as submit_update:
-            pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), groups, submit_update)
-            for entry, futures in _read_ahead(pending_epochs, worker_count):
-                updates = {group: future.result() for group, future in futures.items()}
+            pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), submit_update)
+            for pending in _read_ahead(pending_epochs, worker_count):
+                entry, updates = pending.entry, pending.wait_for_updates()
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
                 result.update_count += len(list_merged_groups(entry.manifest))
                 result.slice_count += sum(item is not None for item in entry.manifest)
@@ -102,13 +106,13 @@ def replay_update(
         raise ValueError(f"{epoch=} has no credited update of {group=}; it has those of groups {committed_groups}")
     epochs = range(merged.assignment.era.start_epoch if include_sketch else epoch, epoch + 1)
     learner = create_learner()
-    base_epoch = max(0, epochs[0] - source.rules.genesis.config.mesh.pipeline_depth)
+    base_epoch = get_epoch_tasks(source.rules.genesis, epochs[0]).base_epoch
     tip = load_verified_tip(source, learner, base_epoch, track_progress)
     with open_update_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_update:
-        pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, [group], submit_update), worker_count)
+        pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, submit_update, group), worker_count)
         for _, pending in zip(track_progress("Replaying", epochs), pending_epochs, strict=True):
-            replayed = create_commitment(pending.updates[group].result())
-    return commitment, replayed
+            updates = pending.wait_for_updates()
+    return commitment, create_commitment(updates[group])
 
 
 def _check_records(source: ChainSource, last_epoch: int) -> None:
@@ -123,20 +127,21 @@ def _submit_epochs(
     learner: Learner,
     first_base: Tip,
     epochs: range,
-    groups: Sequence[int],
     submit_update: SubmitUpdate,
+    only_group: int | None = None,
 ) -> Iterator[_PendingEpoch]:
-    bases = collections.deque([first_base], source.rules.genesis.config.mesh.pipeline_depth)
-    updates: dict[int, Future[Update]] = {}
+    genesis, tips = source.rules.genesis, collections.deque([first_base])
+
+    def read_tip(epoch: int) -> Tip:
+        while tips[0].state.epoch < epoch:
+            tips.popleft()
+        return tips[0]
+
+    replayer = Replayer(genesis, read_tip, submit_update)
     for entry, tip in iterate_checkpoints(source, learner, first_base, epochs.stop - 1):
-        epoch, (state, base) = entry.block.epoch, bases[0]
-        bases.append(tip)
-        if epoch in epochs:
-            previous = {} if state.get_assignment(epoch).era.start_epoch == epoch else updates
-            updates = {
-                group: submit_update(base, create_task(state, epoch, group), previous.get(group)) for group in groups
-            }
-            yield _PendingEpoch(entry, updates)
+        tips.append(tip)
+        if entry.block.epoch in epochs:
+            yield _PendingEpoch(entry, dict(replayer.iterate_updates(entry.block.epoch, only_group)))
 
 
 def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> Iterator[_PendingEpoch]:
@@ -157,7 +162,7 @@ def _compare_epoch(learner: Learner, plan: Plan, entry: LedgerEntry, updates: Ma
     failures = [
         Failure(epoch, group, f"the update of group {group} does not replay to its commitment")
         for group, item in enumerate(entry.manifest)
-        if item and item.commitment and item.commitment != create_commitment(updates[group])
+        if item and item.commitment and (group not in updates or item.commitment != create_commitment(updates[group]))
     ]
     if failures:  # The merges of an invalid update differ too.
         return failures
