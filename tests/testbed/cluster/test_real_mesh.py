@@ -184,6 +184,19 @@ def test_resync_does_not_raise_the_allowance_for_sent_bytes(history, excess_byte
     assert list_broken_promises(append_interrupted_resync(history, 0, counters)) == expected
 
 
+@pytest.mark.parametrize(("partitioned_slots", "is_kept"), [((), False), ((3,), False), ((2, 3), True)])
+def test_allowance_renews_in_a_pause_but_not_in_a_slow_epoch(history, partitioned_slots, is_kept):
+    plan, observations = history.genesis.plan, list(history.select_all(MachineStarted))
+    for slot in range(4):
+        observations += [NodeStarted(0, f"node{slot}", slot, 0, False, "intact", Counters(0, 0))]
+        observations += [NodeLoaded(0, f"node{slot}", 0)]
+    observations += [
+        FaultChanged(0, 0, True, partitioned_slots),
+        NodeStopped(1.5 * plan.nominal_epoch_seconds, "node0", "killed", Counters(0, plan.traffic_cap_bytes)),
+    ]
+    assert build_report(History(observations))["promises"]["P5"] is is_kept
+
+
 def test_record_of_progress_during_a_partition_breaks_p6(history):
     end = next(item for item in history.select_all(FaultChanged) if item.fault_index == 0 and not item.is_active)
     assert list_broken_promises(History(item for item in history.observations if item is not end)) == ["P6"]

@@ -6,6 +6,7 @@ from loom_mesh.chain import transition
 from loom_mesh.chain.records import Aggregate, Kind, Topic
 from loom_mesh.consensus import hotstuff
 from loom_mesh.network.messages import Contribution
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -64,6 +65,34 @@ def test_base_may_lag_by_two_epochs(simulation, base_epoch, expected):
 
 
 def test_traffic_above_the_cap_is_reported(simulation):
-    simulation.hosts[0].process.endpoint.sent_bytes += simulation.genesis.plan.traffic_cap_bytes
+    simulation.hosts[0].link.sent_bytes += simulation.genesis.plan.traffic_cap_bytes
     simulation.run_to_epoch(6)
     assert list_invariants(simulation) == {"traffic"}
+    assert simulation.monitor.records.worst_window.window.node == "node0"
+
+
+def test_worst_window_is_itemized_by_message_type(simulation):
+    itemized = simulation.monitor.records.worst_window
+    assert sum(itemized.sent_bytes_by_type.values()) == itemized.window.sent_bytes > 0
+    assert sum(itemized.received_bytes_by_type.values()) == itemized.window.received_bytes > 0
+
+
+@pytest.mark.parametrize(
+    ("action", "expected"),
+    [("delay", {"traffic"}), ("partition", set()), ("drop_outbound", set()), ("crash", set()), ("pause", set())],
+)
+def test_allowance_renews_in_a_pause_but_not_in_a_slow_epoch(action, expected):
+    simulation = Simulation(create_small_config(node_count=4, faults=(Fault(0, action, (2, 3), delay_seconds=1e9),)))
+    plan, host = simulation.genesis.plan, simulation.hosts[0]
+    simulation.advance_time(1.5 * plan.nominal_epoch_seconds)
+    host.link.received_bytes += plan.traffic_cap_bytes
+    simulation.stop_process(host)
+    assert (simulation.monitor.latest_state.epoch, list_invariants(simulation)) == (0, expected)
+
+
+@pytest.mark.parametrize(("behavior", "expected"), [("withhold_votes", 1), ("withhold", 1), ("censor", 0)])
+def test_hostile_nodes_make_a_pause_only_by_withholding_needed_votes(behavior, expected):
+    adversary = AdversaryConfig((behavior,))
+    simulation = Simulation(create_small_config(node_count=4, hostile_fraction=0.5, adversary=adversary))
+    simulation.advance_time(1.5 * simulation.genesis.plan.nominal_epoch_seconds)
+    assert simulation.monitor.pauses.count_renewals("node0", 0, simulation.scheduler.now) == expected

@@ -17,6 +17,7 @@ class Behavior:
 
     blocked_queue: JobQueue | None = None  # Jobs of this queue are discarded.
     is_flooding = False  # Whether it sends bytes that the receiver can neither prevent nor budget.
+    is_abstaining = False  # Whether it sends no consensus votes.
 
     def __init__(self, core: NodeCore, learner: Learner, config: AdversaryConfig) -> None:
         """`learner` is the unaltered one."""

@@ -1,5 +1,7 @@
 """Creates hostile nodes from behavior names."""
 
+from collections.abc import Iterable
+
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
 from loom_mesh.testbed.adversaries import audits, consensus, free_riding, sketches, traffic, withholding
@@ -41,6 +43,15 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "fill_block_bodies": traffic.FillBlockBodies,
 }
 BEHAVIOR_NAMES = tuple(BEHAVIORS)
+
+
+def is_flooding(behaviors: Iterable[str]) -> bool:
+    return any(BEHAVIORS[name].is_flooding for name in behaviors)
+
+
+def is_abstaining(config: AdversaryConfig, has_twin: bool, epoch: int) -> bool:
+    """A key on two nodes counts as abstaining, because each node discards its vote log on seeing the other's votes."""
+    return has_twin or (any(BEHAVIORS[name].is_abstaining for name in config.behaviors) and config.is_active(epoch))
 
 
 def create_hostile_core(settings: NodeSettings, environment: Environment, config: AdversaryConfig) -> NodeCore:

@@ -4,6 +4,10 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from loom_mesh.chain.beacon import draw_integer
+
+ACTIVITY_RESOLUTION = 10**6
+
 
 class AdversaryConfig(Struct, frozen=True, forbid_unknown_fields=True):
     behaviors: tuple[str, ...] = ("forge",)  # The node runs all of them.
@@ -11,3 +15,7 @@ class AdversaryConfig(Struct, frozen=True, forbid_unknown_fields=True):
     start_epoch: Annotated[int, Meta(ge=0)] = 1
     active_fraction: Annotated[float, Meta(ge=0, le=1)] = 1.0  # Share of the epochs in which the node deviates.
     colluder_names: tuple[str, ...] = ()  # Nodes that censorship spares.
+
+    def is_active(self, epoch: int) -> bool:
+        draw = draw_integer(ACTIVITY_RESOLUTION, "activity", self.seed, epoch) / ACTIVITY_RESOLUTION
+        return epoch >= self.start_epoch and draw < self.active_fraction

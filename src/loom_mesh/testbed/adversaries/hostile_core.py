@@ -6,7 +6,6 @@ from typing import Any, cast
 
 import msgspec
 
-from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.records import Equivocation, FalseResult
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update, WeightedSlice
 from loom_mesh.network.interface import Peer, Priority, Transport
@@ -16,7 +15,6 @@ from loom_mesh.node.environment import Environment, JobQueue, JobRunner, NodeSet
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 
-ACTIVITY_RESOLUTION = 10**6
 TICKS_PER_EPOCH = 8
 
 
@@ -59,9 +57,7 @@ class HostileCore(NodeCore):
             super().handle_message(peer, payload)
 
     def _list_active_behaviors(self, epoch: int | None = None) -> Sequence[Behavior]:
-        config, epoch = self._adversary_config, epoch or self.tip.state.epoch + 1
-        draw = draw_integer(ACTIVITY_RESOLUTION, "activity", config.seed, epoch) / ACTIVITY_RESOLUTION
-        return self._behaviors if epoch >= config.start_epoch and draw < config.active_fraction else ()
+        return self._behaviors if self._adversary_config.is_active(epoch or self.tip.state.epoch + 1) else ()
 
     def _tick_behaviors(self) -> None:
         for behavior in self._list_active_behaviors():

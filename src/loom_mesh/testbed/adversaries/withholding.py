@@ -37,6 +37,7 @@ class WithholdVotes(Withholding):
     """Neither signs, aggregates nor forwards consensus votes."""
 
     withheld_kinds = VOTE_KINDS
+    is_abstaining = True
 
 
 class WithholdData(Withholding):
@@ -56,6 +57,7 @@ class WithholdEverything(Withholding):
 
     withheld_kinds = (Kind.ATTEST, Kind.CREDIT, *VOTE_KINDS)
     withheld_types = (Proposal, *WithholdData.withheld_types)
+    is_abstaining = True
 
 
 class AttestSelectively(Behavior):

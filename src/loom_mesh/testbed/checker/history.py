@@ -54,6 +54,7 @@ class NodeStarted(Observation, frozen=True):
     is_hostile: bool
     disk: DiskState
     counters: Counters
+    behaviors: tuple[str, ...] = ()
 
 
 class NodeLoaded(Observation, frozen=True):
@@ -211,6 +212,11 @@ class History:
     def select_honest(self, observation_type: type[Selected]) -> list[Selected]:
         selected = self.select_all(observation_type)
         return [item for item in selected if getattr(item, "node", None) not in self.hostile_nodes]
+
+    def find_nodes(self, slots: Iterable[int]) -> set[str]:
+        """Return every identity that ran on one of `slots`."""
+        slot_set = set(slots)
+        return {start.node for start in self.select_all(NodeStarted) if start.slot in slot_set}
 
 
 class HistoryFile:

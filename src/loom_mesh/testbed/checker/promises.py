@@ -20,6 +20,7 @@ from loom_mesh.testbed.checker.history import (
     SignerProbed,
     TaskStarted,
 )
+from loom_mesh.testbed.checker.pauses import is_quorum
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain
 from loom_mesh.testbed.checker.traffic import list_traffic_windows
 
@@ -28,11 +29,6 @@ MAX_BASE_LAG_EPOCHS = 2
 
 def _list_reports(history: History) -> list[Finalized | HashReported]:
     return [*history.select_honest(Finalized), *history.select_honest(HashReported)]
-
-
-def _is_quorum(node_count: int, registry_size: int) -> bool:
-    """Stated again here, so that the checker does not inherit an error in the product's threshold."""
-    return 3 * node_count > 2 * registry_size
 
 
 def count_holders(history: History) -> tuple[collections.Counter[int], collections.Counter[int]]:
@@ -61,7 +57,7 @@ def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
     for epoch, entry in enumerate(chain.entries, start=1):
         registry_size = len(chain.states[epoch - 1].registry)
         signer_count = decode_mask(entry.certificate.aggregate.signers).bit_count()
-        if not _is_quorum(signer_count, registry_size):
+        if not is_quorum(signer_count, registry_size):
             yield f"epoch {epoch} has {signer_count=} of {registry_size=}"
         # A node with only the block counts if a copy of the delta exists and probes show that such nodes obtain one.
         server_count = block_counts[epoch] if restorations and delta_counts[epoch] else delta_counts[epoch]
@@ -102,10 +98,9 @@ def check_base_freshness(history: History, chain: RecordedChain) -> Iterator[str
 
 def check_traffic(history: History, chain: RecordedChain) -> Iterator[str]:
     """P5: each honest node's bytes in each epoch stay under the cap."""
-    cap_bytes = history.genesis.plan.traffic_cap_bytes
-    for window in list_traffic_windows(history):
-        if window.charged_bytes >= cap_bytes:
-            yield f"{window.charged_bytes:.0f} bytes per epoch exceed {cap_bytes=} in {window}"
+    for window in list_traffic_windows(history, chain):
+        if violation := window.describe_violation(history.genesis.plan.traffic_cap_bytes):
+            yield violation
 
 
 def _list_uptimes(history: History) -> dict[str, list[list[float]]]:
@@ -125,11 +120,10 @@ def _list_partitions(history: History) -> Iterator[tuple[float, float, set[str]]
     for index, fault in enumerate(history.scenario.faults):
         changes = [change for change in history.select_all(FaultChanged) if change.fault_index == index]
         if fault.is_partition and changes:
-            slots = set(changes[0].slots)
             yield (
                 max(change.time for change in changes if change.is_active),
                 min((change.time for change in changes if not change.is_active), default=math.inf),
-                {start.node for start in history.select_all(NodeStarted) if start.slot in slots},
+                history.find_nodes(changes[0].slots),
             )
 
 
@@ -147,7 +141,7 @@ def check_pause_and_resumption(history: History, chain: RecordedChain) -> Iterat
         for start, end, side in partitions:
             if start <= start_time and end_time <= end:
                 connected_count = min(connected_count, max(len(running & side), len(running - side)))
-        if not _is_quorum(connected_count, len(state.registry)):
+        if not is_quorum(connected_count, len(state.registry)):
             yield f"epoch {epoch} was finalized while {connected_count} of {len(state.registry)} nodes were connected"
     if chain.last_epoch < history.scenario.duration_epochs:
         yield f"finalization stopped at epoch {chain.last_epoch} of {history.scenario.duration_epochs}"

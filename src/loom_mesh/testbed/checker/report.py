@@ -36,7 +36,7 @@ CREDIT_DELAY_EPOCHS = 4  # Receipts for the last epochs of a run have no block l
 def build_report(history: History) -> Report:
     chain = build_chain(history)
     violations = find_violations(history, chain)
-    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history)
+    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, chain)
     durations = [round(end - start, 3) for start, end in itertools.pairwise(chain.finalization_times.values())]
     return {
         "version": REPORT_VERSION,
@@ -105,11 +105,12 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     }
 
 
-def _summarize_traffic(history: History) -> Report:
-    plan, windows = history.genesis.plan, list_traffic_windows(history)
+def _summarize_traffic(history: History, chain: RecordedChain) -> Report:
+    plan, windows = history.genesis.plan, list_traffic_windows(history, chain)
     model_bytes = BYTES_PER_PARAMETER * history.genesis.config.model.parameter_count
     single = [window for window in windows if window.epoch_count == 1 and window.is_complete]
     resyncs = [window for window in windows if window.epoch_count > 1]
+    above_cap = [window for window in single if window.total_bytes - window.flood_bytes >= plan.traffic_cap_bytes]
     worst = max(windows, key=lambda window: window.charged_bytes, default=None)
     worst_literal = max(single, key=lambda window: window.total_bytes, default=None)
     mean_sent_bytes = sum(window.sent_bytes for window in single) // max(1, len(single))
@@ -119,9 +120,7 @@ def _summarize_traffic(history: History) -> Report:
         "traffic_cap_bytes": plan.traffic_cap_bytes,
         "max_traffic_fraction": worst.charged_bytes / model_bytes if worst else 0.0,
         "max_literal_traffic_fraction": worst_literal.total_bytes / model_bytes if worst_literal else 0.0,
-        "renewed_epoch_count": len(
-            {window.epoch for window in single if window.total_bytes - window.flood_bytes >= plan.traffic_cap_bytes}
-        ),
+        "renewed_epoch_count": len({window.epoch for window in above_cap if window.renewal_count}),
         "worst_window": worst,
         "worst_literal_window": worst_literal,
         "largest_resync_window": max(resyncs, key=lambda window: window.total_bytes, default=None),

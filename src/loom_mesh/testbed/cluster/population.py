@@ -15,14 +15,13 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.network.interface import Address
 from loom_mesh.node.options import DEFAULT_PORT
-from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
+from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES, is_flooding
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.emulation.links import LinkProfile
 from loom_mesh.testbed.emulation.packets import get_host
 from loom_mesh.testbed.scenario import Scenario
 
 COLLUDING_GENERATION_COUNT = 32
-FLOODING_BEHAVIORS = frozenset({"flood", "malformed", "oversized"})  # P5 cannot bound what such nodes send.
 
 
 def create_random(scenario: Scenario, *purpose: object) -> random.Random:
@@ -81,14 +80,14 @@ class Population:
     def create_adversary_config(self, slot: int) -> AdversaryConfig:
         hostile, generations = self.scenario.hostile, range(COLLUDING_GENERATION_COUNT)
         return AdversaryConfig(
-            behaviors=self._list_behaviors(slot),
+            behaviors=self.list_behaviors(slot),
             seed=self.scenario.seed,
             start_epoch=hostile.start_epoch,
             active_fraction=hostile.active_fraction,
             colluder_names=tuple(self.get_name(other, index) for other in self._hostile_ranks for index in generations),
         )
 
-    def _list_behaviors(self, slot: int) -> tuple[str, ...]:
+    def list_behaviors(self, slot: int) -> tuple[str, ...]:
         behaviors = self.scenario.hostile.behaviors if self.is_hostile(slot) else ()
         if behaviors and self.scenario.hostile.is_mixed:
             return (behaviors[self._hostile_ranks[self._key_slots[slot]] % len(behaviors)],)
@@ -112,5 +111,5 @@ class Population:
             latency_seconds=draw_lognormal(generator, latency_seconds / 2, network.latency_sigma),
             loss_rate=draw_lognormal(generator, network.loss_rate / 2, network.loss_sigma),
             is_outbound_only=slot in self._outbound_only_slots,
-            is_flooding=not FLOODING_BEHAVIORS.isdisjoint(self._list_behaviors(slot)),
+            is_flooding=is_flooding(self.list_behaviors(slot)),
         )

@@ -96,7 +96,8 @@ class Supervisor:
             uplink_bits_per_second=8 * profile.uplink_bytes_per_second,
         )
         now, counters = self._history.get_time(), self._network.read_counters(slot)
-        started = NodeStarted(now, node.name, slot, node.generation, node.is_hostile, disk, counters)
+        behaviors = population.list_behaviors(slot)
+        started = NodeStarted(now, node.name, slot, node.generation, node.is_hostile, disk, counters, behaviors)
         self._history.append_observation(started)
         self._network.state.ports[slot] = address[1]
         node.process = fork_process(lambda: self._image.run_node(slot, options))

@@ -4,7 +4,8 @@ import random
 from collections.abc import Callable
 
 from loom_mesh.storage.memory import MemoryStore
-from loom_mesh.testbed.simulator.config import DiskState, Fault
+from loom_mesh.testbed.checker.pauses import OutageKind
+from loom_mesh.testbed.simulator.config import DiskState, Fault, FaultAction
 from loom_mesh.testbed.simulator.host import Host
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.scheduler import ProcessClock
@@ -13,6 +14,12 @@ BACKUP_AGE_SECONDS = 90.0  # An "old" disk is a copy from this long before the c
 LEAVE_FLUSH_SECONDS = 2.0
 REPLENISH_INTERVAL_SECONDS = 10.0
 DISK_STATES: tuple[DiskState, ...] = ("intact", "old", "empty")
+OUTAGE_KINDS: dict[FaultAction, OutageKind] = {
+    "partition": "partition",
+    "drop_outbound": "partition",
+    "pause": "suspension",
+    "full_disk": "full_disk",
+}
 
 
 class FaultInjector:
@@ -58,6 +65,9 @@ class FaultInjector:
                 host.process.clock.call_later(0, host.process.core.leave_mesh)
 
     def _begin_fault(self, fault: Fault) -> None:
+        if kind := OUTAGE_KINDS.get(fault.action):
+            names = [host.name for host in self._list_hosts(fault)]
+            self._mesh.monitor.pauses.add_outage(self._clock.time(), fault, kind, names)
         if fault.action == "join":
             self._mesh.admit_host()
         elif fault.action in ("partition", "drop_outbound", "delay"):
@@ -72,6 +82,7 @@ class FaultInjector:
                 host.process.clock.resume_time = max(host.process.clock.resume_time, self._clock.time() + duration)
 
     def _end_fault(self, fault: Fault) -> None:
+        self._mesh.monitor.pauses.remove_outage(self._clock.time(), fault)
         if fault.action in ("partition", "drop_outbound", "delay"):
             self._mesh.network.remove_fault(fault)
         for host in self._list_hosts(fault):

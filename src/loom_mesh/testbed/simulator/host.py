@@ -62,5 +62,10 @@ class Host:
     process: Process | None = None  # Also None if another shard runs it.
 
     @property
+    def name(self) -> str:
+        """The name of its identity, unless it is the second host of a key."""
+        return f"node{self.index}"
+
+    @property
     def is_deviating(self) -> bool:
         return bool(self.adversary and self.adversary.behaviors)

@@ -18,7 +18,7 @@ from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, create_transport_limits
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.vote_store import create_initial_log
-from loom_mesh.testbed.adversaries.catalog import BEHAVIORS, create_hostile_core
+from loom_mesh.testbed.adversaries.catalog import create_hostile_core, is_flooding
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint
@@ -88,7 +88,9 @@ class Mesh:
     def start_process(self, host: Host) -> None:
         clock = ProcessClock(self.scheduler, self._random.uniform(0, MAX_CLOCK_OFFSET_SECONDS))
         host.is_running = True
+        host.link.is_flooding = bool(host.adversary and is_flooding(host.adversary.behaviors))
         if not host.link.is_local:
+            self.monitor.record_remote_start(host)
             return
 
         def handle_message(peer: Peer, payload: bytes) -> None:
@@ -117,15 +119,13 @@ class Mesh:
             else NodeCore(host.settings, environment)
         )
         host.process = Process(clock, endpoint, jobs, core)
-        host.link.receiver, host.link.unsolicited_bytes = (clock, endpoint.receive_datagram), 0
-        host.link.is_flooding = bool(
-            host.adversary and any(BEHAVIORS[name].is_flooding for name in host.adversary.behaviors)
-        )
+        host.link.receiver = clock, endpoint.receive_datagram
         self.monitor.record_start(host, core.tip.state.epoch)
         clock.call_later(0, core.start)
 
     def stop_process(self, host: Host) -> None:
         host.is_running = False
+        self.monitor.record_stop(host)
         if host.process:
             host.process.clock.is_stopped = True
             host.process = host.link.receiver = None

@@ -1,7 +1,8 @@
 """Records what the honest nodes report and send, and checks the invariants as it happens."""
 
-import math
-from collections import Counter
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from loom_mesh.chain.records import LedgerEntry
@@ -9,31 +10,25 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
+from loom_mesh.testbed.adversaries.catalog import is_abstaining
+from loom_mesh.testbed.checker.pauses import PauseTimeline
+from loom_mesh.testbed.checker.windows import TrafficWindow, WindowTracker
 from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.host import Host
-from loom_mesh.testbed.simulator.records import Event, Records, Violation
+from loom_mesh.testbed.simulator.records import Event, ItemizedWindow, Records, Violation
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
 from loom_mesh.testbed.simulator.vote_checker import VoteChecker
 
 MAX_BASE_LAG_EPOCHS = 2
+UNDELIVERED_LABEL = "headers and discarded"
 
 
 class FinalizedEpoch(NamedTuple):
     time: float  # When the first honest node finalized it.
     entry: LedgerEntry
     state: ChainState
-
-
-class TrafficWindow(NamedTuple):
-    """Ends with a live finalization, so it covers several epochs while a node catches up."""
-
-    start_time: float
-    start_bytes: int
-    start_unsolicited_bytes: int
-    start_epoch: int
-    received_bytes_by_type: Counter[str]
 
 
 class Monitor:
@@ -43,7 +38,11 @@ class Monitor:
         self.new_entries: list[tuple[float, LedgerEntry]] = []  # Those that other shards may not know yet.
         self.latest_state = rules.create_initial_state()
         self._scheduler, self._rules, self._learner, self._hosts = scheduler, rules, learner, hosts
-        self._windows: dict[Host, TrafficWindow] = {}
+        self.pauses = PauseTimeline(rules.genesis)
+        self._windows = WindowTracker(self.pauses)
+        self._sent_bytes: dict[Host, Counter[str]] = defaultdict(Counter)  # By message type, in the open window.
+        self._received_bytes: dict[Host, Counter[str]] = defaultdict(Counter)
+        self._hosts_with_lost_disks: set[Host] = set()  # Until their next start.
         self._reported_epochs: dict[Host, int] = {}
         self._votes = VoteChecker(hosts, self.add_violation)
         self._votes.add_state(self.latest_state)
@@ -54,28 +53,52 @@ class Monitor:
     def record_datagram(self, host: Host, message_type: str, message: Message | None, byte_count: int) -> None:
         if host.adversary is None:
             self.records.sent_bytes_by_type[message_type] += byte_count
+            self._sent_bytes[host][message_type] += byte_count
             self._votes.record_message(host, message)
 
     def record_inbound_message(self, host: Host, payload: bytes) -> None:
-        self._windows[host].received_bytes_by_type[classify_payload(payload)[0]] += len(payload)
+        if host.adversary is None:
+            self._received_bytes[host][classify_payload(payload)[0]] += len(payload)
 
     def record_disk_loss(self, host: Host) -> None:
         self._reported_epochs.pop(host, None)
+        self._hosts_with_lost_disks.add(host)
 
     def record_start(self, host: Host, epoch: int) -> None:
-        self._windows[host] = TrafficWindow(self._scheduler.now, 0, 0, epoch, Counter())
+        now, has_lost_disk = self._scheduler.now, host in self._hosts_with_lost_disks
+        self._hosts_with_lost_disks.discard(host)
+        self.pauses.record_start(now, host.name, epoch, has_lost_disk, self._create_abstention_test(host))
+        if host.adversary is None:
+            self._windows.record_start(now, host.name, epoch, host.link.read_counters())
         self.record_event(host, "started", {"epoch": epoch})
 
+    def record_remote_start(self, host: Host) -> None:
+        """This shard cannot see another's host resync, so it counts the host as current, which earns no renewal."""
+        self.pauses.record_start(self._scheduler.now, host.name, sys.maxsize, False, self._create_abstention_test(host))
+
+    def record_stop(self, host: Host) -> None:
+        now = self._scheduler.now
+        self.pauses.record_stop(now, host.name)
+        if host.name in self._windows:
+            epoch = self._reported_epochs.get(host, 0)
+            self._check_traffic(host, self._windows.record_stop(now, host.name, epoch, host.link.read_counters()))
+
     def record_event(self, host: Host, name: str, fields: dict[str, Any]) -> None:
+        now = self._scheduler.now
+        if name == "finalized":
+            self.pauses.record_finalization(now, host.name, fields["epoch"])
         if host.adversary:
             return
-        self.records.events.append(Event(self._scheduler.now, host.index, name, fields))
+        self.records.events.append(Event(now, host.index, name, fields))
         if name in ("started", "finalized"):
             self._check_rollback(host, fields["epoch"])
         if name == "finalized":
             self._check_finalization(host, fields["epoch"], fields["hash"])
             if fields["is_live"]:
-                self._close_window(host, fields["epoch"], fields["sent_bytes"] + fields["received_bytes"])
+                window = self._windows.record_live_finalization(
+                    now, host.name, fields["epoch"], host.link.read_counters(), fields["payload_bytes"]
+                )
+                self._check_traffic(host, window)
         elif name == "task_started" and self.latest_state.epoch - fields["base_epoch"] > MAX_BASE_LAG_EPOCHS:
             self.add_violation("stale_base", f"host {host.index} started {fields} at epoch {self.latest_state.epoch}")
 
@@ -89,6 +112,7 @@ class Monitor:
             self._votes.add_state(state)
         if state.epoch > self.latest_state.epoch:
             self.latest_state = state
+            self.pauses.record_state(self._scheduler.now, state)
 
     def _check_rollback(self, host: Host, epoch: int) -> None:
         if epoch < (previous_epoch := self._reported_epochs.get(host, 0)):
@@ -124,15 +148,18 @@ class Monitor:
             if host.adversary is None and host.settings.key.transport_key in keys:
                 self.add_violation("honest_ban", f"host {host.index} was banned in epoch {state.epoch}")
 
-    def _close_window(self, host: Host, epoch: int, total_bytes: int) -> None:
-        window, now, plan = self._windows[host], self._scheduler.now, self._rules.genesis.plan
-        self._windows[host] = TrafficWindow(now, total_bytes, host.link.unsolicited_bytes, epoch, Counter())
-        byte_count, epoch_count = total_bytes - window.start_bytes, epoch - window.start_epoch
-        if epoch_count == 1:
-            self.records.window_bytes.append(byte_count)
-        byte_count -= host.link.unsolicited_bytes - window.start_unsolicited_bytes  # No node can control these.
-        renewal_count = math.ceil((now - window.start_time) / plan.nominal_epoch_seconds)
-        allowance = plan.traffic_cap_bytes * max(1, epoch_count, renewal_count)
-        if byte_count > allowance:
-            received = dict(window.received_bytes_by_type.most_common(3))
-            self.add_violation("traffic", f"host {host.index}: {byte_count=} > {allowance=} at {epoch=}; {received=}")
+    def _create_abstention_test(self, host: Host) -> Callable[[int], bool]:
+        adversary = host.adversary
+        has_twin = host.is_deviating and sum(other.settings is host.settings for other in self._hosts) > 1
+        return lambda epoch: adversary is not None and is_abstaining(adversary, has_twin, epoch)
+
+    def _check_traffic(self, host: Host, window: TrafficWindow) -> None:
+        sent, received = self._sent_bytes.pop(host, Counter()), self._received_bytes.pop(host, Counter())
+        received[UNDELIVERED_LABEL] = window.received_bytes - received.total()
+        itemized = ItemizedWindow(window, dict(sent.most_common()), dict(received.most_common()))
+        self.records.update_worst_window(itemized)
+        if window.epoch_count == 1 and window.is_complete:
+            self.records.window_bytes.append(window.total_bytes)
+        if violation := window.describe_violation(self._rules.genesis.plan.traffic_cap_bytes):
+            largest = f"sent {dict(sent.most_common(4))}, received {dict(received.most_common(4))}"
+            self.add_violation("traffic", f"{violation}; {largest}")

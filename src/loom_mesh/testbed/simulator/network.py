@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from loom_mesh.network.interface import Address, Clock
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.wire import get_ip_header_bytes
+from loom_mesh.testbed.checker.history import Counters
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 
@@ -24,9 +25,14 @@ class Link:
     is_local: bool  # Whether this shard runs the host's node process.
     receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
     is_flooding: bool = False
-    unsolicited_bytes: int = 0  # Received by the current process from flooding hosts.
+    sent_bytes: int = 0  # At IP level.
+    received_bytes: int = 0
+    flood_bytes: int = 0  # The part of `received_bytes` that came from flooding hosts.
     idle_time: float = 0.0
     nat_expiry_times: dict[Address, float] = field(default_factory=dict)
+
+    def read_counters(self) -> Counters:
+        return Counters(self.sent_bytes, self.received_bytes, self.flood_bytes)
 
 
 class VirtualNetwork:
@@ -55,7 +61,9 @@ class VirtualNetwork:
 
     def send_datagram(self, source: Link, data: bytes, address: Address) -> None:
         now, config, draw = self._scheduler.now, self._config, self._random.random
-        byte_count = len(data) + get_ip_header_bytes(address) + TransportLimits.link_overhead_bytes
+        packet_bytes = len(data) + get_ip_header_bytes(address)
+        source.sent_bytes += packet_bytes
+        byte_count = packet_bytes + TransportLimits.link_overhead_bytes
         source.idle_time = max(source.idle_time, now) + byte_count / source.uplink_bytes_per_second
         if source.is_outbound_only:
             source.nat_expiry_times[address] = now + config.nat_timeout_seconds
@@ -85,8 +93,9 @@ class VirtualNetwork:
             clock, receive_datagram = destination.receiver
 
             def handle_arrival() -> None:
-                if source.is_flooding:
-                    destination.unsolicited_bytes += len(data) + get_ip_header_bytes(source.address)
+                packet_bytes = len(data) + get_ip_header_bytes(source.address)
+                destination.received_bytes += packet_bytes
+                destination.flood_bytes += packet_bytes if source.is_flooding else 0
                 receive_datagram(data, source.address)
 
             clock.call_later(arrival_time - self._scheduler.now, handle_arrival)

@@ -3,7 +3,7 @@
 import itertools
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 from msgspec import Struct
@@ -12,7 +12,7 @@ from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.monitor import Monitor
-from loom_mesh.testbed.simulator.records import Violation
+from loom_mesh.testbed.simulator.records import ItemizedWindow, Violation
 
 WARM_UP_EPOCHS = 2  # They fill the pipeline, and are left out of medians.
 CREDIT_DELAY_EPOCHS = 5  # Work in the last epochs of a run cannot be credited yet.
@@ -37,6 +37,7 @@ class Report(Struct, frozen=True):
     traffic_cap_bytes: int
     max_window_bytes: int
     mean_window_bytes: float
+    worst_window: ItemizedWindow | None
     sent_bytes_by_type: dict[str, float]  # At IP level, per node and epoch.
     timeline_seconds: dict[str, list[float]]  # Percentiles, counted from the first finalization of the previous epoch.
     violations: list[Violation]
@@ -110,11 +111,21 @@ def create_report(mesh: Mesh) -> Report:
         traffic_cap_bytes=plan.traffic_cap_bytes,
         max_window_bytes=max(records.window_bytes, default=0),
         mean_window_bytes=statistics.fmean(records.window_bytes or [0]),
+        worst_window=records.worst_window,
         sent_bytes_by_type={name: count / node_epoch_count for name, count in records.sent_bytes_by_type.most_common()},
         timeline_seconds=compute_timeline(monitor),
         violations=records.violations,
         trace_digest=hash_values("trace", records.events).hex(),
     )
+
+
+def _format_window(itemized: ItemizedWindow) -> list[str]:
+    sent, received = Counter(itemized.sent_bytes_by_type), Counter(itemized.received_bytes_by_type)
+    return [
+        f"worst window: {itemized.window.charged_bytes:.0f} bytes per allowance in {itemized.window}",
+        f"  {'':24}{'sent':>8}{'received':>10}",
+        *(f"  {name:24}{sent[name]:8}{received[name]:10}" for name, _ in (sent + received).most_common()),
+    ]
 
 
 def format_report(report: Report) -> str:
@@ -139,6 +150,7 @@ def format_report(report: Report) -> str:
         *(f"  {name:24}" + "".join(f"{x:8.2f}" for x in row) for name, row in report.timeline_seconds.items()),
         "bytes sent per node and epoch:",
         *(f"  {name:24}{count:8.0f}" for name, count in report.sent_bytes_by_type.items()),
+        *(_format_window(report.worst_window) if report.worst_window else ()),
         f"violations: {len(report.violations)}",
         *(f"  {time:.2f} s {name}: {text}" for name, time, text in report.violations[:MAX_PRINTED_VIOLATIONS]),
     ]
