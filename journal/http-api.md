@@ -18,6 +18,18 @@ The chain holds no losses, and evaluating every checkpoint on every node would t
 only while a dashboard polls, on a grid whose stride doubles, so earlier points are reused. The first view of a 27-epoch
 chain took 21 s to fill on a loaded machine.
 
+## Bounding the replay of missing deltas
+
+A request for old weights on a node that joined from a snapshot replayed every missing epoch, on the thread that also
+serves all other old weights, and for as long as the client stayed connected. Two such requests held both transfer slots,
+so the latest weights were unavailable meanwhile.
+
+| Option | Result |
+|---|---|
+| Refuse to replay, or limit the epochs per request | Rejected: a delta without a reachable copy would no longer be fetchable |
+| Replay in the background after a request | Rejected: one short request would cause hours of work |
+| Answer 429 after 20 s, keep the replay's position, and limit its share of the time | Chosen. Every epoch stays fetchable by repeating the request. Beyond the first 30 s, a replay takes four times as long |
+
 ## The ticket file
 
 The transport needs a peer's key as well as its address, and a joiner needs the genesis. Fetching them from an address

@@ -1,16 +1,18 @@
 import asyncio
 import contextlib
+import functools
 import http.client
 import json
 import re
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
 
-from loom_mesh.api import http_server, server
+from loom_mesh.api import history, http_client, http_server, restoration, server
 from loom_mesh.api.history import MAX_LOSS_POINT_COUNT, History, select_loss_epochs
 
 
@@ -162,6 +164,51 @@ def test_requests_for_missing_parts_are_bounded(create_stored_chain, start_api, 
         assert [response.result()[0] for response in responses] == [200] * 3
 
 
+def test_slow_replay_times_out_and_repeated_requests_continue_it(stored_chain, start_api, monkeypatch):
+    learner, can_continue, replayed_tasks = stored_chain.learner, threading.Event(), []
+
+    def compute_update(base, task, residual, compute=learner.compute_update):
+        replayed_tasks.append((task.epoch, task.group))
+        return can_continue.wait(120) and compute(base, task, residual)
+
+    monkeypatch.setattr(learner, "compute_update", compute_update)
+    monkeypatch.setattr(history, "RESTORATION_TIMEOUT_SECONDS", 0.02)
+    monkeypatch.setattr(http_client, "_RETRY_INTERVAL_SECONDS", 0.01)
+    for epoch in (1, 2, 3):
+        delete_part(stored_chain, epoch)
+    url = start_api(stored_chain)
+    stream_weights = functools.partial(http_client.stream_response, url, "/v1/checkpoints/3/weights", 2**30)
+    try:
+        with pytest.raises(http_client.NodeBusyError, match="lacks the delta of epoch 1"):
+            next(stream_weights(timeout_seconds=2))
+        assert send_request(url, "/v1/checkpoints/5/weights")[0] == 200
+    finally:
+        can_continue.set()
+    expected = b"".join(learner.serialize_checkpoint(stored_chain.tips[3].checkpoint))
+    assert b"".join(stream_weights(timeout_seconds=120)) == expected
+    assert replayed_tasks == [(epoch, group) for epoch in (1, 2, 3) for group in (0, 1)]
+
+
+def test_replay_stops_after_its_burst_until_the_budget_refills(stored_chain, start_api, monkeypatch):
+    clock, step_times = SimpleNamespace(seconds=0.0), []
+
+    def restore_deltas(*arguments):
+        while True:
+            step_times.append(clock.seconds)
+            clock.seconds += 2 * restoration.REPLAY_BURST_SECONDS
+            yield 0
+
+    monkeypatch.setattr(restoration, "restore_deltas", restore_deltas)
+    monkeypatch.setattr(restoration, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(history, "RESTORATION_TIMEOUT_SECONDS", 0.1)
+    url, path = start_api(stored_chain), delete_part(stored_chain, 1)
+    refill_seconds = restoration.REPLAY_BURST_SECONDS / restoration.REPLAY_TIME_SHARE
+    for clock.seconds, expected in ((0, [0]), (refill_seconds - 1, [0]), (refill_seconds, [0, refill_seconds])):
+        while send_request(url, path)[0] == 429 and len(step_times) < len(expected):
+            pass
+        assert step_times == expected
+
+
 def test_restoration_is_cancelled_when_its_client_disconnects(create_stored_chain, start_api, monkeypatch):
     chain, has_started, is_cancelled = create_stored_chain().append_epochs(1), threading.Event(), threading.Event()
 
@@ -212,8 +259,8 @@ def test_concurrent_requests_restore_the_latest_delta(create_stored_chain, reque
     entry = chain.archive.read_entry(1)
 
     async def restore_concurrently():
-        with contextlib.closing(History(chain, chain.learner)) as history:
-            await asyncio.gather(*(history.restore_delta(entry) for _ in range(request_count)))
+        with contextlib.closing(History(chain, chain.learner)) as chain_history:
+            await asyncio.gather(*(chain_history.restore_delta(entry) for _ in range(request_count)))
 
     asyncio.run(restore_concurrently())
     assert chain.archive.list_missing_parts(entry) == []

@@ -5,8 +5,8 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar, TypeVarTuple
 
+from loom_mesh.api.restoration import DeltaRestorer
 from loom_mesh.api.status import NodeStatus
-from loom_mesh.audit.restore import restore_deltas
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.exact.interface import FloatArray
@@ -14,6 +14,7 @@ from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.storage.archive import Archive
 
 IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed and evaluation stops.
+RESTORATION_TIMEOUT_SECONDS = 20.0  # For one request, from its first missing delta on.
 MAX_LOSS_POINT_COUNT = 48
 VALIDATION_TOKEN_COUNT = 128 * 128
 MAX_VALIDATION_SEQUENCE_COUNT = 128
@@ -48,43 +49,37 @@ class History:
         self._node, self._learner = node, learner
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
         self._cached_tip: Tip | None = None  # With it, reading the epochs in order costs one delta each.
-        self._restoration, self._restored_epoch = restore_deltas(node.archive, learner, lambda: False), 0
+        self._restorer = DeltaRestorer(node.archive, learner, node.fetch_delta)
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
+        self._restorer.close()
         self._executor.shutdown(wait=False, cancel_futures=True)
 
     async def run_job(self, job: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job, *arguments)
 
-    async def list_missing_parts(self, entry: LedgerEntry) -> list[bytes]:
-        return await self.run_job(self._node.archive.list_missing_parts, entry)
-
-    async def restore_delta(self, entry: LedgerEntry) -> None:
-        """Store the delta of `entry`, from peers or by replay, whichever is faster."""
-        self._node.fetch_delta(entry)
-        while await self.list_missing_parts(entry):
-            await self.run_job(self._continue_restoration, entry)
-
-    def _continue_restoration(self, entry: LedgerEntry) -> None:
-        archive = self._node.archive
-        if not archive.list_missing_parts(entry):
-            return  # Another request has restored it, and a further step could pass the end of the chain.
-        if self._restored_epoch >= entry.block.epoch:  # The replay has failed, or a part was damaged since.
-            self._restoration = restore_deltas(archive, self._learner, lambda: False)
-        self._restored_epoch = next(self._restoration, entry.block.epoch)
+    async def restore_delta(self, entry: LedgerEntry, deadline: float | None = None) -> float:
+        """Raise RestorationPendingError at the deadline. Return it, for the further deltas of the same request."""
+        deadline = deadline or asyncio.get_running_loop().time() + RESTORATION_TIMEOUT_SECONDS
+        await self._restorer.restore_delta(entry, deadline)
+        return deadline
 
     async def load_tip(self, epoch: int, may_restore: bool = True) -> Tip:
         """Return the tip of a finalized epoch. Each delta is a job of its own, so cancellation takes effect soon."""
         if epoch == self._node.tip.state.epoch:
             return self._node.tip
+        archive, deadline = self._node.archive, None
         tip = await self.run_job(self._load_nearest_tip, epoch, self._cached_tip)
-        while tip.state.epoch < epoch:
-            entry = await self.run_job(self._node.archive.read_entry, tip.state.epoch + 1)
-            if may_restore and await self.list_missing_parts(entry):
-                await self.restore_delta(entry)
-            tip = await self.run_job(self._node.archive.advance_tip, self._learner, tip)
-        self._cache_tip(tip)
+        try:
+            while tip.state.epoch < epoch:
+                entry = await self.run_job(archive.read_entry, tip.state.epoch + 1)
+                missing_parts = await self.run_job(archive.list_missing_parts, entry)
+                if may_restore and missing_parts:
+                    deadline = await self.restore_delta(entry, deadline)
+                tip = await self.run_job(archive.advance_tip, self._learner, tip)
+        finally:
+            self._cache_tip(tip)  # A repeated request continues from here.
         return tip
 
     def _load_nearest_tip(self, epoch: int, cached_tip: Tip | None) -> Tip:

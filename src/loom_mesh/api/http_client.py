@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import time
 from collections.abc import Iterator
 from typing import TypeVar
 from urllib.parse import quote, urlsplit
@@ -11,6 +12,7 @@ import msgspec
 DEFAULT_TIMEOUT_SECONDS = 30.0
 MAX_JSON_BYTES = 32 << 20
 _READ_CHUNK_BYTES = 2**20
+_RETRY_INTERVAL_SECONDS = 1.0
 
 Value = TypeVar("Value")
 
@@ -23,11 +25,35 @@ class MissingDataError(ApiError):
     """The node answered that it does not have the requested data."""
 
 
+class NodeBusyError(ApiError):
+    """The node has too many requests, or is still restoring the requested data."""
+
+
+_ERROR_TYPES: dict[int, type[ApiError]] = {
+    http.HTTPStatus.NOT_FOUND: MissingDataError,
+    http.HTTPStatus.SERVICE_UNAVAILABLE: MissingDataError,
+    http.HTTPStatus.TOO_MANY_REQUESTS: NodeBusyError,
+}
+
+
 def is_url(source: str) -> bool:
     return source.startswith(("http://", "https://"))
 
 
 def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
+    """`timeout_seconds` limits each socket operation, and the time for which the request is repeated to a busy node."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            yield from _send_request(url, path, max_bytes, timeout_seconds)
+            return
+        except NodeBusyError:
+            if time.monotonic() + _RETRY_INTERVAL_SECONDS > deadline:
+                raise
+        time.sleep(_RETRY_INTERVAL_SECONDS)
+
+
+def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
     parts = urlsplit(url)
     if not is_url(url) or not parts.hostname:
         raise ValueError(f"{url=} is invalid; expected http://HOST:PORT")
@@ -37,9 +63,8 @@ def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float)
         with contextlib.closing(connection_type(parts.netloc, timeout=timeout_seconds)) as connection:
             connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path)
             with connection.getresponse() as response:
-                if response.status in (http.HTTPStatus.NOT_FOUND, http.HTTPStatus.SERVICE_UNAVAILABLE):
-                    error_type = MissingDataError
                 if response.status != http.HTTPStatus.OK:
+                    error_type = _ERROR_TYPES.get(response.status, ApiError)
                     raise OSError(f"status {response.status}{_describe_failure(response.read(1024))}")
                 byte_count = 0
                 while chunk := response.read(_READ_CHUNK_BYTES):

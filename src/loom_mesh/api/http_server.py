@@ -21,6 +21,7 @@ REQUEST_TIMEOUT_SECONDS = 10.0
 HALF_CLOSE_TIMEOUT_SECONDS = 10.0  # A client that has only stopped sending looks like one that has disconnected.
 WRITE_TIMEOUT_SECONDS = 30.0  # For each `WRITE_CHUNK_BYTES` of a response.
 WRITE_CHUNK_BYTES = 2**18
+RETRY_AFTER_SECONDS = 1
 _COMMON_HEADERS = [
     ("Connection", "close"),
     ("Cache-Control", "no-store"),
@@ -104,7 +105,7 @@ async def _serve_connection(
 
 @contextlib.asynccontextmanager
 async def _cancel_on_disconnect(reader: asyncio.StreamReader) -> AsyncIterator[None]:
-    """Cancel the current task after `reader` has ended, because a handler may otherwise replay epochs for hours."""
+    """Cancel the current task after `reader` has ended, because a handler may otherwise apply thousands of deltas."""
     connection_task = asyncio.current_task()
 
     async def wait_for_disconnect() -> None:
@@ -143,6 +144,8 @@ async def _write_response(
     headers = [("Content-Type", response.content_type), ("Content-Length", str(byte_count)), *_COMMON_HEADERS]
     if response.status == HTTPStatus.METHOD_NOT_ALLOWED:
         headers.append(("Allow", "GET, HEAD"))
+    if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+        headers.append(("Retry-After", str(RETRY_AFTER_SECONDS)))
     head = h11.Response(status_code=response.status.value, reason=response.status.phrase, headers=headers)
     writer.transport.set_write_buffer_limits(0)  # `drain` then waits until the kernel has every byte.
     await _write_buffer(writer, connection.send(head))

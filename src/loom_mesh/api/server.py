@@ -13,6 +13,7 @@ from loom_mesh.api import views
 from loom_mesh.api.history import History, LossCurve, NodeView, ValidatingLearner
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response, serve_http
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
+from loom_mesh.api.restoration import RestorationPendingError
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import count_checkpoint_bytes
@@ -56,6 +57,8 @@ class _Routes:
             return await self._route_request(path, resources)
         except ChainError as error:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{error}; ask another node") from None
+        except RestorationPendingError as error:
+            raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, str(error)) from None
 
     async def _route_request(self, path: str, resources: contextlib.AsyncExitStack) -> Response:
         state = self._node.tip.state

@@ -1,0 +1,84 @@
+"""Gets the old deltas that clients need and this node lacks, with bounds on the work that the clients can cause."""
+
+import asyncio
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from loom_mesh.audit.restore import restore_deltas
+from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.interface import Learner
+from loom_mesh.storage.archive import Archive
+
+# All requests together replay on one thread: for a burst, and then for this share of the time.
+REPLAY_TIME_SHARE = 0.25
+REPLAY_BURST_SECONDS = 30.0
+REPLAY_IDLE_TIMEOUT_SECONDS = 600.0  # Then the replay's checkpoint and residuals are freed. Its deltas stay stored.
+POLL_INTERVAL_SECONDS = 0.5
+
+
+class RestorationPendingError(Exception):
+    """A delta was not restored in time. Another request continues the work."""
+
+
+class DeltaRestorer:
+    def __init__(self, archive: Archive, learner: Learner, fetch_delta: Callable[[LedgerEntry], None]) -> None:
+        self._archive, self._learner, self._fetch_delta = archive, learner, fetch_delta
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-replay")
+        self._closed = threading.Event()
+        self._expiry_timer: asyncio.TimerHandle | None = None
+        # Only the executor's thread changes these.
+        self._replay: Iterator[int] | None = None
+        self._restored_epoch = 0
+        self._budget_refill_time = -math.inf  # When the whole burst is available again.
+
+    def close(self) -> None:
+        self._closed.set()
+        if self._expiry_timer:
+            self._expiry_timer.cancel()
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def restore_delta(self, entry: LedgerEntry, deadline: float) -> None:
+        """Store the delta of `entry` by the event loop's time `deadline`, from peers or by replay."""
+        loop = asyncio.get_running_loop()
+        if self._expiry_timer:
+            self._expiry_timer.cancel()
+        expiry_time = deadline + REPLAY_IDLE_TIMEOUT_SECONDS
+        self._expiry_timer = loop.call_at(expiry_time, self._executor.submit, self._discard_replay)
+        self._fetch_delta(entry)
+        try:
+            async with asyncio.timeout_at(deadline):
+                while not await loop.run_in_executor(self._executor, self._continue_replay, entry):
+                    await asyncio.sleep(min(POLL_INTERVAL_SECONDS, self._get_throttle_seconds()))
+        except TimeoutError:
+            raise RestorationPendingError(
+                f"this node lacks the delta of epoch {entry.block.epoch}, has asked its peers for it, and has "
+                f"recomputed the chain up to epoch {self._restored_epoch}; repeat the request to continue"
+            ) from None
+
+    def _get_throttle_seconds(self) -> float:
+        return max(0.0, self._budget_refill_time - REPLAY_BURST_SECONDS / REPLAY_TIME_SHARE - time.monotonic())
+
+    def _continue_replay(self, entry: LedgerEntry) -> bool:
+        """Return True if the delta of `entry` is stored. Otherwise run one task or delta, if the budget allows it."""
+        if not self._archive.list_missing_parts(entry):
+            return True
+        if self._get_throttle_seconds():
+            return False
+        start_time, replay, self._replay = time.monotonic(), self._replay, None  # A failed replay starts again.
+        if replay is None or self._restored_epoch >= entry.block.epoch:  # A part may have been damaged since.
+            replay = restore_deltas(self._archive, self._learner, self._closed.is_set)
+        try:
+            self._restored_epoch, self._replay = next(replay), replay
+        except OSError as error:  # An unreachable data mirror.
+            raise ChainError(entry.block.epoch, f"the delta is missing and cannot be recomputed: {error}") from None
+        finally:
+            refill_seconds = (time.monotonic() - start_time) / REPLAY_TIME_SHARE
+            self._budget_refill_time = max(self._budget_refill_time, start_time) + refill_seconds
+        return False
+
+    def _discard_replay(self) -> None:
+        self._replay = None
