@@ -7,6 +7,8 @@ from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 
+DEGRADED_ABSENT_FRACTION = 0.2
+
 
 class Account(Record, frozen=True):
     identity: Identity
@@ -100,6 +102,10 @@ class ChainState(Record, frozen=True, dict=True):
         for node_id, account in enumerate(self.accounts):
             index.setdefault(account.identity.transport_key[:KEY_PREFIX_BYTES], []).append(node_id)
         return index
+
+    @property
+    def has_many_absent_nodes(self) -> bool:
+        return len(self.missed_heartbeats) > DEGRADED_ABSENT_FRACTION * len(self.registry)
 
     def find_node_ids(self, key_prefix: bytes) -> list[int]:
         return self._node_ids_by_prefix.get(key_prefix, [])

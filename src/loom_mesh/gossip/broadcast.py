@@ -22,7 +22,6 @@ from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.messages import FINGERPRINT_BYTES, Announcement, FloodRequest, Proposal
 
 PROPAGATION_SECONDS = 0.1
-DEGRADED_ABSENT_FRACTION = 0.2
 OVERDUE_LATENCY_SHARE = 1.5
 # In crossings; see `estimate_crossing_seconds`.
 REQUEST_DELAY = 0.75
@@ -120,7 +119,7 @@ class Flood:
             # In a large mesh, the further announcements cause many duplicates, so one failed leader is not enough.
             failed_view_count > (len(self._relays) > MAX_SMALL_RELAY_COUNT)
             or context.state.incomplete_streak > 0
-            or len(context.state.missed_heartbeats) > DEGRADED_ABSENT_FRACTION * len(context.state.registry)
+            or context.state.has_many_absent_nodes
             or context.clock.time() - self._start_time > OVERDUE_LATENCY_SHARE * context.timing.latency_seconds
         )
 

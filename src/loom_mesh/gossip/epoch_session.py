@@ -46,9 +46,7 @@ class EpochSession:
         distributor.expect_item(self._body_item, context.plan.body_bytes + BODY_HEADER_BYTES, self._accept_body)
         # Near a bare quorum, evictions are urgent, and heartbeats lost at dead aggregators would prevent them.
         self._is_attendance_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
-        self.is_degraded = self._is_attendance_overdue or 5 * len(context.state.missed_heartbeats) > len(
-            assignment.registry
-        )
+        self.is_degraded = self._is_attendance_overdue or context.state.has_many_absent_nodes
         if self.is_degraded or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
             self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
         if not context.is_reachable(node_id) and node_id in assignment.registry:
