@@ -37,7 +37,9 @@ TIMEOUT_GROWTH = 1.3
 PROPOSAL_BITMAP_COUNT = 24
 COMMIT_BITMAP_COUNT = 72
 MAX_TIMEOUT_EXPONENT = 16
-FIRST_EMPTY_VIEW = 4  # From this view on, new blocks have no slices, so that unavailable data cannot block an epoch.
+# New blocks have no slices from these views on, so that unavailable data cannot block an epoch or exhaust its traffic.
+FIRST_EMPTY_VIEW = 4
+FIRST_EMPTY_VIEW_AFTER_VALID_BLOCK = 2
 
 
 class VoteLog(Record, frozen=True):
@@ -270,7 +272,9 @@ class Consensus:
             if self.log.lock:
                 self._blocks.fetch_certified_block(self.log.lock, send)
             else:
-                self._blocks.build_block(view, view >= FIRST_EMPTY_VIEW, send)
+                has_valid_block_failed = self._equivocated_view < self.log.prepared_view == view - 1
+                first_empty_view = FIRST_EMPTY_VIEW_AFTER_VALID_BLOCK if has_valid_block_failed else FIRST_EMPTY_VIEW
+                self._blocks.build_block(view, view >= first_empty_view, send)
 
     def _send_proposal(self, view: int, block: Block | None) -> None:
         is_first = block and self._is_current(view) and self.log.proposed_view < view

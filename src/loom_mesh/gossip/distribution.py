@@ -6,7 +6,7 @@ silent ones without any timeout. A transfer that stalls moves to another source.
 """
 
 import functools
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -33,6 +33,7 @@ MAX_REFUSALS_PER_PEER = 4  # Per epoch. Further unsolicited requests that cannot
 MIN_SOURCE_SPEED = 0.4  # Share of the typical uplink below which a source is replaced, and a node makes no offers.
 DISTRUST_EPOCHS = 32
 MAX_QUICK_REQUESTS = 6
+HOLDER_SAMPLE_SIZE = 12
 
 
 @dataclass
@@ -52,6 +53,7 @@ class _Download:
     offer_counts: Counter[int] = field(default_factory=Counter)
     holders: Sequence[int] = ()  # Nodes to ask at random once offers are overdue.
     request_count: int = 0
+    recent_sources: deque[int] = field(default_factory=lambda: deque(maxlen=HOLDER_SAMPLE_SIZE))
     source: int | None = None
     start_time: float = 0
     start_progress: int = 0
@@ -106,10 +108,10 @@ class Distributor:
         self._downloads[item] = _Download(size, accept)
 
     def pursue_item(self, item: ItemId, holders: Sequence[int]) -> None:
-        """Stop waiting for an offer of an expected item, and ask `holders` for it."""
-        download, context = self._downloads.get(item), self._context
-        if download and not download.holders:
-            download.holders = [node for node in holders if context.is_reachable(node) and node != context.node_id]
+        """Stop waiting for an offer of an expected item, and ask the reachable nodes `holders` for it."""
+        download = self._downloads.get(item)
+        if download and len(holders) > len(download.holders) and any(node != self._context.node_id for node in holders):
+            download.holders = holders
             self._request_item(item)
 
     def can_replace_downloads(self, items: Sequence[ItemId]) -> bool:
@@ -282,10 +284,8 @@ class Distributor:
             source = min(download.offers, key=self._distrusted.__contains__)
             download.offers.remove(source)
         else:
-            suspects = context.state.missed_heartbeats.keys() | self._distrusted
-            source = context.random.choice(
-                [node for node in download.holders if node not in suspects] or download.holders
-            )
+            source = self._select_holder(download)
+        download.recent_sources.append(source)
         transport_key = context.get_peer(source).transport_key
         download.source, download.start_time, download.last_progress = source, context.clock.time(), 0
         download.start_progress = context.transport.get_inbound_progress(transport_key)
@@ -293,6 +293,16 @@ class Distributor:
         context.transport.expect_bytes(transport_key, download.size)
         context.send_message([source], Request(item))
         self._schedule_check(item)
+
+    def _select_holder(self, download: _Download) -> int:
+        context = self._context
+
+        def rank_holder(node: int) -> tuple[bool, int]:
+            is_suspect = node in context.state.missed_heartbeats or node in self._distrusted
+            return node == context.node_id, download.recent_sources.count(node) + 2 * is_suspect
+
+        sample = context.random.sample(download.holders, min(HOLDER_SAMPLE_SIZE, len(download.holders)))
+        return min(sample, key=rank_holder)
 
     def _get_progress(self, download: _Download) -> int:
         if download.source is None:

@@ -190,7 +190,9 @@ class Exchange:
     def _fetch_own_output(self, stage: int) -> None:
         """Take the group's output from another member, if this node has not computed it."""
         self._close_stages(stage)
-        self._pursue_items([item for item in self._inputs[stage] if item.group == self.group])
+        for item in self._inputs[stage]:
+            if item.group == self.group:
+                self._distributor.pursue_item(item, self.group_relays)
 
     def _close_stages(self, stage_count: int) -> None:
         for stage in range(stage_count):
@@ -281,8 +283,12 @@ class Exchange:
         return present_count >= era.threshold or any(item.group == group for item in self.parts)
 
     def _pursue_items(self, items: Sequence[ItemId]) -> None:
+        """Most nodes hold a delta that is overdue here, and its groups may have no traffic allowance left."""
         for item in items:
-            self._distributor.pursue_item(item, self._assignment.era.groups[item.group])
+            holders: Sequence[int] = self._assignment.relays
+            if item.stage < self._last_stage:
+                holders = list(filter(self._context.is_reachable, self._assignment.era.groups[item.group]))
+            self._distributor.pursue_item(item, holders)
 
     def _merge_outputs(self, stage: int) -> None:
         if stage not in self._closed_stages and self.group is not None:
