@@ -16,7 +16,8 @@ from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
 
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
-DOWNLOAD_CAP_SHARE = 0.83
+DOWNLOAD_CAP_SHARE = 0.92
+OVERDUE_CAP_SHARE = 0.86  # For uploads while finalization is overdue: the quorum probably lacks a few parts.
 BULK_CAP_SHARE = 0.78
 # For an epoch whose predecessor is not final yet. If this did not shrink with the payload, sources would be busy with
 # that epoch and decline the nodes that still need the predecessor.
@@ -198,12 +199,17 @@ class Distributor:
             elif other.epoch <= next_epoch and item not in self._downloads:
                 reserved += download.size
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.PREFETCH)
-        share = DOWNLOAD_CAP_SHARE if item in self._downloads else BULK_CAP_SHARE
+        upload_share = OVERDUE_CAP_SHARE if self._count_elapsed_epochs() else BULK_CAP_SHARE
+        share = DOWNLOAD_CAP_SHARE if item in self._downloads else upload_share
         if item.epoch > next_epoch:
-            # The window renews during a long epoch, but only what that epoch needs may use the new allowance.
+            # The window renews during a pause, but only what that epoch needs may use the new allowance.
             used += context.count_traffic_bytes() - self._epoch_start_bytes - transport.get_window_bytes()
             share = PREFETCH_CONTROL_SHARE + PREFETCH_PAYLOAD_SHARE * context.config.payload_share
         return used + FRAMING * (size + reserved) <= share * context.plan.traffic_cap_bytes
+
+    def _count_elapsed_epochs(self) -> int:
+        """Return the usual epoch durations that have passed since the last finalization."""
+        return int((self._context.clock.time() - self._epoch_start_time) / self._context.timing.epoch_seconds)
 
     def _count_backlog_hops(self) -> float:
         return self._context.get_backlog_seconds(Priority.BULK) / self._context.timing.hop_seconds
@@ -256,8 +262,7 @@ class Distributor:
 
     def _may_serve(self, upload: _Upload, receiver: int) -> bool:
         """The limits renew while finalization is overdue, since a bare quorum needs every node to hold the item."""
-        context = self._context
-        factor = 1 + int((context.clock.time() - self._epoch_start_time) / context.timing.epoch_seconds)
+        factor = 1 + self._count_elapsed_epochs()
         if receiver in upload.offered:
             return upload.served[receiver] < factor * MAX_OFFERED_TRANSFERS
         unsolicited_count = len(upload.served.keys() - set(upload.offered))

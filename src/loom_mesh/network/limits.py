@@ -18,8 +18,8 @@ class TransportLimits:
     peer_quota_bytes: int  # Unrequested bytes accepted from one peer in one window.
 
     link_overhead_bytes: int = 14  # Paced but not metered: a shaper also counts each packet's Ethernet header.
-    control_reserve_share: float = 0.05  # Only CONTROL may send in this last part of the window.
-    background_stop_share: float = 0.85  # BACKGROUND stops once the window is this full...
+    control_reserve_share: float = 0.08  # Only CONTROL may send in this last part of the window.
+    background_stop_share: float = 0.8  # BACKGROUND stops once the window is this full...
     background_share: float = 0.25  # ...or once it has itself sent this much.
     unregistered_share: float = 0.08  # All unregistered peers together, apart from requested and BACKGROUND bytes.
     unrequested_share: float = 0.5  # Unrequested bytes beyond this are delivered but not metered.

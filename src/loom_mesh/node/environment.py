@@ -59,7 +59,7 @@ def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = 
         uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
         datagram_bytes=plan.datagram_bytes,
         max_message_bytes=max(largest_part_bytes, plan.chunk_bytes) + ledger_entry_bytes,
-        window_limit_bytes=int(0.86 * plan.traffic_cap_bytes),  # The rest is for bytes that are already under way.
+        window_limit_bytes=int(0.95 * plan.traffic_cap_bytes),  # The rest is for bytes that are already under way.
         window_seconds=plan.nominal_epoch_seconds,
         peer_quota_bytes=plan.traffic_cap_bytes // 12,
     )
