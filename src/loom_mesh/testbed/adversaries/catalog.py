@@ -1,6 +1,6 @@
 """Creates hostile nodes from behavior names."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
@@ -45,8 +45,14 @@ BEHAVIORS: dict[str, type[Behavior]] = {
 BEHAVIOR_NAMES = tuple(BEHAVIORS)
 
 
-def is_flooding(behaviors: Iterable[str]) -> bool:
-    return any(BEHAVIORS[name].is_flooding for name in behaviors)
+def _find_behaviors(names: Sequence[str]) -> list[type[Behavior]]:
+    if unknown_names := sorted(set(names) - set(BEHAVIORS)):
+        raise ValueError(f"behaviors has the unknown names {unknown_names}, expected any of {', '.join(BEHAVIORS)}")
+    return [BEHAVIORS[name] for name in names]
+
+
+def is_flooding(behavior_names: Sequence[str]) -> bool:
+    return any(behavior.is_flooding for behavior in _find_behaviors(behavior_names))
 
 
 def is_abstaining(config: AdversaryConfig, has_twin: bool, epoch: int) -> bool:
@@ -56,6 +62,4 @@ def is_abstaining(config: AdversaryConfig, has_twin: bool, epoch: int) -> bool:
 
 def create_hostile_core(settings: NodeSettings, environment: Environment, config: AdversaryConfig) -> NodeCore:
     """Return a replacement for `NodeCore(settings, environment)`."""
-    if unknown_names := sorted(set(config.behaviors) - set(BEHAVIORS)):
-        raise ValueError(f"behaviors has the unknown names {unknown_names}, expected any of {', '.join(BEHAVIORS)}")
-    return HostileCore(settings, environment, config, [BEHAVIORS[name] for name in config.behaviors])
+    return HostileCore(settings, environment, config, _find_behaviors(config.behaviors))
