@@ -24,6 +24,7 @@ DATAGRAM_OVERHEAD_BYTES = 56
 SHORT_MESSAGE_BYTES = 62  # An offer, request or announcement in its datagram.
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
 SLICE_ENTRY_BYTES = 120  # Upper bound on an encoded SliceEntry without its digests.
+ENTRY_HEADER_BYTES = 500  # Upper bound on a block and its certificate, without the signer bitmap.
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.0
@@ -70,6 +71,11 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def manifest_bytes(self) -> int:
         return self.group_count * (SLICE_ENTRY_BYTES + (DIGEST_BYTES + 2) * self.parts_per_slice)
+
+    @property
+    def entry_bytes(self) -> int:
+        """The size of a ledger entry with a full body, while the registry has `node_count` nodes."""
+        return ENTRY_HEADER_BYTES + self.node_count // 8 + self.manifest_bytes + self.body_bytes
 
     def split_slice(self, payload: bytes) -> list[bytes]:
         size = math.ceil(len(payload) / self.parts_per_slice)

@@ -8,12 +8,14 @@ from msgspec import Meta, Struct
 
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
+MAX_BITMAP_BYTES = 4096
+
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
 OptionalDigest: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Signature: TypeAlias = Annotated[bytes, Meta(min_length=48, max_length=48)]
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
-Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=4096)]
+Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=MAX_BITMAP_BYTES)]
 NodeAddress: TypeAlias = tuple[Annotated[str, Meta(max_length=45)], Annotated[int, Meta(gt=0, lt=2**16)]]
 
 

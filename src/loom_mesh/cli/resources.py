@@ -42,9 +42,8 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
         config.model, config.training, create_sketch_layout(config, plan)
     ).checkpoint_bytes
     snapshot_bytes = _MAX_SNAPSHOT_COUNT * checkpoint_bytes
-    entry_bytes = 400 + plan.body_bytes + plan.manifest_bytes + plan.node_count // 8
     state_bytes = 300 * plan.node_count // config.mesh.snapshot_interval_epochs
-    epoch_bytes = plan.group_count * plan.delta_slice_bytes + entry_bytes + state_bytes
+    epoch_bytes = plan.group_count * plan.delta_slice_bytes + plan.entry_bytes + state_bytes
     return _EVENT_LOG_BYTES + int(_DISK_OVERHEAD_FACTOR * (snapshot_bytes + epoch_count * epoch_bytes))
 
 

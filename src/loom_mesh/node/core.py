@@ -148,6 +148,8 @@ class NodeCore:
                 self._distributor.handle_message(sender, message)
 
     def _answer_poll(self, peer: Peer, poll: Poll) -> None:
+        if self.ledger.reported_epoch > self.ledger.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
+            return  # Other nodes that are behind would take this node's epoch for the mesh's.
         consensus = self._consensus if poll.latest_epoch == self.tip.state.epoch else None
         messages = consensus.list_missing_messages(poll) if consensus else []
         self._sync.server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
@@ -218,6 +220,7 @@ class NodeCore:
     def handle_commit(self, certificate: Certificate) -> None:
         self.ledger.certified_epoch = certificate.topic.epoch
         self._recency.record_commit_certificate(certificate)
+        self._sync.handle_commit()
         self._await_block(certificate, is_live=not self._router.is_replaying)
 
     # RouterHost
@@ -307,6 +310,7 @@ class NodeCore:
             retry = functools.partial(self._finalize_block, assembler, certificate, is_live, block)
             self._timers.schedule("storage", self.context.timing.latency_seconds / 2, retry)
             return
+        is_live &= not self._sync.has_fallen_behind()
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
         session = self._sessions.get(state.epoch)
@@ -349,7 +353,6 @@ class NodeCore:
             payload_bytes=self._distributor.payload_bytes,
         )
         self._sync.handle_finalization(is_live)
-        transport.start_window()
         self._close_consensus()  # No task starts until the trainer has the new tip.
         self._poller.handle_finalization()
         for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - RETAINED_SESSION_COUNT]:

@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 
 from loom_mesh.chain.genesis import Ticket
 from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.records import MAX_BITMAP_BYTES
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.gossip.parts import get_part_size
@@ -54,11 +55,11 @@ class Environment:
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:
     largest_part_bytes = max(get_part_size(plan, stage) for stage in range(len(plan.fan_ins) + 1))
-    ledger_entry_bytes = plan.body_bytes + plan.manifest_bytes + 4096
     return TransportLimits(
         uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
         datagram_bytes=plan.datagram_bytes,
-        max_message_bytes=max(largest_part_bytes, plan.chunk_bytes) + ledger_entry_bytes,
+        # The registry, and so the signer bitmap of an entry, can outgrow the plan.
+        max_message_bytes=max(largest_part_bytes, plan.chunk_bytes) + plan.entry_bytes + MAX_BITMAP_BYTES,
         window_limit_bytes=int(0.95 * plan.traffic_cap_bytes),  # The rest is for bytes that are already under way.
         window_seconds=plan.nominal_epoch_seconds,
         peer_quota_bytes=plan.traffic_cap_bytes // 12,

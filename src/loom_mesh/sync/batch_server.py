@@ -61,7 +61,7 @@ class BatchServer:
             return
         requester.subscription = replace(requester.subscription, snapshot_epoch=request.snapshot_epoch)
         blobs = self._read_blobs(request, byte_count)
-        if not self._budget.fits_window(sum(map(len, filter(None, blobs)))):
+        if not self._budget.fits_batch(sum(map(len, filter(None, blobs)))):
             blobs = []
         reply_bytes, is_preempting = (
             BATCH_FRAMING_BYTES + sum(map(len, filter(None, blobs))),
@@ -70,7 +70,7 @@ class BatchServer:
         if is_preempting:
             seconds = reply_bytes / context.transport.uplink_bytes_per_second
             self._next_preemption_time = context.clock.time() + seconds / MAX_PREEMPTING_UPLINK_SHARE
-        self._charge_bytes(requester, reply_bytes)
+        self._charge_bytes(requester, reply_bytes, is_preempting)
         reply = BatchReply(request.nonce, tuple(blobs), self._select_contact() if request.needs_peer else None)
         context.send_to_peer(peer, reply, Priority.BULK if is_preempting else Priority.PREFETCH)
 
@@ -122,9 +122,11 @@ class BatchServer:
         guaranteed_bytes = self._queue.get_guaranteed_share(requester) * self._context.plan.traffic_cap_bytes
         return self._budget.charged_bytes + MIN_BATCH_SHARE * get_batch_bytes(self._context.plan) <= guaranteed_bytes
 
-    def _charge_bytes(self, requester: Requester, byte_count: int) -> None:
+    def _charge_bytes(self, requester: Requester, byte_count: int, is_preempting: bool = False) -> None:
         self._budget.charge_bytes(byte_count)
-        uses_allowance = not (requester.subscription.is_repair or self._queue.is_catching_up(requester))
+        uses_allowance = is_preempting and not (
+            requester.subscription.is_repair or self._queue.is_catching_up(requester)
+        )
         self._queue.charge_bytes(requester.peer.transport_key, byte_count, uses_allowance)
 
     def _schedule_offer(self, round_count: float) -> None:
@@ -167,7 +169,7 @@ class BatchServer:
         if self._may_preempt(requester):
             queued_bytes -= byte_count
         is_possible = queued_bytes <= CHECK_INTERVAL * round_bytes / 2 and spare_bytes >= MIN_BATCH_SHARE * max_bytes
-        return byte_count if is_possible and self._budget.fits_window(max_bytes) else 0
+        return byte_count if is_possible and self._budget.fits_batch(max_bytes) else 0
 
     def _read_blobs(self, request: BatchRequest, byte_count: int) -> list[bytes | None]:
         """Return the first requested blob, and as many further ones as fit into `byte_count`."""

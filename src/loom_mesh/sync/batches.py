@@ -12,7 +12,6 @@ from loom_mesh.gossip.context import NodeContext
 MAX_SERVER_COUNT = 128  # Per subscriber.
 MIN_ROUND_SECONDS = 2.0
 SUBSCRIPTION_ROUNDS = 4  # A subscription without an offer is renewed after this time.
-ENTRY_HEADER_BYTES = 500
 BATCH_FRAMING_BYTES = 200
 
 Key = TypeVar("Key")
@@ -26,11 +25,6 @@ def get_max_round_seconds(plan: Plan) -> float:
 def get_round_seconds(context: NodeContext) -> float:
     """Return the unit of catch-up timeouts. The plan bounds it, because a node that is behind measures no latency."""
     return max(MIN_ROUND_SECONDS, min(context.timing.latency_seconds, context.plan.nominal_epoch_seconds))
-
-
-def estimate_entry_bytes(plan: Plan) -> int:
-    """Return the size of a ledger entry with a full body."""
-    return ENTRY_HEADER_BYTES + plan.node_count // 8 + plan.manifest_bytes + plan.body_bytes
 
 
 def get_batch_bytes(plan: Plan) -> int:

@@ -11,10 +11,13 @@ from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
 
 WINDOW_COUNT = 4
-PAUSE_WINDOW_COUNT = 2  # An epoch that has lasted fewer windows is only slow, and renews no spare traffic.
+OVERDUE_EPOCH_COUNT = 1.2
+PAUSE_RENEWAL_COUNT = 2  # Long delays can cause one renewal without a pause, so the first adds no spare traffic.
 # Shares of the traffic cap.
 TARGET_SHARE = 0.7  # Spare traffic fills a typical window up to this...
 CATCH_UP_TARGET_SHARE = 0.8  # ...or up to this for a node that will join.
+BATCH_LIMIT_SHARE = 0.72  # Batches stop here, and leave the rest for a view change and for urgent requests...
+OVERDUE_LIMIT_SHARE = 0.64  # ...or here once the epoch is overdue, which makes both likely.
 CONTROL_SHARE = 0.12  # Without this reserve, a fast server fills its window before the epoch's votes arrive.
 IDLE_SHARE = 0.5  # Is spare while the run is finished or paused.
 REPAIR_MARGIN_SHARE = 0.1  # History can be recomputed, so its repair leaves this much spare traffic unused.
@@ -30,14 +33,30 @@ class SpareBudget:
         self._own_bytes: deque[int] = deque(maxlen=WINDOW_COUNT)  # Of the latest epochs, without `charged_bytes`.
         self.charged_bytes = self.window_index = self._renewal_count = self._download_bytes = 0
         self.is_lagging = False  # The latest epoch was not finalized live.
+        self.has_early_window = False  # The transport's window already belongs to the epoch after the next.
+        self._epoch_start_time = context.clock.time()
         self._open_window(is_idle=False)
 
     def start_window(self, is_live: bool) -> None:
-        """Call at each finalization, before the transport starts its own window."""
+        """Call at each finalization. Also starts the window of the transport."""
         if is_live and not self.is_idle() and not self._renewal_count:
             self._own_bytes.append(max(0, self._context.transport.get_window_bytes() - self.charged_bytes))
         self._renewal_count, self.is_lagging = 0, not is_live
+        self._epoch_start_time = self._context.clock.time()
+        if not self.has_early_window:
+            self._context.transport.start_window()
+        self.has_early_window = False
         self._open_window(is_idle=False)
+
+    def start_early_window(self) -> None:
+        """Start the transport window that the next finalization would start."""
+        self.has_early_window = True
+        self.extend_download_window()
+
+    def extend_download_window(self) -> None:
+        """Start a transport window for this node's own download. It renews no spare traffic."""
+        self._context.transport.start_window()
+        self._transport_window_index = self._context.transport.get_window_index()
 
     def is_idle(self) -> bool:
         """Return whether the run is finished or paused."""
@@ -45,9 +64,9 @@ class SpareBudget:
         return self._is_idle
 
     def renew_window(self) -> None:
-        if self._context.clock.time() >= self._end_time:
+        if self._context.transport.get_window_index() != self._transport_window_index:
             self._renewal_count += 1
-            self._open_window(is_idle=self._renewal_count >= PAUSE_WINDOW_COUNT)
+            self._open_window(is_idle=self._renewal_count >= PAUSE_RENEWAL_COUNT)
 
     def charge_bytes(self, payload_bytes: int) -> None:
         self.charged_bytes += compute_wire_bytes(payload_bytes, self._context.plan.datagram_bytes)
@@ -72,19 +91,24 @@ class SpareBudget:
         period = 1 + int(batch_bytes / (REPAIR_SHARE * self._context.plan.traffic_cap_bytes))
         is_due = self.window_index % period == 0 and not self.charged_bytes
         margin_bytes = REPAIR_MARGIN_SHARE * self._context.plan.traffic_cap_bytes
-        return (self.get_spare_bytes() >= batch_bytes + margin_bytes or is_due) and self.fits_window(2 * batch_bytes)
+        return (self.get_spare_bytes() >= batch_bytes + margin_bytes or is_due) and self.fits_batch(2 * batch_bytes)
 
-    def fits_window(self, payload_bytes: int) -> bool:
+    def fits_batch(self, payload_bytes: int) -> bool:
+        context = self._context
+        is_overdue = context.clock.time() - self._epoch_start_time > OVERDUE_EPOCH_COUNT * context.timing.epoch_seconds
+        return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
+
+    def fits_window(self, payload_bytes: int, cap_share: float = BULK_CAP_SHARE) -> bool:
         transport, plan = self._context.transport, self._context.plan
         used = (
             transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND) + self._count_inbound_bytes()
         )
-        return used + compute_wire_bytes(payload_bytes, plan.datagram_bytes) <= BULK_CAP_SHARE * plan.traffic_cap_bytes
+        return used + compute_wire_bytes(payload_bytes, plan.datagram_bytes) <= cap_share * plan.traffic_cap_bytes
 
     def _open_window(self, is_idle: bool) -> None:
         context = self._context
         self._is_idle = is_idle or context.state.epoch == context.config.final_epoch
-        self._end_time = context.clock.time() + context.plan.nominal_epoch_seconds
+        self._transport_window_index = context.transport.get_window_index()
         if self._is_idle or not self._renewal_count:
             self.charged_bytes = 0
         self.window_index += 1

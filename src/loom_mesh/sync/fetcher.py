@@ -4,6 +4,7 @@ A node that takes part in the current epoch asks for what it lacks directly. Eve
 """
 
 import functools
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -19,7 +20,9 @@ from loom_mesh.sync.subscriber import ChunkPosition, Fetch, SourceDirectory, Sub
 
 REPLY_HEADER_BYTES = 48
 MAX_CHECK_COUNT = 5
-MAX_REFUSAL_COUNT = 12  # Then the blob is fetched in a bulk transfer, for which peers queue requests.
+# After this many refusals, the blob may also come in a bulk transfer, for which peers queue requests...
+SUBSCRIPTION_REFUSAL_COUNT = 2
+MAX_REFUSAL_COUNT = 12  # ...and after this many, only in one.
 CANDIDATE_COUNT = 8
 FAILED_PEER_COUNT = 32
 
@@ -72,13 +75,15 @@ class Fetcher:
                 request.fetch.accept(reply.blob)  # A late reply is as good as any if it matches its digest.
             return
         source, request.peer = request.peer, None
-        request.fetch.source = source
+        request.fetch.source, request.fetch.request_time = source, -math.inf
         self._update_reservation()
         self._timers.cancel(reply.key)
         if reply.blob is None or not request.fetch.accept(reply.blob):
             self._failed_peers.append(source)
             delay = request.failure_count * self._context.timing.hop_seconds
             request.failure_count += 1
+            if request.failure_count == SUBSCRIPTION_REFUSAL_COUNT:
+                self.subscriber.add_fetch(request.fetch)
             self._timers.schedule(reply.key, delay, functools.partial(self._send_request, reply.key))
 
     def _send_request(self, key: BlobKey) -> None:
@@ -92,10 +97,10 @@ class Fetcher:
         if backlog_seconds > get_urgent_timeout(context) / 2:  # The request would time out in this node's own queue.
             self._timers.schedule(key, backlog_seconds, functools.partial(self._send_request, key))
             return
-        if (
-            isinstance(key, bytes)
-            and fetch.size >= context.plan.delta_part_bytes
-            and not self._budget.fits_window(fetch.size)
+        is_part = isinstance(key, bytes) and fetch.size >= context.plan.delta_part_bytes
+        is_in_batch = context.clock.time() < fetch.request_time + get_urgent_timeout(context)
+        if is_in_batch or (
+            is_part and not self._budget.fits_window(fetch.size + self.subscriber.count_inbound_bytes())
         ):
             self._timers.schedule(key, get_urgent_timeout(context) / 4, functools.partial(self._send_request, key))
             return
@@ -104,6 +109,7 @@ class Fetcher:
         if request.peer:
             transport.expect_bytes(request.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
             context.send_to_peer(request.peer, BlobRequest(key))
+            fetch.request_time = math.inf
             self._update_reservation()
         request.start_progress = self._get_progress(request)
         timeout = max(get_urgent_timeout(context), context.round_trips.get_min_timeout())
@@ -129,6 +135,7 @@ class Fetcher:
         if request.peer:
             self._failed_peers.append(request.peer)
             self._context.send_to_peer(request.peer, BlobRequest(key, is_cancelled=True))
+            request.fetch.request_time = -math.inf
         request.peer = None
         self._update_reservation()
         self._send_request(key)

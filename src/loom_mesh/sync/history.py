@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.config import MeshConfig
-from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import count_hostile_nodes
 from loom_mesh.chain.transition import ChainError
@@ -52,6 +52,8 @@ class HistoryRepair:
 
     def fetch_delta(self, entry: LedgerEntry) -> None:
         """Interrupt the repair for a delta that a client needs."""
+        if not self._pending.isdisjoint(list_part_digests(entry.manifest)):
+            return
         self._cancel_repair()
         self._request_parts(entry)
         self._schedule_scan(REPAIR_TIMEOUT_ROUNDS)

@@ -17,7 +17,6 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.batches import estimate_entry_bytes
 from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
@@ -101,7 +100,7 @@ class Ledger:
 
     def repair_entry(self, epoch: int) -> None:
         """Fetch the entry of an applied epoch again, because its record is corrupt."""
-        size = estimate_entry_bytes(self._context.plan)
+        size = self._context.plan.entry_bytes
         if self._repaired_epoch is None:
             self._repaired_epoch = epoch
             self.fetcher.start_fetch(Fetch(epoch, size, functools.partial(self._accept_old_entry, epoch)))
@@ -155,8 +154,7 @@ class Ledger:
             del self._fetches[epoch]
             self._downloads.pop(epoch, None)
             self.fetcher.cancel_fetch(epoch)
-        size = estimate_entry_bytes(plan)
         for epoch in epochs:
             if epoch not in self._fetches:
-                self._fetches[epoch] = Fetch(epoch, size, functools.partial(self._accept_entry, epoch))
+                self._fetches[epoch] = Fetch(epoch, plan.entry_bytes, functools.partial(self._accept_entry, epoch))
                 self.fetcher.start_fetch(self._fetches[epoch])

@@ -14,7 +14,6 @@ from loom_mesh.sync.admission import TicketExchange
 from loom_mesh.sync.batches import (
     MAX_SERVER_COUNT,
     SUBSCRIPTION_ROUNDS,
-    estimate_entry_bytes,
     get_batch_bytes,
     get_max_round_seconds,
 )
@@ -41,6 +40,7 @@ class Requester:
     last_time: float
     is_subscribed: bool = True
     is_referred: bool = False  # It has not addressed this node itself.
+    is_voter: bool = False  # At one of its subscriptions. An eviction does not interrupt its download.
     waited_windows: int = 0
     offered_bytes: int = 0  # Of the open offer.
     unanswered_count: int = 0
@@ -72,7 +72,9 @@ class RequesterQueue:
         requester = Requester(peer, subscription, now, is_referred=is_referred, next_offer_time=now)
         previous = self._requesters.get(key)
         if previous and previous.subscription.is_repair == subscription.is_repair:
-            requester.waited_windows = previous.waited_windows
+            requester.waited_windows, requester.is_voter = previous.waited_windows, previous.is_voter
+        state = self._context.state
+        requester.is_voter |= state.find_node_id(key) in state.registry and not subscription.is_repair
         if previous:
             requester.offered_bytes, requester.next_offer_time = previous.offered_bytes, previous.next_offer_time
         self._requesters[key] = requester
@@ -126,7 +128,7 @@ class RequesterQueue:
         if uses_allowance:
             share = byte_count / max(get_batch_bytes(plan) / 2, CURRENT_DELTA_COUNT * delta_bytes / server_count)
             self._used_allowances[transport_key] = min(2, self._used_allowances.get(transport_key, 0) + share)
-        ledger_bytes = state.epoch * estimate_entry_bytes(plan)
+        ledger_bytes = state.epoch * plan.entry_bytes
         turns = byte_count * server_count / (self._checkpoint_bytes / 2 + ledger_bytes + TURN_DELTA_COUNT * delta_bytes)
         self._used_turns[transport_key] = min(MAX_TURN_COUNT, self._used_turns.get(transport_key, 0) + turns)
 
@@ -141,12 +143,8 @@ class RequesterQueue:
         return min(MAX_GUARANTEED_SHARE, share + REGISTERED_SHARE * (state.find_node_id(key) in state.registry))
 
     def _get_sort_key(self, requester: Requester) -> tuple[int, bool, float, bytes]:
-        key, state = requester.peer.transport_key, self._context.state
-        is_needed = state.find_node_id(key) in state.registry and not requester.subscription.is_repair
-        # Nodes that catch up follow one another. The others come after them, and share the remainder equally.
-        order = (
-            requester.subscription.start_epoch
-            if self.is_catching_up(requester)
-            else state.epoch + 1 + self._used_turns.get(key, 0)
-        )
-        return self.count_turns(key), not is_needed, order, key
+        key, subscription = requester.peer.transport_key, requester.subscription
+        # Nodes that are behind follow one another. Repairs come after them, and share the remainder equally.
+        repair_order = self._context.state.epoch + 1 + self._used_turns.get(key, 0)
+        order = repair_order if subscription.is_repair else subscription.start_epoch
+        return self.count_turns(key), not requester.is_voter, order, key

@@ -7,6 +7,7 @@ from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import BULK_CAP_SHARE
+from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     BatchOffer,
@@ -31,6 +32,8 @@ from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 from loom_mesh.sync.server import SyncServer
 
+WINDOW_CHECK_HOPS = 4
+
 
 class SyncService:
     def __init__(
@@ -48,6 +51,7 @@ class SyncService:
         on_entries: Callable[[], None],
     ) -> None:
         self._context, self._finalization_bytes = context, 0
+        self._timers = Timers(context.clock)
         self.tickets = TicketExchange(context, ticket)
         self._queue = RequesterQueue(context, self.tickets, checkpoint_bytes)
         self._budget = SpareBudget(context, count_inbound_bytes, self._queue.start_window)
@@ -58,9 +62,24 @@ class SyncService:
         self.batch_server = BatchServer(context, archive, self.ledger, self._budget, self._queue)
         self.history = HistoryRepair(context, archive, self.ledger, self.fetcher)
 
+    def handle_commit(self) -> None:
+        """The mesh has begun its next epoch. If the window cannot hold the rest of the delta, this node is behind."""
+        self._timers.schedule("window", WINDOW_CHECK_HOPS * self._context.timing.hop_seconds, self._check_window)
+
+    def has_fallen_behind(self) -> bool:
+        """Return whether this node will finalize its next epoch too late for that to count as live."""
+        return self._budget.has_early_window or self.ledger.reported_epoch > self._context.state.epoch + 1
+
+    def _check_window(self) -> None:
+        if self._budget.fits_window(self._context.plan.delta_part_bytes):
+            self.handle_commit()
+        else:
+            self._budget.start_early_window()
+
     def handle_finalization(self, is_live: bool) -> None:
-        """Call before the transport starts its next window."""
+        """Start the next traffic window."""
         self._finalization_bytes = self._context.count_traffic_bytes()
+        self._timers.cancel("window")
         self._budget.start_window(is_live)
         if is_live:
             self.ledger.fetcher.subscriber.count_live_epoch()
@@ -74,7 +93,7 @@ class SyncService:
             context.count_traffic_bytes() - self._finalization_bytes
             < epoch_count * BULK_CAP_SHARE * context.plan.traffic_cap_bytes
         ):
-            context.transport.start_window()
+            self._budget.extend_download_window()
 
     def handle_message(self, peer: Peer, message: SyncMessage) -> None:
         match message:

@@ -50,7 +50,7 @@ class Fetch:
     accept: Callable[[bytes], bool]  # Returns whether a blob is valid, and cancels the fetch if so.
     position: ChunkPosition | None = None
     holders: Sequence[Peer] = ()  # Only for old history, which few peers hold and which uses spare traffic.
-    request_time: float = -math.inf
+    request_time: float = -math.inf  # Of its open batch. Infinite while an urgent request is open.
     source: Peer | None = None  # Of the latest blob passed to `accept`.
     failed_keys: list[bytes] = field(default_factory=list)  # The holders that lacked it.
 
@@ -116,6 +116,11 @@ class Subscriber:
         if self._live_epoch_count >= SETTLING_EPOCHS:
             self._start_epoch = self._live_epoch_count = 0
 
+    def count_inbound_bytes(self) -> int:
+        oldest_time = self._context.clock.time() - DUPLICATION_AGE * self._get_reply_seconds()
+        batches = [batch for batch in self._batches.values() if batch.request_time > oldest_time]
+        return sum(fetch.expected_bytes for batch in batches for fetch in batch.fetches)
+
     def handle_offer(self, peer: Peer, offer: BatchOffer) -> None:
         context, now = self._context, self._context.clock.time()
         is_known = (
@@ -125,6 +130,8 @@ class Subscriber:
             return
         server, byte_count = self._get_server(peer), min(offer.byte_count, get_batch_bytes(context.plan))
         fetches = self._select_fetches(server, byte_count) if self._is_usable(server) else []
+        if self._sources.is_participating() and not self._budget.fits_window(byte_count + self.count_inbound_bytes()):
+            fetches = [fetch for fetch in fetches if isinstance(fetch.key, int)]  # Each entry extends the allowance.
         if not fetches:
             if server.subscription_end_time > now:
                 context.send_to_peer(peer, BatchRequest())
