@@ -7,7 +7,6 @@ import argparse
 import bisect
 import itertools
 import json
-import math
 import statistics
 import sys
 from collections import Counter, defaultdict
@@ -57,6 +56,16 @@ class Record:
         latest_fault = next((fault for fault in reversed(self.faults) if fault["time"] < end_time), None)
         isolated = set(latest_fault.get("isolated", ()) if latest_fault and latest_fault["time"] < start_time else ())
         return max(len(running & isolated), len(running - isolated))
+
+    def measure_pause(self, start_time, end_time):
+        """Return the seconds without a connected quorum, in whole poll margins. A slow epoch is no pause."""
+        paused_seconds = 0
+        for offset in range(POLL_MARGIN_SECONDS, int(end_time - start_time) + 1, POLL_MARGIN_SECONDS):
+            time = start_time + offset
+            registry = self.find_nearest_registry(self.find_latest_epoch(time))
+            if not is_quorum(self.count_connected_nodes(registry, time - POLL_MARGIN_SECONDS, time), registry):
+                paused_seconds += POLL_MARGIN_SECONDS
+        return paused_seconds
 
 
 def is_quorum(node_count, registry):
@@ -127,10 +136,13 @@ def list_traffic_shares(record):
             window = list(group)
             totals = [status["sent_bytes"] + status["received_bytes"] for status in window]
             byte_count = sum(max(0, later - earlier) for earlier, later in itertools.pairwise(totals))
-            cap_bytes, seconds = window[0]["traffic_cap_bytes"], window[-1]["received"] - window[0]["sent"]
+            cap_bytes = window[0]["traffic_cap_bytes"]
+            paused_seconds = (
+                record.measure_pause(window[0]["sent"], window[-1]["received"]) if byte_count >= cap_bytes else 0
+            )
             gap = record.find_latest_epoch(window[-1]["received"]) - epoch
-            renewal_count = math.ceil(seconds * record.uplink_bytes_per_second / cap_bytes)
-            yield byte_count / (cap_bytes * max(1, gap, renewal_count)), node, epoch
+            renewal_count = int(paused_seconds * record.uplink_bytes_per_second / cap_bytes)
+            yield byte_count / (cap_bytes * (max(1, gap) + renewal_count)), node, epoch
 
 
 def check_traffic(record):

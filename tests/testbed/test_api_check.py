@@ -28,8 +28,8 @@ def create_requests(node, epoch):
     ]
 
 
-def list_failed_checks(requests, faults=()):
-    record = Record(requests, faults, uplink_bytes_per_second=1)
+def list_failed_checks(requests, faults=(), uplink_bytes_per_second=1):
+    record = Record(requests, faults, uplink_bytes_per_second)
     return [name for name, check in CHECKS.items() if list(check(record))]
 
 
@@ -67,3 +67,10 @@ def test_altered_answer_fails_its_check(requests, purpose, nodes, change, expect
 @pytest.mark.parametrize(("isolated", "expected"), [([0], []), ([0, 1], ["P6"])])
 def test_progress_requires_a_connected_quorum(requests, isolated, expected):
     assert list_failed_checks(requests, [{"time": 25, "name": "partition", "isolated": isolated}]) == expected
+
+
+@pytest.mark.parametrize(("isolated", "is_broken"), [([], True), ([0], True), ([0, 1], False)])
+def test_allowance_renews_only_without_a_connected_quorum(requests, isolated, is_broken):
+    requests[-1]["body"] |= {"sent_bytes": CAP_BYTES}
+    faults = [{"time": 25, "name": "partition", "isolated": isolated}]
+    assert ("P5" in list_failed_checks(requests, faults, uplink_bytes_per_second=CAP_BYTES / 5)) is is_broken

@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.testbed.checker.history import Counters
 from loom_mesh.testbed.checker.pauses import PauseTimeline
+from loom_mesh.testbed.checker.windows import WindowTracker
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 
@@ -120,6 +122,14 @@ def test_node_with_a_lost_disk_cannot_vote_in_the_epoch_in_progress(mesh):
     assert mesh.count_renewals() == 1
     mesh.finalize_epoch(2, NODES)
     assert mesh.count_renewals() == 0
+
+
+@pytest.mark.parametrize(("mesh_epoch", "ends_window"), [(4, True), (5, False)])
+def test_finalization_more_than_two_epochs_behind_belongs_to_a_resync(mesh, mesh_epoch, ends_window):
+    tracker = WindowTracker(mesh.pauses)
+    tracker.record_start(mesh.now, "node0", 1, Counters(0, 0))
+    mesh.finalize_epoch(mesh_epoch, NODES[1:])
+    assert bool(tracker.record_live_finalization(mesh.now, "node0", 2, Counters(0, 0), 0)) is ends_window
 
 
 def test_allowance_renews_after_the_final_epoch(mesh):

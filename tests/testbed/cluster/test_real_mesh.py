@@ -1,5 +1,6 @@
 """Small meshes of real processes. Nodes are forked from the test, so a patch that it applies breaks every node."""
 
+import asyncio
 import contextlib
 import dataclasses
 import json
@@ -12,6 +13,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.api.restoration import DeltaRestorer
 from loom_mesh.chain import thresholds
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.cli.files import read_toml
@@ -31,7 +33,6 @@ from loom_mesh.testbed.checker.history import (
     NodeLoaded,
     NodeStarted,
     NodeStopped,
-    RestorationProbed,
     SignerProbed,
     TaskStarted,
     read_history,
@@ -147,17 +148,8 @@ def test_altered_record_breaks_its_promise(history, observation_type, changes, e
     assert list_broken_promises(altered) == [expected_promise]
 
 
-@pytest.mark.parametrize(
-    ("copy_count", "restoration_outcomes", "expected"),
-    [(1, [True], []), (1, [], ["P1"]), (1, [True, False], ["P1"]), (0, [True], ["P1"])],
-)
-def test_node_without_a_delta_counts_for_p1_only_if_it_can_obtain_a_copy(
-    history, copy_count, restoration_outcomes, expected
-):
-    for holdings in history.select_all(HoldingsProbed)[copy_count:]:
-        history = replace_observation(history, holdings, epoch_ranges=(), block_only_ranges=holdings.epoch_ranges)
-    probes = [RestorationProbed(0.0, "node3", 1, is_served) for is_served in restoration_outcomes]
-    assert list_broken_promises(History([*history.observations, *probes])) == expected
+def test_unregistered_node_does_not_count_for_p1(history):
+    assert list_broken_promises(replace_observation(history, history.select_all(HoldingsProbed)[0], node="x")) == ["P1"]
 
 
 @pytest.mark.parametrize(("excess_bytes", "flood_bytes", "expected"), [(-1, 0, []), (0, 0, ["P5"]), (0, 1, [])])
@@ -213,10 +205,24 @@ def test_report_command_exits_with_1_on_a_broken_promise(history, tmp_path, caps
     assert json.loads((tmp_path / "report.json").read_text())["promises"]["P2"] is False
 
 
-def test_nodes_that_discard_an_old_delta_break_p1(scenario_path, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("holder_names", "can_restore", "expected"),
+    [
+        ([], True, ["no registered honest node stores the delta of epoch 1"]),
+        (["node0"], True, []),
+        (
+            ["node0"],
+            False,
+            ["node1 did not obtain the delta of epoch 1", "epoch 1 is served by 1 honest nodes, expected at least 2"],
+        ),
+    ],
+)
+def test_nodes_that_discard_an_old_delta_break_p1_unless_they_restore_a_copy(
+    scenario_path, tmp_path, monkeypatch, holder_names, can_restore, expected
+):
     def create_core(settings, environment):
         def record_event(name, fields):
-            if name == "finalized" and fields["epoch"] == 3:
+            if name == "finalized" and fields["epoch"] == 3 and settings.name not in holder_names:
                 environment.store.delete_blobs(list_part_digests(core.archive.read_entry(1).manifest))
             environment.record_event(name, fields)
 
@@ -224,8 +230,10 @@ def test_nodes_that_discard_an_old_delta_break_p1(scenario_path, tmp_path, monke
         return core
 
     monkeypatch.setattr(node_image, "NodeCore", create_core)
+    if not can_restore:
+        monkeypatch.setattr(DeltaRestorer, "restore_delta", lambda *_: asyncio.sleep(0))
     report = build_report(record_history(scenario_path, tmp_path, duration_epochs=3, faults=()))
-    assert "epoch 1 is served by 0 honest nodes, expected at least 2" in report["violations"]["P1"]
+    assert report["violations"].get("P1", []) == expected
 
 
 def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, monkeypatch):

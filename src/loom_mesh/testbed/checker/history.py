@@ -120,19 +120,12 @@ class SignerProbed(Observation, frozen=True):
 
 
 class HoldingsProbed(Observation, frozen=True):
-    """What a node served from its disk at the end of the run, as inclusive ranges of epochs."""
+    """The epochs whose block and delta a node delivered at the end of the run, as inclusive ranges."""
 
     node: str
-    epoch_ranges: tuple[tuple[int, int], ...]  # The block and the delta.
-    block_only_ranges: tuple[tuple[int, int], ...] = ()
-
-
-class RestorationProbed(Observation, frozen=True):
-    """Whether a node obtained and served a delta that it had not stored."""
-
-    node: str
-    epoch: int
-    is_served: bool
+    epoch_ranges: tuple[tuple[int, int], ...]  # From its disk.
+    restored_ranges: tuple[tuple[int, int], ...] = ()  # After it had fetched or recomputed the delta on request.
+    unrestored_epoch: int | None = None  # The first epoch for which such a request failed.
 
 
 class FaultChanged(Observation, frozen=True):
@@ -175,7 +168,6 @@ AnyObservation: TypeAlias = (
     | EntryFetched
     | SignerProbed
     | HoldingsProbed
-    | RestorationProbed
     | FaultChanged
     | ResourcesSampled
     | ChainEvaluated

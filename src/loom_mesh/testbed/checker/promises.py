@@ -16,29 +16,31 @@ from loom_mesh.testbed.checker.history import (
     NodePaused,
     NodeStarted,
     NodeStopped,
-    RestorationProbed,
     SignerProbed,
     TaskStarted,
 )
 from loom_mesh.testbed.checker.pauses import is_quorum
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain
 from loom_mesh.testbed.checker.traffic import list_traffic_windows
-
-MAX_BASE_LAG_EPOCHS = 2
+from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS
 
 
 def _list_reports(history: History) -> list[Finalized | HashReported]:
     return [*history.select_honest(Finalized), *history.select_honest(HashReported)]
 
 
-def count_holders(history: History) -> tuple[collections.Counter[int], collections.Counter[int]]:
-    """Count, by epoch, the probed honest nodes that store its block, and those that also store its delta."""
-    blocks: set[tuple[str, int]] = set()
-    deltas: set[tuple[str, int]] = set()
-    for holdings in history.select_honest(HoldingsProbed):
-        for held, ranges in ((deltas, holdings.epoch_ranges), (blocks, holdings.block_only_ranges)):
-            held.update((holdings.node, epoch) for first, last in ranges for epoch in range(first, last + 1))
-    return collections.Counter(epoch for _, epoch in blocks | deltas), collections.Counter(epoch for _, epoch in deltas)
+def count_servers(history: History, chain: RecordedChain) -> tuple[collections.Counter[int], collections.Counter[int]]:
+    """Count, by epoch, the registered honest nodes that delivered its block and delta, and those that stored both."""
+    state = chain.states[-1]
+    registered = {state.accounts[node_id].identity.name for node_id in state.registry}
+    stored: set[tuple[str, int]] = set()
+    restored: set[tuple[str, int]] = set()
+    for probe in history.select_honest(HoldingsProbed):
+        if probe.node in registered:
+            for served, ranges in ((stored, probe.epoch_ranges), (restored, probe.restored_ranges)):
+                served.update((probe.node, epoch) for first, last in ranges for epoch in range(first, last + 1))
+    server_counts = collections.Counter(epoch for _, epoch in stored | restored)
+    return server_counts, collections.Counter(epoch for _, epoch in stored)
 
 
 def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
@@ -50,19 +52,19 @@ def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
     for probe in history.select_honest(SignerProbed):
         if not probe.is_served:
             yield f"{probe.node} signed epoch {probe.epoch} but did not serve its delta"
-    for restoration in (restorations := history.select_honest(RestorationProbed)):
-        if not restoration.is_served:
-            yield f"{restoration.node} did not obtain the delta of epoch {restoration.epoch}"
-    block_counts, delta_counts = count_holders(history)
+    for holdings in history.select_honest(HoldingsProbed):
+        if holdings.unrestored_epoch:
+            yield f"{holdings.node} did not obtain the delta of epoch {holdings.unrestored_epoch}"
+    server_counts, copy_counts = count_servers(history, chain)
     for epoch, entry in enumerate(chain.entries, start=1):
         registry_size = len(chain.states[epoch - 1].registry)
         signer_count = decode_mask(entry.certificate.aggregate.signers).bit_count()
         if not is_quorum(signer_count, registry_size):
             yield f"epoch {epoch} has {signer_count=} of {registry_size=}"
-        # A node with only the block counts if a copy of the delta exists and probes show that such nodes obtain one.
-        server_count = block_counts[epoch] if restorations and delta_counts[epoch] else delta_counts[epoch]
-        if server_count <= (fault_bound := (registry_size - 1) // 3):
-            yield f"epoch {epoch} is served by {server_count} honest nodes, expected at least {fault_bound + 1}"
+        if server_counts[epoch] <= (fault_bound := (registry_size - 1) // 3):
+            yield f"epoch {epoch} is served by {server_counts[epoch]} honest nodes, expected at least {fault_bound + 1}"
+        if not copy_counts[epoch]:
+            yield f"no registered honest node stores the delta of epoch {epoch}"
     for evaluation in history.select_all(ChainEvaluated):
         if evaluation.weights_failure:
             yield evaluation.weights_failure

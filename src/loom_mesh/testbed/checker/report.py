@@ -21,7 +21,7 @@ from loom_mesh.testbed.checker.history import (
     ResourcesSampled,
     TaskFinished,
 )
-from loom_mesh.testbed.checker.promises import count_holders, find_violations
+from loom_mesh.testbed.checker.promises import count_servers, find_violations
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
 from loom_mesh.testbed.checker.traffic import list_traffic_windows
 
@@ -135,7 +135,7 @@ def _summarize_traffic(history: History, chain: RecordedChain) -> Report:
 def _summarize_membership(history: History, chain: RecordedChain) -> Report:
     state, starts = chain.states[-1], history.select_all(NodeStarted)
     banned = {state.accounts[node_id].identity.name for node_id in state.banned}
-    _, delta_counts = count_holders(history)
+    _, delta_counts = count_servers(history, chain)
     first_starts = {start.slot: start for start in reversed(starts)}
     return {
         "final_registry_size": len(state.registry),

@@ -49,7 +49,7 @@ def list_traffic_windows(history: History, chain: RecordedChain) -> list[Traffic
                 pauses.record_finalization(time, node, epoch)
                 if event.is_live and node in tracker:
                     window = tracker.record_live_finalization(time, node, epoch, event.counters, event.payload_bytes)
-                    windows.append(window)
+                    windows += [window] if window else []
             case NodeStopped(node=node):
                 pauses.record_stop(time, node)
                 pauses.remove_outage(time, node)

@@ -7,6 +7,8 @@ from msgspec import Struct
 from loom_mesh.testbed.checker.history import Counters
 from loom_mesh.testbed.checker.pauses import PauseTimeline
 
+MAX_BASE_LAG_EPOCHS = 2  # P4 requires a node that is further behind to resync.
+
 
 class TrafficWindow(Struct, frozen=True):
     """From a node's start or live finalization to its next live finalization or its stop."""
@@ -65,7 +67,10 @@ class WindowTracker:
 
     def record_live_finalization(
         self, time: float, node: str, epoch: int, counters: Counters, payload_bytes: int
-    ) -> TrafficWindow:
+    ) -> TrafficWindow | None:
+        """Return None if the node is so far behind that it must resync, although it took `epoch` for the latest."""
+        if self._pauses.mesh_epoch - epoch > MAX_BASE_LAG_EPOCHS:
+            return None
         window = self._close_window(time, node, epoch, counters, payload_bytes)
         self._open_windows[node] = _OpenWindow(time, counters, self._pauses.mesh_epoch, epoch, payload_bytes)
         return window

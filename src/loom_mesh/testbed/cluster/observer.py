@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
@@ -14,13 +15,7 @@ from loom_mesh.chain.records import LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.testbed.checker.history import (
-    EntryFetched,
-    HashReported,
-    HoldingsProbed,
-    RestorationProbed,
-    SignerProbed,
-)
+from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.population import create_random
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
@@ -29,7 +24,7 @@ LIVE_TIMEOUT_SECONDS = 2.0
 FINAL_TIMEOUT_SECONDS = 60.0
 RESTORATION_TIMEOUT_SECONDS = 600.0
 PROBED_SIGNER_COUNT = 2
-PROBED_RESTORATION_COUNT = 3
+MAX_RESTORING_NODE_COUNT = 64
 
 
 class Observer:
@@ -81,30 +76,48 @@ class Observer:
         self._record_hash(node, status.finalized_epoch, status.finalized_hash)
         return status
 
-    def probe_holdings(self, required_holder_count: int) -> Node | None:
-        """Ask nodes for every epoch until enough store each. Return the node that stores the most."""
-        holder_counts, held_counts = [0] * len(self.entries), {}
-        gaps: list[tuple[Node, int]] = []
-        for node in sorted(self._supervisor.list_honest_nodes(), key=lambda node: node.start_epoch):
-            self.fetch_status(node)
-            epochs, block_only_epochs = [], []
-            for index, entry in enumerate(self.entries):
-                if holder_counts[index] >= required_holder_count or not self._is_block_served(node, entry):
-                    continue
+    def probe_holdings(self, required_server_count: int) -> Node | None:
+        """Download every epoch from `required_server_count` registered nodes. Return the node that stores the most."""
+        registered = {self.state.accounts[node_id].identity.name for node_id in self.state.registry}
+        nodes = [node for node in self._supervisor.list_honest_nodes() if node.name in registered]
+        nodes.sort(key=lambda node: node.start_epoch)
+        missing_counts = {entry.block.epoch: required_server_count for entry in self.entries}
+        holdings = [self._probe_disk(node, missing_counts) for node in nodes]
+        requests = []
+        for _, block_only_epochs in holdings:
+            requests.append([epoch for epoch in block_only_epochs if missing_counts[epoch]])
+            missing_counts.update({epoch: missing_counts[epoch] - 1 for epoch in requests[-1]})
+        # A node limits the time that it spends on restoring. The threads end before the launcher forks again.
+        with ThreadPoolExecutor(MAX_RESTORING_NODE_COUNT) as pool:
+            restorations = list(pool.map(self._request_restorations, nodes, requests))
+        for node, (stored, _), requested, restored in zip(nodes, holdings, requests, restorations, strict=True):
+            unrestored_epoch = next(iter(requested[len(restored) :]), None)
+            ranges, now = (_build_ranges(stored), _build_ranges(restored)), self._history.get_time()
+            self._history.append_observation(HoldingsProbed(now, node.name, *ranges, unrestored_epoch))
+        stored_counts = [len(stored) for stored, _ in holdings]
+        return nodes[stored_counts.index(max(stored_counts))] if nodes else None
+
+    def _probe_disk(self, node: Node, missing_counts: dict[int, int]) -> tuple[list[int], list[int]]:
+        """Return the epochs whose delta `node` stores, deducted from `missing_counts`, and those with only a block."""
+        self.fetch_status(node)
+        stored_epochs, block_only_epochs = [], []
+        for epoch, entry in enumerate(self.entries, start=1):
+            if missing_counts[epoch] and self._is_block_served(node, entry):
                 if self._probe_delta(node, entry, "/v1/blobs", FINAL_TIMEOUT_SECONDS):
-                    holder_counts[index] += 1
-                    epochs.append(entry.block.epoch)
+                    missing_counts[epoch] -= 1
+                    stored_epochs.append(epoch)
                 else:
-                    block_only_epochs.append(entry.block.epoch)
-            held_counts[node.slot] = len(epochs)
-            gaps += [(node, epoch) for epoch in block_only_epochs]
-            ranges = _build_ranges(epochs), _build_ranges(block_only_epochs)
-            self._history.append_observation(HoldingsProbed(self._history.get_time(), node.name, *ranges))
-        for node, epoch in self._random.sample(gaps, min(len(gaps), PROBED_RESTORATION_COUNT)):
+                    block_only_epochs.append(epoch)
+        return stored_epochs, block_only_epochs
+
+    def _request_restorations(self, node: Node, epochs: list[int]) -> list[int]:
+        """Return those of `epochs` that `node` delivered before its first failure."""
+
+        def is_delivered(epoch: int) -> bool:
             route = f"/v1/checkpoints/{epoch}/parts"
-            is_served = bool(self._probe_delta(node, self.entries[epoch - 1], route, RESTORATION_TIMEOUT_SECONDS))
-            self._history.append_observation(RestorationProbed(self._history.get_time(), node.name, epoch, is_served))
-        return self._supervisor.nodes[max(held_counts, key=held_counts.__getitem__)] if held_counts else None
+            return bool(self._probe_delta(node, self.entries[epoch - 1], route, RESTORATION_TIMEOUT_SECONDS))
+
+        return list(itertools.takewhile(is_delivered, epochs))
 
     def _set_state(self, state: ChainState) -> None:
         self.state = state

@@ -12,7 +12,7 @@ from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.adversaries.catalog import is_abstaining
 from loom_mesh.testbed.checker.pauses import PauseTimeline
-from loom_mesh.testbed.checker.windows import TrafficWindow, WindowTracker
+from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS, TrafficWindow, WindowTracker
 from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.host import Host
 from loom_mesh.testbed.simulator.records import Event, ItemizedWindow, Records, Violation
@@ -21,7 +21,6 @@ from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
 from loom_mesh.testbed.simulator.vote_checker import VoteChecker
 
-MAX_BASE_LAG_EPOCHS = 2
 UNDELIVERED_LABEL = "headers and discarded"
 
 
@@ -98,7 +97,8 @@ class Monitor:
                 window = self._windows.record_live_finalization(
                     now, host.name, fields["epoch"], host.link.read_counters(), fields["payload_bytes"]
                 )
-                self._check_traffic(host, window)
+                if window:
+                    self._check_traffic(host, window)
         elif name == "task_started" and self.latest_state.epoch - fields["base_epoch"] > MAX_BASE_LAG_EPOCHS:
             self.add_violation("stale_base", f"host {host.index} started {fields} at epoch {self.latest_state.epoch}")
 
