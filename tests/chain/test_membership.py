@@ -32,6 +32,20 @@ def test_join_needs_a_ticket_its_own_signature_and_a_unicast_address(chain):
     assert not chain.is_accepted(join)
 
 
+def test_join_with_a_known_key_is_skipped_in_the_same_block_and_in_later_ones(create_chain):
+    chain = create_chain(node_count=64)
+    parent, key, other_key = chain.state, chain.create_key("joiner"), chain.create_key("other")
+    duplicates = []
+    for signer, transport_key in [(key, other_key.transport_key), (other_key, key.transport_key)]:
+        identity = Identity(signer.public_key, transport_key, "duplicate")
+        ticket = create_ticket(chain.genesis.run_id, chain.admission_key, identity, 0, chain.genesis.run_id)
+        duplicates.append(chain.sign_operation(Join(identity, None, ticket.admission, b""), signer))
+    assert all(map(chain.is_accepted, duplicates))
+    state = chain.append_block(create_join(chain, "joiner"), *duplicates)
+    assert len(state.accounts) == 65 and not any(map(chain.is_accepted, duplicates))
+    assert (parent.find_node_id(key.transport_key), state.find_node_id(key.transport_key)) == (None, 64)
+
+
 def test_registry_changes_at_a_bounded_rate(create_chain):
     chain = create_chain(32)
     joins = [create_join(chain, f"joiner{index}") for index in range(5)]

@@ -109,10 +109,12 @@ class StateEditor:
     def _apply_join(self, join: Join) -> bool:
         run_id, verify = self._genesis.run_id, self._verifier.scheme.verify_signature
         public_key, transport_key = join.identity.public_key, join.identity.transport_key
-        identities = (account.identity for account in self._accounts)
+        identities = (account.identity for account in self._accounts[len(self._state.accounts) :])
         if not (
             self._can_register()
             and is_valid_address(join.address)
+            and not self._state.has_public_key(public_key)
+            and self._state.find_node_id(transport_key) is None
             and not any(public_key == other.public_key or transport_key == other.transport_key for other in identities)
             and verify([self._genesis.admission_key], build_admission_message(run_id, join.identity), join.admission)
             and verify([public_key], build_operation_message(run_id, join), join.signature)

@@ -16,6 +16,17 @@ class Account(Record, frozen=True):
     presence_epoch: int  # Epoch of the last Presence applied; older ones are replays.
 
 
+AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.
+
+
+def _extend_index(index: AccountIndex, accounts: tuple[Account, ...], first_id: int) -> AccountIndex:
+    index = index.copy() if first_id < len(accounts) else index
+    for node_id, account in enumerate(accounts[first_id:], first_id):
+        for key in (account.identity.public_key, account.identity.transport_key[:KEY_PREFIX_BYTES]):
+            index[key] = (*index.get(key, ()), node_id)
+    return index
+
+
 class Era(Record, frozen=True):
     start_epoch: int  # Residuals are zero at the start of this epoch.
     groups: tuple[tuple[int, ...], ...]  # Each in random order.
@@ -97,18 +108,23 @@ class ChainState(Record, frozen=True, dict=True):
     audits: AuditState
 
     @functools.cached_property
-    def _node_ids_by_prefix(self) -> dict[bytes, list[int]]:
-        index: dict[bytes, list[int]] = {}
-        for node_id, account in enumerate(self.accounts):
-            index.setdefault(account.identity.transport_key[:KEY_PREFIX_BYTES], []).append(node_id)
-        return index
+    def _account_index(self) -> AccountIndex:
+        return _extend_index({}, self.accounts, 0)
+
+    def inherit_index(self, parent: "ChainState") -> "ChainState":
+        """Return this state, with the account index of `parent` extended instead of rebuilt."""
+        self.__dict__["_account_index"] = _extend_index(parent._account_index, self.accounts, len(parent.accounts))
+        return self
 
     @property
     def has_many_absent_nodes(self) -> bool:
         return len(self.missed_heartbeats) > DEGRADED_ABSENT_FRACTION * len(self.registry)
 
-    def find_node_ids(self, key_prefix: bytes) -> list[int]:
-        return self._node_ids_by_prefix.get(key_prefix, [])
+    def has_public_key(self, public_key: bytes) -> bool:
+        return public_key in self._account_index
+
+    def find_node_ids(self, key_prefix: bytes) -> tuple[int, ...]:
+        return self._account_index.get(key_prefix, ())
 
     def find_node_id(self, transport_key: bytes) -> int | None:
         for node_id in self.find_node_ids(transport_key[:KEY_PREFIX_BYTES]):

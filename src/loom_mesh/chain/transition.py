@@ -105,7 +105,7 @@ class ChainRules:
         editor = StateEditor(self.genesis, self.scheme, state)
         for operation in operations:
             editor.apply_operation(operation)
-        return editor.build_state()
+        return editor.build_state().inherit_index(state)
 
     def create_editor(self, state: ChainState, pending: Iterable[Operation]) -> StateEditor:
         """Return an editor that tells which operations would still apply after a block with `pending`."""
@@ -143,4 +143,4 @@ class ChainRules:
         if is_era_over(self.genesis, replace(state, registry=parent.registry), era, epoch):
             # The parent's registry was final before this block's beacon value was published.
             era = draw_era(self.genesis, epoch, parent.registry, state.beacon)
-        return _append_assignment(state, epoch, era)
+        return _append_assignment(state, epoch, era).inherit_index(parent)

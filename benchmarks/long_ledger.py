@@ -1,0 +1,128 @@
+"""Measures what one ledger entry of a 1.3B run costs a newcomer: bytes, and the time to verify and apply it.
+
+The entries are synthetic, with real signatures: all receipts, an attendance in every second block, and churn.
+"""
+
+import argparse
+import functools
+import random
+import statistics
+import time
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.bitmaps import build_mask, encode_mask
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.genesis import build_admission_message, create_genesis, create_member
+from loom_mesh.chain.records import (
+    Aggregate,
+    Attendance,
+    Block,
+    Certificate,
+    Commitment,
+    Identity,
+    Join,
+    Kind,
+    LedgerEntry,
+    Presence,
+    Receipt,
+    SliceEntry,
+    Topic,
+    hash_block,
+)
+from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.state import Account
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update
+from loom_mesh.crypto.signatures import BLS
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.sync.compression import compress_blob
+
+WARMUP_EPOCHS = 4  # Until the decoded public keys are cached.
+ADDRESS = ("192.0.2.1", 7000)  # No socket is opened.
+
+
+class SyntheticChain:
+    def __init__(self, node_count, account_count):
+        self.random, self.admission_key = random.Random(0), NodeKey(hash_values("admission"))
+        self.keys = {index: NodeKey(hash_values("node", index)) for index in range(node_count)}
+        members = [create_member(key, f"node{index}", ADDRESS) for index, key in self.keys.items()]
+        config = RunConfig(model=MODEL_PRESETS["1.3b"])
+        self.genesis = create_genesis(config, self.admission_key.public_key, members, b"seed")
+        self.rules = ChainRules(self.genesis)
+        state, draw = self.rules.create_initial_state(), self.random.randbytes
+        departed = tuple(Account(Identity(draw(96), draw(32), ""), None, 0) for _ in range(account_count - node_count))
+        self.state = replace(state, accounts=state.accounts + departed, credits=(0,) * (node_count + len(departed)))
+
+    def sign_operation(self, operation, sign):
+        return replace(operation, signature=sign(build_operation_message(self.genesis.run_id, operation)))
+
+    def aggregate_votes(self, topic, digest, committee, signer_count):
+        indices = self.random.sample(range(len(committee)), signer_count)
+        message = build_vote_message(self.genesis.run_id, topic, digest)
+        signatures = [self.keys[committee[index]].sign_message(message) for index in indices]
+        return Aggregate(encode_mask(build_mask(indices)), BLS.combine_signatures(signatures))
+
+    def iterate_operations(self, join_count, presence_count):
+        state, epoch = self.state, self.state.epoch
+        for node_id in range(len(state.accounts), len(state.accounts) + join_count):
+            key = self.keys[node_id] = NodeKey(hash_values("node", node_id))
+            identity = Identity(key.public_key, key.transport_key, f"node{node_id}")
+            admission = self.admission_key.sign_message(build_admission_message(self.genesis.run_id, identity))
+            yield self.sign_operation(Join(identity, ADDRESS, admission, b""), key.sign_message)
+        for node_id in self.random.sample(state.registry, presence_count):
+            yield self.sign_operation(Presence(node_id, epoch, ADDRESS, False, b""), self.keys[node_id].sign_message)
+        for assignment in (merged.assignment for merged in state.recent[-1:]):
+            for group, members in enumerate(assignment.era.groups):
+                receipt = Receipt(epoch, group, encode_mask(2 ** len(members) - 1), b"")
+                yield self.sign_operation(
+                    receipt, functools.partial(sign_with_update, hash_values("change", epoch, group))
+                )
+            if epoch % 2 == 0:
+                topic, registry = Topic(Kind.HEARTBEAT, epoch), assignment.registry
+                yield Attendance(epoch, self.aggregate_votes(topic, b"", registry, len(registry) * 9 // 10))
+
+    def create_entry(self, body):
+        state, epoch, plan, draw = self.state, self.state.epoch + 1, self.genesis.plan, self.random.randbytes
+        groups = encode_mask(2**plan.group_count - 1)
+        update_keys = (derive_update_key(hash_values("change", epoch, group)) for group in range(plan.group_count))
+        manifest = tuple(
+            SliceEntry(tuple(draw(32) for _ in range(plan.parts_per_slice)), groups, Commitment(key, draw(32)))
+            for key in update_keys
+        )
+        block = Block(epoch, 0, state.block_hash, draw(48), hash_body(body), groups, hash_manifest(manifest), draw(32))
+        topic, digest = Topic(Kind.COMMIT, epoch), hash_block(block)
+        aggregate = self.aggregate_votes(topic, digest, state.registry, compute_quorum(len(state.registry)))
+        return LedgerEntry(block, Certificate(topic, digest, aggregate), body, manifest)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--node-count", type=int, default=4000)
+    parser.add_argument("--account-count", type=int, default=20_000, help="including departed identities")
+    parser.add_argument("--join-count", type=int, default=1, help="per block")
+    parser.add_argument("--presence-count", type=int, default=66, help="per block")
+    parser.add_argument("--epoch-count", type=int, default=10)
+    arguments = parser.parse_args()
+    chain, samples = SyntheticChain(arguments.node_count, arguments.account_count), []
+    for _ in range(WARMUP_EPOCHS + arguments.epoch_count):
+        body = tuple(chain.iterate_operations(arguments.join_count, arguments.presence_count))
+        encoded, start_time = msgspec.msgpack.encode(chain.create_entry(body)), time.process_time()
+        entry = msgspec.msgpack.decode(encoded, type=LedgerEntry)
+        chain.rules.verify_entry(chain.state, entry)
+        chain.state = chain.rules.apply_entry(chain.state, entry)
+        chain.state.find_node_id(bytes(32))  # A node looks itself up in each state.
+        samples.append((time.process_time() - start_time, len(compress_blob(encoded))))
+    seconds, byte_count = map(statistics.fmean, zip(*samples[WARMUP_EPOCHS:], strict=True))
+    plan = chain.genesis.plan
+    print(
+        f"{byte_count / 1e3:.1f} kB and {1e3 * seconds:.0f} ms of CPU time per entry; "
+        f"a delta has {plan.group_count * plan.delta_slice_bytes / 1e6:.1f} MB"
+    )
+
+
+if __name__ == "__main__":
+    main()
