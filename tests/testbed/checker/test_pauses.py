@@ -124,12 +124,29 @@ def test_node_with_a_lost_disk_cannot_vote_in_the_epoch_in_progress(mesh):
     assert mesh.count_renewals() == 0
 
 
-@pytest.mark.parametrize(("mesh_epoch", "ends_window"), [(4, True), (5, False)])
-def test_finalization_more_than_two_epochs_behind_belongs_to_a_resync(mesh, mesh_epoch, ends_window):
+@pytest.fixture
+def tracker(mesh):
     tracker = WindowTracker(mesh.pauses)
     tracker.record_start(mesh.now, "node0", 1, Counters(0, 0))
+    return tracker
+
+
+@pytest.mark.parametrize(
+    ("mesh_epoch", "is_live", "ends_window"), [(2, False, True), (3, False, False), (4, True, True), (5, True, False)]
+)
+def test_window_covers_several_epochs_only_if_the_node_is_behind(mesh, tracker, mesh_epoch, is_live, ends_window):
     mesh.finalize_epoch(mesh_epoch, NODES[1:])
-    assert bool(tracker.record_live_finalization(mesh.now, "node0", 2, Counters(0, 0), 0)) is ends_window
+    assert bool(tracker.record_finalization(mesh.now, "node0", 2, is_live, Counters(0, 0), 0)) is ends_window
+
+
+def test_window_starts_early_only_once_and_only_after_the_mesh_has_finalized(mesh, tracker):
+    assert tracker.record_early_start(mesh.now, "node0", 2, Counters(10, 0)) is None
+    mesh.finalize_epoch(2, NODES[1:])
+    assert tracker.record_early_start(mesh.now, "node0", 2, Counters(20, 0)).charged_bytes == 20
+    assert tracker.record_early_start(mesh.now, "node0", 2, Counters(30, 0)) is None
+    assert tracker.record_finalization(mesh.now, "node0", 2, True, Counters(40, 0), 0) is None
+    mesh.finalize_epoch(3, NODES)
+    assert tracker.record_finalization(mesh.now, "node0", 3, True, Counters(50, 0), 0).charged_bytes == 30
 
 
 def test_allowance_renews_after_the_final_epoch(mesh):

@@ -84,6 +84,14 @@ class Finalized(Observation, frozen=True):
     payload_bytes: int  # The node's own total since its start.
 
 
+class WindowStarted(Observation, frozen=True):
+    """The node began its next traffic window on the certificate of `epoch`, before it had applied that epoch."""
+
+    node: str
+    epoch: int
+    counters: Counters
+
+
 class TaskStarted(Observation, frozen=True):
     node: str
     epoch: int
@@ -162,6 +170,7 @@ AnyObservation: TypeAlias = (
     | NodeStopped
     | NodePaused
     | Finalized
+    | WindowStarted
     | TaskStarted
     | TaskFinished
     | HashReported

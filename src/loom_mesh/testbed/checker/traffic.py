@@ -12,6 +12,7 @@ from loom_mesh.testbed.checker.history import (
     NodePaused,
     NodeStarted,
     NodeStopped,
+    WindowStarted,
 )
 from loom_mesh.testbed.checker.pauses import PauseTimeline
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain
@@ -26,7 +27,7 @@ def _create_abstention_test(scenario: Scenario, start: NodeStarted) -> Callable[
 
 
 def list_traffic_windows(history: History, chain: RecordedChain) -> list[TrafficWindow]:
-    windows: list[TrafficWindow] = []
+    windows: list[TrafficWindow | None] = []
     pauses = PauseTimeline(history.genesis)
     tracker = WindowTracker(pauses)
     starts: dict[str, NodeStarted] = {}
@@ -47,9 +48,14 @@ def list_traffic_windows(history: History, chain: RecordedChain) -> list[Traffic
                 if node in tracker:
                     pauses.record_state(time, chain.states[min(epoch, chain.last_epoch)])
                 pauses.record_finalization(time, node, epoch)
-                if event.is_live and node in tracker:
-                    window = tracker.record_live_finalization(time, node, epoch, event.counters, event.payload_bytes)
-                    windows += [window] if window else []
+                if node in tracker:
+                    windows.append(
+                        tracker.record_finalization(
+                            time, node, epoch, event.is_live, event.counters, event.payload_bytes
+                        )
+                    )
+            case WindowStarted(node=node) if node in tracker:
+                windows.append(tracker.record_early_start(time, node, event.epoch, event.counters))
             case NodeStopped(node=node):
                 pauses.record_stop(time, node)
                 pauses.remove_outage(time, node)
@@ -63,4 +69,4 @@ def list_traffic_windows(history: History, chain: RecordedChain) -> list[Traffic
                 pauses.add_outage(time, event.fault_index, "partition", history.find_nodes(event.slots))
             case FaultChanged(is_active=False):
                 pauses.remove_outage(time, event.fault_index)
-    return windows
+    return [window for window in windows if window]

@@ -11,7 +11,7 @@ MAX_BASE_LAG_EPOCHS = 2  # P4 requires a node that is further behind to resync.
 
 
 class TrafficWindow(Struct, frozen=True):
-    """From a node's start or live finalization to its next live finalization or its stop."""
+    """A node's traffic in one epoch, or in all that it catches up on together."""
 
     node: str
     epoch: int  # The last epoch that the window covers.
@@ -65,15 +65,23 @@ class WindowTracker:
     def record_start(self, time: float, node: str, epoch: int, counters: Counters) -> None:
         self._open_windows[node] = _OpenWindow(time, counters, self._pauses.mesh_epoch, epoch)
 
-    def record_live_finalization(
-        self, time: float, node: str, epoch: int, counters: Counters, payload_bytes: int
+    def record_finalization(
+        self, time: float, node: str, epoch: int, is_live: bool, counters: Counters, payload_bytes: int
     ) -> TrafficWindow | None:
-        """Return None if the node is so far behind that it must resync, although it took `epoch` for the latest."""
-        if self._pauses.mesh_epoch - epoch > MAX_BASE_LAG_EPOCHS:
+        """Return the window that ends here, if any. The node's `is_live` counts only if it is slightly behind."""
+        lag = self._pauses.mesh_epoch - epoch
+        if lag > (MAX_BASE_LAG_EPOCHS if is_live else 0) or epoch <= self._open_windows[node].first_epoch:
             return None
         window = self._close_window(time, node, epoch, counters, payload_bytes)
         self._open_windows[node] = _OpenWindow(time, counters, self._pauses.mesh_epoch, epoch, payload_bytes)
         return window
+
+    def record_early_start(self, time: float, node: str, epoch: int, counters: Counters) -> TrafficWindow | None:
+        """A node may end the window of `epoch` before it has applied that epoch, but not before the mesh has."""
+        start = self._open_windows[node]
+        if epoch > self._pauses.mesh_epoch:
+            return None
+        return self.record_finalization(time, node, epoch, True, counters, start.payload_bytes)
 
     def record_stop(self, time: float, node: str, finalized_epoch: int, counters: Counters) -> TrafficWindow:
         # A node downloads ahead of what it applies, so one that stops in mid-resync covers its whole gap.

@@ -30,6 +30,7 @@ from loom_mesh.testbed.checker.history import (
     ResourcesSampled,
     TaskFinished,
     TaskStarted,
+    WindowStarted,
 )
 from loom_mesh.testbed.cluster.population import Population
 from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner
@@ -101,6 +102,8 @@ class NodeImage:
                 )
                 if fields["is_live"] and fields["epoch"] % RESOURCE_SAMPLE_INTERVAL_EPOCHS == 0:
                     append(_sample_resources(now, name, fields["epoch"]))
+            case "window_started":
+                append(WindowStarted(now, name, fields["epoch"], self.network.read_counters(slot)))
             case "task_started":
                 append(TaskStarted(now, name, fields["epoch"], fields["base_epoch"]))
             case "task_finished":

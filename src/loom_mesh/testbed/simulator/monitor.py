@@ -93,12 +93,13 @@ class Monitor:
             self._check_rollback(host, fields["epoch"])
         if name == "finalized":
             self._check_finalization(host, fields["epoch"], fields["hash"])
-            if fields["is_live"]:
-                window = self._windows.record_live_finalization(
-                    now, host.name, fields["epoch"], host.link.read_counters(), fields["payload_bytes"]
-                )
-                if window:
-                    self._check_traffic(host, window)
+            window = self._windows.record_finalization(
+                now, host.name, fields["epoch"], fields["is_live"], host.link.read_counters(), fields["payload_bytes"]
+            )
+            self._check_traffic(host, window)
+        elif name == "window_started":
+            window = self._windows.record_early_start(now, host.name, fields["epoch"], host.link.read_counters())
+            self._check_traffic(host, window)
         elif name == "task_started" and self.latest_state.epoch - fields["base_epoch"] > MAX_BASE_LAG_EPOCHS:
             self.add_violation("stale_base", f"host {host.index} started {fields} at epoch {self.latest_state.epoch}")
 
@@ -153,7 +154,9 @@ class Monitor:
         has_twin = host.is_deviating and sum(other.settings is host.settings for other in self._hosts) > 1
         return lambda epoch: adversary is not None and is_abstaining(adversary, has_twin, epoch)
 
-    def _check_traffic(self, host: Host, window: TrafficWindow) -> None:
+    def _check_traffic(self, host: Host, window: TrafficWindow | None) -> None:
+        if window is None:
+            return
         sent, received = self._sent_bytes.pop(host, Counter()), self._received_bytes.pop(host, Counter())
         received[UNDELIVERED_LABEL] = window.received_bytes - received.total()
         itemized = ItemizedWindow(window, dict(sent.most_common()), dict(received.most_common()))
