@@ -24,13 +24,11 @@ from loom_mesh.learning.training_config import TrainingConfig
 MODEL = msgspec.structs.replace(MODEL_PRESETS["tiny"], layer_count=1)
 
 
-def create_learner(
-    group_count=2, depth=2, slice_bytes=400, backend=None, is_direct=False, is_alternating=False, **settings
-):
+def create_learner(group_count=2, depth=2, slice_bytes=400, backend=None, is_direct=False, **settings):
     return SketchLearner(
         MODEL,
         TrainingConfig(**{"local_step_count": 2} | settings),
-        SketchLayout(group_count, depth, slice_bytes, slice_bytes, is_direct, is_alternating),
+        SketchLayout(group_count, depth, slice_bytes, slice_bytes, is_direct),
         open_dataset(DataConfig(), MODEL.vocabulary_size),
         backend or select_backend("cpu"),
     )
@@ -218,55 +216,6 @@ def test_direct_residual_depends_only_on_the_outcome_of_the_own_sketch(depth):
     )
     assert all_merged.slices == other_lost.slices != own_lost.slices
     assert all_merged.change_hash == own_lost.change_hash
-
-
-def run_alternating_chain(learner, epoch_count):
-    """Return the checkpoints from epoch 0, and each group's last update."""
-    checkpoints, updates = [learner.create_initial_checkpoint()], {}
-    for epoch in range(1, epoch_count + 1):
-        group, delta = (epoch - 1) % 2, [None, None]
-        residual = updates[group].residual if group in updates else None
-        task = Task(epoch, bytes([epoch]), (True, True), group=group)
-        updates[group] = learner.compute_update(checkpoints[max(0, epoch - 2)], task, residual)
-        delta[group] = WeightedSlice(updates[group].slices[0], 1)
-        checkpoints.append(learner.apply_delta(checkpoints[-1], epoch, delta))
-    return checkpoints, updates
-
-
-def test_validation_loss_falls_when_the_groups_alternate():
-    learner = create_learner(is_direct=True, is_alternating=True, local_step_count=16)
-    checkpoints, _ = run_alternating_chain(learner, 12)
-    losses = [learner.compute_validation_loss(checkpoint.weights, 32) for checkpoint in checkpoints[::6]]
-    assert losses[0] - 0.5 > losses[1] > losses[2]
-
-
-def test_idle_group_has_no_task_and_its_slice_is_ignored():
-    learner = create_learner(is_direct=True, is_alternating=True)
-    (parent, expected), updates = run_alternating_chain(learner, 1)
-    actual = learner.apply_delta(parent, 1, [WeightedSlice(updates[0].slices[0], 1)] * 2)
-    assert encode_checkpoint(learner, actual) == encode_checkpoint(learner, expected)
-    with pytest.raises(ValueError, match=r"task\.group=1 has no task in task\.epoch=1"):
-        learner.compute_update(parent, Task(1, b"", (), group=1), None)
-
-
-@pytest.mark.parametrize(("is_merged", "expected_share"), [(False, 1), (True, 0)])
-def test_lost_sketch_of_an_alternating_group_is_sent_two_epochs_later(is_merged, expected_share):
-    learner = create_learner(slice_bytes=100_000, is_direct=True, is_alternating=True, residual_decay=1)
-    (initial, merged), updates = run_alternating_chain(learner, 1)
-    base = learner.apply_delta(initial, 1, [None, None])
-    zero_change = Change(np.zeros(learner.core_layout.vector_length, np.float32), b"")
-    update = learner.sketch_change(base, Task(3, b"", (is_merged, False)), zero_change, updates[0].residual)
-    parent = learner.apply_delta(base, 2, [None, None])
-    resent = learner.apply_delta(parent, 3, [WeightedSlice(update.slices[0], 1), None])
-    actual, expected = (checkpoint.weights["head"] - initial.weights["head"] for checkpoint in (resent, merged))
-    expected *= learner.schedule.get_outer_learning_rate(3) / learner.schedule.get_outer_learning_rate(1)
-    assert np.vdot(actual, expected) / np.vdot(expected, expected) == pytest.approx(expected_share, abs=0.2)
-
-
-@pytest.mark.parametrize("settings", [{"group_count": 3}, {"depth": 1}, {"is_direct": False}])
-def test_unsupported_alternating_layout_is_rejected(settings):
-    with pytest.raises(ValueError, match="is alternating"):
-        create_learner(**{"is_direct": True, "is_alternating": True} | settings)
 
 
 def test_checkpoint_compresses_to_under_half_of_its_size():

@@ -51,8 +51,6 @@ class CoreLayout:
     ) -> None:
         if layout.group_count < 1 or layout.pipeline_depth not in (1, 2):
             raise ValueError(f"{layout} must have a positive group_count and a pipeline_depth of 1 or 2")
-        if layout.is_alternating and not (layout.is_direct and layout.group_count == layout.pipeline_depth == 2):
-            raise ValueError(f"{layout} is alternating, so it must be direct, with 2 groups and a pipeline_depth of 2")
         if min(layout.sketch_slice_bytes, layout.delta_slice_bytes) < MIN_SLICE_BYTES:
             raise ValueError(f"{layout} must allow at least {MIN_SLICE_BYTES} bytes per slice")
         self.partition_count = get_partition_count(model, layout)

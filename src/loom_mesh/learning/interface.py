@@ -27,16 +27,6 @@ class SketchLayout:
     delta_slice_bytes: int  # Upper bound on one encoded slice of a delta.
     # In a direct exchange nothing is merged en route: a sketch is one slice, and slice `g` of the delta is group `g`'s.
     is_direct: bool = False
-    # Two groups of a direct exchange at depth 2 take turns: the delta of an epoch holds only one group's sketch.
-    is_alternating: bool = False
-
-    @property
-    def task_interval(self) -> int:
-        """The number of epochs from a group's task to its next one."""
-        return 2 if self.is_alternating else 1
-
-    def has_task(self, epoch: int, group: int) -> bool:
-        return (epoch - 1 - group) % self.task_interval == 0
 
     @property
     def sketch_slice_count(self) -> int:
@@ -71,7 +61,7 @@ class Learner(Protocol):
     def create_initial_checkpoint(self) -> Checkpoint: ...
 
     def compute_update(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
-        """Train and sketch. `residual` comes from the group's previous task; None after a reset."""
+        """Train and sketch. `residual` comes from the group's update of the previous epoch; None after a reset."""
 
     def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
         """Return the robust average of slices of sketches or of earlier merges. A malformed input counts as zero."""

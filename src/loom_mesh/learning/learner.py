@@ -68,7 +68,6 @@ class SketchResidual(NamedTuple):
     error: FloatArray  # Assumes that all of `sketches` will be merged.
     sketches: dict[int, tuple[bytes, ...]]  # By epoch: those whose blocks the group has not seen.
     transfers: Transfers | None  # Those of `epoch` if `sketches` includes the epoch before it.
-    bases: Bases | None  # Those of `epoch` if the groups alternate, because the next task's base holds others.
 
 
 def _hash_vector(vector: FloatArray) -> bytes:
@@ -124,8 +123,6 @@ class SketchLearner:
         """Run the local steps, which are the costly part of `compute_update` and do not depend on the residual."""
         if task.epoch < 1 or base.epoch != max(0, task.epoch - self.layout.pipeline_depth):
             raise ValueError(f"{task.epoch=} does not train on {base.epoch=} at depth {self.layout.pipeline_depth}")
-        if not self.layout.has_task(task.epoch, task.group):
-            raise ValueError(f"the groups alternate, and {task.group=} has no task in {task.epoch=}")
         layout, steps = self._get_layouts(task.epoch).group, self._generate_steps(task)
         bases = select_group_bases(self._get_bases(base, task.epoch), layout, task.group)
         with self._memory_lock:
@@ -138,8 +135,8 @@ class SketchLearner:
         """Add the residual to `change` and encode the sum."""
         total, sketches, transfers = change.coefficients, {}, None
         if residual is not None and self.training.residual_decay:
-            if residual.epoch != task.epoch - self.layout.task_interval:
-                raise ValueError(f"{residual.epoch=} is not the epoch of the task before {task.epoch=}")
+            if residual.epoch != task.epoch - 1:
+                raise ValueError(f"{residual.epoch=} is not the epoch before {task.epoch=}")
             total = total + self._carry_residual(base, task, residual) * np.float32(self.training.residual_decay)
             sketches = {epoch: slices for epoch, slices in residual.sketches.items() if epoch > base.epoch}
             transfers = self._get_next_subspace(base).transfers if sketches else None
@@ -153,8 +150,7 @@ class SketchLearner:
         error = total - self._decode_vector(slices)
         digests = [hashlib.sha256(payload).digest() for sketch in sketches.values() for payload in sketch]
         residual_hash = hashlib.sha256(b"".join([_hash_vector(error), *digests])).digest()
-        bases = self._get_bases(base, task.epoch) if self.layout.is_alternating else None
-        return Update(change.hash, slices, SketchResidual(task.epoch, error, sketches, transfers, bases), residual_hash)
+        return Update(change.hash, slices, SketchResidual(task.epoch, error, sketches, transfers), residual_hash)
 
     def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
         inputs = [item for item in inputs if item.weight > 0]
@@ -181,7 +177,7 @@ class SketchLearner:
         weights = self._apply_step(parent, epoch, step) if step.any() else parent.weights
         subspace, overlap = self._get_next_subspace(parent), parent.overlap
         if self.layout.pipeline_depth == 2:
-            overlap = self._transfer_vector(epoch, epoch + 1, subspace.transfers, step)
+            overlap = self._transfer_vector(epoch + 1, subspace.transfers, step)
             overlap = quantize_axis(overlap, 0, OVERLAP_BITS)
         return SketchCheckpoint(epoch, weights, subspace.bases, overlap)
 
@@ -250,9 +246,9 @@ class SketchLearner:
             self._epoch_layouts[epoch] = EpochLayouts(group, union)
         return self._epoch_layouts[epoch]
 
-    def _transfer_vector(self, previous_epoch: int, epoch: int, transfers: Transfers, vector: FloatArray) -> FloatArray:
-        """Map `vector` from the coordinates of `previous_epoch` to those of `epoch`."""
-        previous_layout, layout = self._get_layouts(previous_epoch).union, self._get_layouts(epoch).union
+    def _transfer_vector(self, epoch: int, transfers: Transfers, vector: FloatArray) -> FloatArray:
+        """Map `vector` from the coordinates of `epoch - 1` to those of `epoch`."""
+        previous_layout, layout = self._get_layouts(epoch - 1).union, self._get_layouts(epoch).union
         return transfer_coefficients(self.backend, previous_layout, layout, transfers, vector)
 
     def _apply_step(self, parent: SketchCheckpoint, epoch: int, step: FloatArray) -> PackedArrays:
@@ -280,13 +276,9 @@ class SketchLearner:
             lost = self._decode_vector([b"" if is_merged else payload for payload, is_merged in outcomes])
             lost = self._get_layouts(base.epoch).scatter_vector(lost, task.group)
             if residual.transfers:
-                lost = self._transfer_vector(base.epoch, residual.epoch, residual.transfers, lost)
+                lost = self._transfer_vector(residual.epoch, residual.transfers, lost)
             error = error + lost
-        if residual.bases:
-            subspace = self._compute_subspace(base.weights, task.epoch, residual.bases)
-        else:
-            subspace = self._get_next_subspace(base)
-        error = self._transfer_vector(residual.epoch, task.epoch, subspace.transfers, error)
+        error = self._transfer_vector(task.epoch, self._get_next_subspace(base).transfers, error)
         return self._get_layouts(task.epoch).gather_vector(error, task.group)
 
     def _decode_delta(self, epoch: int, slices: Sequence[WeightedSlice | None]) -> tuple[FloatArray, list[float]]:
@@ -301,9 +293,8 @@ class SketchLearner:
         if self.layout.is_direct:
             layouts, sketches = self._get_layouts(epoch), []
             for group, (levels, step) in enumerate(clipped):
-                if self.layout.has_task(epoch, group):
-                    sketches.append(QuantizedSlice(layouts.scatter_vector(levels, group), step))
-            average = compute_robust_average(sketches, [1] * len(sketches))
+                sketches.append(QuantizedSlice(layouts.scatter_vector(levels, group), step))
+            average = compute_robust_average(sketches, [1] * group_count)
             layouts.amplify_partitions(average)
             return average, [1]
         shares = [min(max(item.weight, 0), group_count) / group_count if item else 0.0 for item in slices]
