@@ -18,20 +18,24 @@ from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import Flood
 from loom_mesh.network.limits import TransportLimits
-from loom_mesh.network.messages import Contribution
+from loom_mesh.network.messages import Contribution, ContributionRequest
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
 
-PLAN = SimpleNamespace(datagram_bytes=1000, uplink_bytes_per_second=1955, nominal_epoch_seconds=41.6)
+PLAN = SimpleNamespace(
+    datagram_bytes=1000, uplink_bytes_per_second=1955, nominal_epoch_seconds=41.6, traffic_cap_bytes=81_356
+)
 TOPIC, DIGEST, SIGNATURE = Topic(Kind.PREPARE, 1), bytes(32), bytes(48)
 BUSY_FRACTION = 0.7
 LATENCY_SECONDS = 0.04
 START_SECONDS, FLOOD_SIGMA_SECONDS = 3.0, 0.55  # Arrival of the previous certificate.
-DELTA_SIGMA_SECONDS = 5.0  # Arrival of the delta, around time 0.
+# Mean and standard deviation of the arrival of the delta.
+DELTA_SECONDS = {"prepare": (0, 5), "commit": (0, 0), "slow prepare": (20, 15)}
+BULK_BYTES = 45_000  # In each node's traffic window.
 
 
 class Phase:
-    def __init__(self, node_count, silent_fraction, awaits_delta, seed):
+    def __init__(self, node_count, silent_fraction, delta_seconds, seed):
         self.scheduler, self.generator = Scheduler(), random.Random(seed)
         self.clock, self.nodes = ProcessClock(self.scheduler), range(node_count)
         self.byte_counts, self.idle_times, self.arrival_times, self.bitmap_bytes = Counter(), Counter(), {}, 0
@@ -43,7 +47,7 @@ class Phase:
             accept = functools.partial(self.accept_certificate, node, True)
             aggregation = Aggregation(context, TOPIC, self.nodes, tree, compute_quorum(node_count), accept)
             self.handlers[node] = aggregation, Flood(context, (), self.nodes)
-            delta_time = self.generator.gauss(0, DELTA_SIGMA_SECONDS) * awaits_delta
+            delta_time = self.generator.gauss(*delta_seconds)
             self.vote_times.append(max(delta_time, self.generator.gauss(START_SECONDS, FLOOD_SIGMA_SECONDS)))
             self.clock.call_later(self.vote_times[-1], functools.partial(aggregation.cast_vote, DIGEST))
 
@@ -57,6 +61,9 @@ class Phase:
             round_trips=SimpleNamespace(get_min_timeout=lambda: 0),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=lambda _: SIGNATURE)),
             verifier=SimpleNamespace(verify_vote=lambda *_: True),
+            transport=SimpleNamespace(get_window_bytes=lambda: BULK_BYTES + self.byte_counts[node]),
+            random=self.generator,
+            is_reachable=lambda _: True,
             sign_vote=lambda *_: SIGNATURE,
             send_message=functools.partial(self.send_message, node),
         )
@@ -77,6 +84,8 @@ class Phase:
         aggregation, flood = self.handlers[receiver]
         if isinstance(message, Contribution):
             aggregation.handle_contribution(sender, message)
+        elif isinstance(message, ContributionRequest):
+            aggregation.handle_request(sender, message)
         elif isinstance(message, Certificate):
             self.accept_certificate(receiver, False, message)
         else:
@@ -91,7 +100,7 @@ class Phase:
 
     def measure_phase(self):
         """Times count from the vote that completes the quorum."""
-        self.scheduler.advance_time(60)
+        self.scheduler.advance_time(200)
         start_time = sorted(self.vote_times)[compute_quorum(len(self.nodes)) - 1]
         byte_counts = [self.byte_counts[node] for node in self.handlers]
         seconds = np.percentile(list(self.arrival_times.values()), (0, 80)) - start_time
@@ -104,9 +113,9 @@ def main():
     parser.add_argument("--seed-count", type=int, default=5)
     parser.add_argument("--silent-fraction", type=float, default=0.06)
     options = parser.parse_args()
-    for name, awaits_delta in (("prepare", True), ("commit", False)):
+    for name, delta_seconds in DELTA_SECONDS.items():
         rows = [
-            Phase(options.node_count, options.silent_fraction, awaits_delta, seed).measure_phase()
+            Phase(options.node_count, options.silent_fraction, delta_seconds, seed).measure_phase()
             for seed in range(options.seed_count)
         ]
         template = "{}: certificate {:.2f} s, at 80% of nodes {:.2f} s, bitmap {:.0f} B, mean {:.0f} B, worst {:.0f} B"

@@ -25,6 +25,8 @@ SHORT_MESSAGE_BYTES = 62  # An offer, request or announcement in its datagram.
 SIGNED_MESSAGE_BYTES = 150  # A vote or certificate in its datagram, without the signer bitmap.
 SLICE_ENTRY_BYTES = 120  # Upper bound on an encoded SliceEntry without its digests.
 ENTRY_HEADER_BYTES = 500  # Upper bound on a block and its certificate, without the signer bitmap.
+JOIN_BYTES = 265
+CHURN_PER_HOUR = 0.3
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.0
@@ -106,6 +108,13 @@ def _estimate_flood_bytes(message_bytes: int) -> int:
     return int(2.5 * message_bytes) + 5 * SHORT_MESSAGE_BYTES
 
 
+def _estimate_body_bytes(node_count: int, group_count: int, cap_bytes: int) -> int:
+    """Leave room for receipts, attendance and a Join for each departure, up to an eighth of the cap."""
+    epoch_seconds = 15 + node_count / 600  # Simulated at the default uplink; see docs/simulator.md.
+    join_bytes = int(JOIN_BYTES * CHURN_PER_HOUR * node_count * epoch_seconds / 3600)
+    return 700 + 160 * group_count + min(node_count // 8 + join_bytes, max(node_count // 4, cap_bytes // 8))
+
+
 def _select_fan_ins(node_count: int, cap_bytes: int, mesh: MeshConfig) -> tuple[int, ...]:
     if mesh.group_count is not None:
         if fan_ins := factor_group_count(mesh.group_count, mesh.max_fan_in):
@@ -136,7 +145,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
 
     # Short datagrams cost more headers, but a vote waits for one datagram at every hop.
     datagram_bytes = min(1280, max(1000, cap_bytes // 100))
-    body_bytes = min(2**18, max(cap_bytes // 400, 700 + 160 * group_count + node_count // 4))
+    body_bytes = min(2**18, max(cap_bytes // 400, _estimate_body_bytes(node_count, group_count, cap_bytes)))
     chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
     stage_count = len(fan_ins) + 1
     part_count = sum(fan_in - 1 for fan_in in fan_ins) + group_count - 1

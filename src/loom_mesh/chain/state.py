@@ -126,6 +126,11 @@ class ChainState(Record, frozen=True, dict=True):
     def find_node_ids(self, key_prefix: bytes) -> tuple[int, ...]:
         return self._account_index.get(key_prefix, ())
 
+    @functools.cached_property
+    def reachable_presence_epochs(self) -> list[int]:
+        """Those of the registered nodes with an address, ascending."""
+        return sorted(account.presence_epoch for node in self.registry if (account := self.accounts[node]).address)
+
     def find_node_id(self, transport_key: bytes) -> int | None:
         for node_id in self.find_node_ids(transport_key[:KEY_PREFIX_BYTES]):
             if self.accounts[node_id].identity.transport_key == transport_key:

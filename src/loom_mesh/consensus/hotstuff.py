@@ -159,6 +159,9 @@ class Consensus:
         ]
         return [message for message in messages if message]
 
+    def find_aggregation(self, topic: Topic) -> Aggregation | None:
+        return self._aggregations.get(topic)
+
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         topic = contribution.topic
         if not self._timers.is_closed and self.log.view <= topic.index <= self.log.view + 1:

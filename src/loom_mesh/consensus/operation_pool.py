@@ -29,6 +29,16 @@ def _get_presence_epoch(state: ChainState, operation: Operation) -> int:
     return -1
 
 
+def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
+    return (
+        isinstance(operation, Presence)
+        and not operation.is_leaving
+        and operation.node_id not in state.missed_heartbeats
+        and operation.node_id in state.registry
+        and operation.address == state.accounts[operation.node_id].address
+    )
+
+
 def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list[Operation]:
     """The fullest attendance and receipts come first, then the operations that the chain needs, then the others."""
     summaries: dict[tuple[int, int], list[Attendance | Receipt]] = {}
@@ -42,11 +52,7 @@ def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list
                 summaries.setdefault((operation.epoch, group), []).append(operation)
             case Presence(is_leaving=True) if is_eviction_overdue:
                 pass  # Departures are removed first, so nodes that keep leaving and returning would block evictions.
-            case Presence(node_id, _, address, False) if (
-                node_id not in state.missed_heartbeats
-                and node_id in state.registry
-                and address == state.accounts[node_id].address
-            ):
+            case _ if is_redundant_presence(state, operation):
                 redundant.append(operation)
             case _:
                 needed.append(operation)
@@ -81,11 +87,9 @@ class OperationPool:
     def _list_operations(self) -> list[Operation]:
         return list(dict.fromkeys(itertools.chain(*self._operations.values(), self._joins.values())))
 
-    def remove_operations(self) -> list[Operation]:
-        operations = self._list_operations()
+    def clear(self) -> None:
         self._operations.clear()
         self._joins.clear()
-        return operations
 
     def select_body(self, state: ChainState, pending: Body) -> Body:
         """Return the operations that still apply after `pending`, the bodies that are published but not final."""

@@ -1,4 +1,8 @@
-"""Collects a committee's signatures on one topic over redundant trees. Attestations, votes and credit all use it."""
+"""Collects a committee's signatures on one topic over redundant trees. Attestations, votes and credit all use it.
+
+Children push to the first set of aggregators. Retries are pulled from the root down: an aggregator requests only what
+it lacks, and only as much as its own traffic window has room for.
+"""
 
 import functools
 from collections import Counter
@@ -6,12 +10,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
+from loom_mesh.chain.planner import SHORT_MESSAGE_BYTES, SIGNED_MESSAGE_BYTES
 from loom_mesh.chain.records import Aggregate, Certificate, Topic
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import estimate_crossing_seconds
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
-from loom_mesh.network.messages import Contribution
+from loom_mesh.network.messages import Contribution, ContributionRequest
 
 MAX_DIGESTS_PER_SENDER = 3
 MAX_UNCERTIFIED_ATTEMPTS = 5  # Without a certificate, nothing else ends the retries.
@@ -19,14 +24,19 @@ MAX_UNCERTIFIED_ATTEMPTS = 5  # Without a certificate, nothing else ends the ret
 MARGIN_PER_LEVEL = 0.04  # Makes up for ranges that fall short.
 DENSE_MARGIN = 0.7  # In the lowest ranges of a large committee: the slowest are then not needed, and bitmaps compress.
 SURPLUS_MARGIN = 0.25  # Beyond this, further votes are reported slowly.
-NEAR_SHARE = 0.7
+NEAR_SHARE = 0.7  # Below this fraction of its share, a range reports only on request.
 DELAY_GROWTH = 1.6  # Per report.
-MAX_DELAY_EXPONENT = 64  # Each retry is a report, so a long pause would overflow the power.
+MAX_REPORT_COUNT = 6  # Towards a certificate. Later signatures wait for a request.
+MAX_REQUESTS_PER_SENDER = 2  # Per level and attempt.
+# A retry may fill the window to the first share of the cap, or use a quarter of its room below the second.
+RETRY_CAP_SHARE = 0.66
+REPAIR_CAP_SHARE = 0.8
 # In crossings of a busy link.
 DEBOUNCE_DELAY = 1.0
 DENSE_DELAY = 2.0
 SURPLUS_DELAY = 6.0
 THIRD_COPY_DELAY = 4.0
+COLLECTION_DELAY = 3.0  # Per level, from a request to its reply.
 
 
 @dataclass
@@ -63,7 +73,11 @@ class Aggregation:
         self._pools: dict[tuple[int, int], dict[bytes, _Pool]] = {}
         self._digest_counts: Counter[tuple[int, int]] = Counter()
         self._own_vote: Contribution | None = None
+        self._vote_requesters: list[int] = []
         self._attempt = 0
+        # Both concern the current attempt.
+        self._request_counts: Counter[tuple[int, int]] = Counter()
+        self._collected_ranges: set[tuple[int, int]] = set()
         self._has_retries = has_retries or on_certificate is not None
         self._timers, self._start_time = Timers(context.clock), context.clock.time()
 
@@ -71,22 +85,43 @@ class Aggregation:
         self._timers.close()
 
     def cast_vote(self, digest: bytes) -> None:
+        self._schedule_retry()  # An aggregator need not be in the committee.
         if self._own_vote or self._timers.is_closed or self._context.node_id not in self._committee:
             return
         aggregate = Aggregate(b"\1", self._context.sign_vote(self._topic, digest + self._secret))
         self._own_vote = Contribution(self._topic, digest, 0, self._committee.index(self._context.node_id), aggregate)
-        self._schedule_retry()
-        self._send_to_parents(self._own_vote)
+        aggregators, root_count = self._list_parents(self._own_vote, 0), self._tree.root_count
+        if self._on_certificate and aggregators[root_count:]:
+            # The certificate usually arrives before this copy is due.
+            send_copy = functools.partial(self._send_contribution, aggregators[root_count:], self._own_vote)
+            self._timers.schedule("spare", THIRD_COPY_DELAY * estimate_crossing_seconds(self._context), send_copy)
+            aggregators = aggregators[:root_count]
+        self._send_contribution(aggregators + self._vote_requesters, self._own_vote)
+
+    def handle_request(self, sender: int, request: ContributionRequest) -> None:
+        level, index = request.level, request.index
+        if not self._is_edge(self._context.node_id, sender, level, index):
+            return
+        self._request_counts[sender, level] += 1
+        if self._request_counts[sender, level] > MAX_REQUESTS_PER_SENDER:
+            return
+        if level:
+            self._collect_range(level, index)
+            delay = COLLECTION_DELAY * (level + 1) * estimate_crossing_seconds(self._context)
+            self._timers.schedule((sender, level, index), delay, functools.partial(self._send_reply, sender, request))
+        elif self._own_vote:
+            self._send_contribution([sender], self._own_vote)
+        elif sender not in self._vote_requesters + self._list_parents(request, 0):
+            self._vote_requesters.append(sender)
 
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         tree, level, index, digest = self._tree, contribution.level, contribution.index, contribution.digest
-        if self._timers.is_closed or level >= tree.root_level or index >= tree.count_ranges(level):
+        if not self._is_edge(sender, self._context.node_id, level, index):
+            return
+        members, mask = tree.get_range(level, index), decode_mask(contribution.aggregate.signers)
+        if mask >> len(members):
             return
         parent = level + 1, tree.get_parent_index(level, index)
-        members, mask = tree.get_range(level, index), decode_mask(contribution.aggregate.signers)
-        is_from_child = tree.is_aggregator(sender, level, index) if level else sender == self._committee[index]
-        if mask >> len(members) or not is_from_child or not tree.is_aggregator(self._context.node_id, *parent):
-            return
         signers = select_members(mask, self._committee[members.start : members.stop])
         mask <<= members.start - tree.get_range(*parent).start
         pool = self._pools.get(parent, {}).get(digest, _Pool())
@@ -125,31 +160,52 @@ class Aggregation:
             for index, (_, signature) in pool.children.items()
         ]
 
+    def _is_edge(self, child: int | None, parent: int | None, level: int, index: int) -> bool:
+        """Return whether `child` may still report range `index` of `level` to `parent`."""
+        tree = self._tree
+        return (
+            not self._timers.is_closed
+            and level < tree.root_level
+            and index < tree.count_ranges(level)
+            and (tree.is_aggregator(child, level, index) if level else child == self._committee[index])
+            and tree.is_aggregator(parent, level + 1, tree.get_parent_index(level, index))
+        )
+
+    def _get_best_pool(self, level: int, index: int) -> tuple[bytes, _Pool]:
+        pools = self._pools.get((level, index), {})
+        return max(pools.items(), key=lambda item: item[1].count_signers(), default=(b"", _Pool()))
+
     def _combine_pool(self, pool: _Pool) -> Aggregate:
         masks, signatures = zip(*pool.children.values(), strict=True)
         return Aggregate(encode_mask(sum(masks)), self._context.key.scheme.combine_signatures(signatures))
 
     def _handle_improvement(self, level: int, index: int, digest: bytes) -> None:
         pool = self._pools[level, index][digest]
+        self._schedule_retry()
         if level == self._tree.root_level:
             if self._on_certificate and pool.count_signers() >= self._threshold:
                 self.close()
                 self._on_certificate(Certificate(self._topic, digest, self._combine_pool(pool)))
             return
-        flush = functools.partial(self._flush_range, level, index)
-        self._timers.schedule((level, index), self._compute_flush_delay(level, index, pool), flush)
-        self._schedule_retry()
+        is_near = pool.count_signers() >= NEAR_SHARE * self._compute_share(level, index)
+        may_report = (is_near and pool.flush_count < MAX_REPORT_COUNT) or not self._on_certificate
+        if may_report and self._context.node_id in self._tree.list_aggregators(level, index, 0):
+            flush = functools.partial(self._flush_range, level, index)
+            self._timers.schedule((level, index), self._compute_flush_delay(level, index, pool), flush)
+
+    def _compute_share(self, level: int, index: int) -> float:
+        return self._threshold * len(self._tree.get_range(level, index)) / len(self._committee)
 
     def _compute_flush_delay(self, level: int, index: int, pool: _Pool) -> float:
         count, size = pool.count_signers(), len(self._tree.get_range(level, index))
-        share = self._threshold * size / len(self._committee)
+        share = self._compute_share(level, index)
         is_dense = level == 1 and self._tree.is_expendable(level)
         margin = DENSE_MARGIN if is_dense else MARGIN_PER_LEVEL * (self._tree.root_level - level)
-        target, growth = share + margin * (size - share), DELAY_GROWTH ** min(pool.flush_count, MAX_DELAY_EXPONENT)
+        target, growth = share + margin * (size - share), DELAY_GROWTH ** min(pool.flush_count, MAX_REPORT_COUNT)
         max_seconds = min(8 * growth, 16) * self._context.timing.hop_seconds
         if count == size or (self._on_certificate and pool.sent_count < target <= count):
             return 0
-        if not self._on_certificate or count < NEAR_SHARE * share:
+        if not self._on_certificate:
             return max_seconds
         if is_dense:
             crossing_count = DENSE_DELAY if count > share and pool.sent_count < target else SURPLUS_DELAY
@@ -159,24 +215,29 @@ class Aggregation:
             )
         return min(max_seconds, crossing_count * growth * estimate_crossing_seconds(self._context))
 
-    def _flush_range(self, level: int, index: int, is_retry: bool = False) -> None:
-        digest, pool = max(self._pools[level, index].items(), key=lambda item: item[1].count_signers())
-        if pool.count_signers() > pool.sent_count:
-            pool.sent_count = pool.count_signers()
-            pool.flush_count += 1
-            self._send_to_parents(Contribution(self._topic, digest, level, index, self._combine_pool(pool)), is_retry)
+    def _flush_range(self, level: int, index: int) -> None:
+        digest, pool = self._get_best_pool(level, index)
+        count = pool.count_signers()
+        if count <= pool.sent_count:
+            return
+        report = Contribution(self._topic, digest, level, index, self._combine_pool(pool))
+        parents = self._list_parents(report, 0)
+        if self._on_certificate and level > 1 and not pool.sent_count < self._compute_share(level, index) <= count:
+            # The aggregators of an upper range hold nearly the same votes, so each updates a different parent.
+            rank = self._tree.list_aggregators(level, index, 0).index(self._context.node_id or 0)
+            parents = [parents[(rank + pool.flush_count) % len(parents)]]
+        pool.sent_count, pool.flush_count = count, pool.flush_count + 1
+        self._send_contribution(parents, report)
 
-    def _send_to_parents(self, contribution: Contribution, is_retry: bool = False) -> None:
-        parent = contribution.level + 1, self._tree.get_parent_index(contribution.level, contribution.index)
-        aggregators = self._tree.list_aggregators(*parent, self._attempt)
-        if self._attempt and not is_retry:  # The other children may not have retried yet.
-            aggregators = [*dict.fromkeys(self._tree.list_aggregators(*parent, 0) + aggregators)]
-        if self._on_certificate and self._attempt == contribution.level == 0 and aggregators[self._tree.root_count :]:
-            # The certificate usually arrives before this copy is due.
-            send_copy = functools.partial(self._send_contribution, aggregators[self._tree.root_count :], contribution)
-            self._timers.schedule("spare", THIRD_COPY_DELAY * estimate_crossing_seconds(self._context), send_copy)
-            aggregators = aggregators[: self._tree.root_count]
-        self._send_contribution(aggregators, contribution)
+    def _send_reply(self, receiver: int, request: ContributionRequest) -> None:
+        digest, pool = self._get_best_pool(request.level, request.index)
+        if pool.count_signers() > request.signer_count:
+            reply = Contribution(self._topic, digest, request.level, request.index, self._combine_pool(pool))
+            self._send_contribution([receiver], reply)
+
+    def _list_parents(self, child: Contribution | ContributionRequest, attempt: int) -> list[int]:
+        parent_index = self._tree.get_parent_index(child.level, child.index)
+        return self._tree.list_aggregators(child.level + 1, parent_index, attempt)
 
     def _send_contribution(self, aggregators: Sequence[int], contribution: Contribution) -> None:
         node_id = self._context.node_id
@@ -195,12 +256,43 @@ class Aggregation:
         if self._topic.index and self._topic.epoch > self._context.state.epoch + 1:
             return  # Most members merge only once the previous epoch has left them the link.
         self._attempt += 1
-        if self._own_vote:
-            self._send_to_parents(self._own_vote, is_retry=True)
-        for (level, index), pools in list(self._pools.items()):
-            # Only this attempt's aggregators repeat themselves, so the traffic of a retry does not grow.
-            is_current = self._context.node_id in self._tree.list_aggregators(level, index, self._attempt)
-            if level < self._tree.root_level and (is_current or self._attempt == 1):
-                for pool in pools.values():
-                    pool.sent_count = 0
-                self._flush_range(level, index, is_retry=True)
+        self._request_counts.clear()
+        self._collected_ranges.clear()
+        context, tree = self._context, self._tree
+        if self._own_vote and not context.is_reachable(context.node_id):  # Requests may not pass its NAT.
+            is_paused = context.clock.time() - self._start_time > context.plan.nominal_epoch_seconds
+            # Voters whose attempts differ meet in the first set.
+            first_set = self._list_parents(self._own_vote, 0) if is_paused and self._attempt % 2 == 0 else []
+            self._send_contribution(first_set + self._list_parents(self._own_vote, self._attempt), self._own_vote)
+        if context.node_id in self._list_active_aggregators(tree.root_level, 0):
+            self._collect_range(tree.root_level, 0)
+
+    def _list_active_aggregators(self, level: int, index: int) -> list[int]:
+        """The first set stays active, so that the gains of all attempts add up there."""
+        if level == 0:
+            return [self._committee[index]]
+        # The first retry replaces only the roots. It usually means that the votes are late, not lost.
+        attempts = 0, self._attempt - (level < self._tree.root_level)
+        first_set, current_set = (self._tree.list_aggregators(level, index, attempt) for attempt in attempts)
+        return [*dict.fromkeys(first_set + current_set)]
+
+    def _collect_range(self, level: int, index: int) -> None:
+        """Request the signatures that this node lacks, once per retry."""
+        if not self._attempt or self._timers.is_closed or (level, index) in self._collected_ranges:
+            return
+        self._collected_ranges.add((level, index))
+        context, tree, pool = self._context, self._tree, self._get_best_pool(level, index)[1]
+        requests = [
+            (node_id, ContributionRequest(self._topic, level - 1, child, count))
+            for child in tree.list_child_indices(level, index)
+            if (count := pool.children.get(child, (0, b""))[0].bit_count()) < len(tree.get_range(level - 1, child))
+            for node_id in self._list_active_aggregators(level - 1, child)
+        ]
+        cap_bytes, used_bytes = context.plan.traffic_cap_bytes, context.transport.get_window_bytes()
+        free_bytes = max(0, RETRY_CAP_SHARE * cap_bytes - used_bytes, (REPAIR_CAP_SHARE * cap_bytes - used_bytes) / 4)
+        request_bytes = SHORT_MESSAGE_BYTES + SIGNED_MESSAGE_BYTES + len(tree.get_range(level - 1, 0)) // 8
+        for node_id, request in context.random.sample(requests, min(len(requests), int(free_bytes / request_bytes))):
+            if node_id == context.node_id:
+                self.handle_request(node_id, request)
+            else:
+                context.send_message([node_id], request)

@@ -47,6 +47,10 @@ class AggregationTree:
     def get_parent_index(self, level: int, index: int) -> int:
         return index * self._spans[level] // self._spans[level + 1]
 
+    def list_child_indices(self, level: int, index: int) -> range:
+        members, span = self.get_range(level, index), self._spans[level - 1]
+        return range(members.start // span, math.ceil(members.stop / span))
+
     def _list_set(self, level: int, index: int, set_index: int) -> list[int]:
         count = len(self._candidates)
         if level == 1 < self.root_level:
@@ -57,8 +61,8 @@ class AggregationTree:
         return [self._candidates[(first + offset) % count] for offset in range(min(SET_SIZE, count))]
 
     def list_aggregators(self, level: int, index: int, attempt: int) -> list[int]:
-        """Retries alternate between the first set and a cycle of others, so that unsynchronized senders meet."""
-        aggregators = self._list_set(level, index, 1 + attempt // 2 % (SET_COUNT - 1) if attempt % 2 else 0)
+        """Attempts cycle through the sets."""
+        aggregators = self._list_set(level, index, attempt % SET_COUNT)
         return aggregators[:2] if attempt == 0 and self.is_expendable(level) else aggregators
 
     def is_aggregator(self, node_id: int | None, level: int, index: int) -> bool:

@@ -60,7 +60,8 @@ class Flood:
 
     def add_members(self, members: Sequence[int]) -> None:
         """New members come last, so that the other leaves keep their relays."""
-        self.graph = FloodGraph([*dict.fromkeys((*self._members, *members))], self._relays, self._context.node_id)
+        if members != self._members:
+            self.graph = FloodGraph([*dict.fromkeys((*self._members, *members))], self._relays, self._context.node_id)
 
     def forward_message(self, message: Certificate | Proposal, is_origin: bool = False) -> None:
         """Pass on a message that this node has verified or, with `is_origin`, created."""
@@ -136,7 +137,8 @@ class Flood:
         return is_backup or self.graph.position in list_de_bruijn_targets(index, count)
 
     def _schedule_request(self, announcement: Announcement, crossing_count: float) -> None:
-        delay = crossing_count * estimate_crossing_seconds(self._context)
+        bitmap_seconds = len(self._members) / 8 / self._context.plan.uplink_bytes_per_second
+        delay = crossing_count * (estimate_crossing_seconds(self._context) + bitmap_seconds)
         if self._request_counts[announcement]:
             delay = max(delay, self._context.round_trips.get_min_timeout())
         self._timers.schedule(announcement, delay, functools.partial(self._send_request, announcement))

@@ -2,17 +2,16 @@
 
 from collections.abc import Sequence
 
-import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.records import Attendance, Body, Forgery, Kind, Operation, Receipt, Topic, hash_block
 from loom_mesh.chain.signing import build_operation_message
 from loom_mesh.chain.state import Assignment
-from loom_mesh.chain.transition import hash_body
 from loom_mesh.crypto.keys import sign_with_update
 from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
+from loom_mesh.gossip.body_transfer import BodyTransfer
 from loom_mesh.gossip.broadcast import Flood
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
@@ -20,30 +19,29 @@ from loom_mesh.gossip.exchange import Exchange, ExchangeHost
 from loom_mesh.gossip.parts import build_attestation, build_result
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.learning.interface import Update
-from loom_mesh.network.messages import BODY_STAGE, Contribution, ItemId, Keepalive, Part, Proposal, SignedBody
+from loom_mesh.network.messages import Contribution, Keepalive, Proposal
 
 HEARTBEAT_INTERVAL_EPOCHS = 2
 MAX_ATTENDANCE_AGE_EPOCHS = 7
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
-BODY_HEADER_BYTES = 80
 
 
 class EpochSession:
     def __init__(
         self, context: NodeContext, node_id: int, assignment: Assignment, distributor: Distributor, host: ExchangeHost
     ) -> None:
-        self._context, self.assignment, self._distributor, self._host = context, assignment, distributor, host
+        self._context, self.assignment = context, assignment
         self._timers = Timers(context.clock)
         self.start_time = context.clock.time()
         self.exchange = Exchange(context, assignment, distributor, host)
-        self.body: Body = ()
         self.early_proposal: Proposal | None = None
-        self._body_item = ItemId(assignment.epoch, BODY_STAGE)
         self.flood = Flood(context, assignment.registry, assignment.relays)
         self._change_hash = b""
         self._aggregations: dict[Kind, Aggregation] = {}
         self._early_claims: dict[tuple[int, bool], Contribution] = {}
-        distributor.expect_item(self._body_item, context.plan.body_bytes + BODY_HEADER_BYTES, self._accept_body)
+        self.body_transfer = BodyTransfer(
+            context, assignment, distributor, self.flood.graph, host.handle_delta_progress
+        )
         # Near a bare quorum, evictions are urgent, and heartbeats lost at dead aggregators would prevent them.
         self._is_attendance_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
         self.is_degraded = self._is_attendance_overdue or context.state.has_many_absent_nodes
@@ -52,6 +50,10 @@ class EpochSession:
         if not context.is_reachable(node_id) and node_id in assignment.registry:
             sources = self.exchange.matching.list_sources(node_id, self.exchange.group)
             self._send_keepalives([*self.flood.graph.leaf_sources, *self.exchange.flood.graph.leaf_sources, *sources])
+
+    @property
+    def body(self) -> Body:
+        return self.body_transfer.body
 
     def close(self) -> None:
         self.end_exchange()
@@ -62,6 +64,7 @@ class EpochSession:
         """The epoch is finalized. Late credit claims and heartbeats are still collected."""
         self._timers.close()
         self.exchange.close()
+        self.body_transfer.close()
         self.flood.stop_requests()
 
     def submit_update(self, group: int, update: Update) -> None:
@@ -75,6 +78,11 @@ class EpochSession:
         self._start_aggregation(topic, exchange.members, exchange.group_relays, update.change_hash)
         for (sender, _), claim in self._early_claims.items():
             self.handle_contribution(sender, claim)
+
+    def find_aggregation(self, topic: Topic) -> Aggregation | None:
+        if topic.kind == Kind.ATTEST:
+            return self.exchange.find_aggregation(topic)
+        return self._aggregations.get(topic.kind)
 
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         kind = contribution.topic.kind
@@ -106,11 +114,6 @@ class EpochSession:
         parts = {item.group: part for item, part in self.exchange.parts.items() if item.stage == 0}
         return [Forgery(part.statement, build_attestation(self.assignment, part)) for part in parts.values()]
 
-    def publish_body(self, body: Body) -> None:
-        """The leader's operations travel while the epoch trains, off the finalization path."""
-        signature = self._context.sign_vote(Topic(Kind.BODY, self.assignment.epoch), hash_body(body))
-        self._accept_body(SignedBody(self._body_item, body, signature))
-
     def relay_early_proposal(self, proposal: Proposal, is_origin: bool = False) -> None:
         """Forward the first proposal although its parent is not final here yet, and keep it until then."""
         topic, leader = Topic(Kind.PROPOSE, self.assignment.epoch), self.assignment.leader
@@ -119,28 +122,6 @@ class EpochSession:
         ):
             self.early_proposal = Proposal(0, proposal.block, proposal.signature, None)
             self.flood.forward_message(self.early_proposal, is_origin)
-
-    def pursue_body(self, delay: float) -> None:
-        self._timers.schedule(
-            "body", delay, lambda: self._distributor.pursue_item(self._body_item, self.assignment.relays)
-        )
-
-    def _accept_body(self, message: Part | SignedBody) -> bool:
-        context, size = self._context, len(msgspec.msgpack.encode(message))
-        topic = Topic(Kind.BODY, self.assignment.epoch)
-        if not (
-            isinstance(message, SignedBody)
-            and size <= context.plan.body_bytes + BODY_HEADER_BYTES
-            and context.verifier.verify_vote(
-                [self.assignment.leader], topic, hash_body(message.body), message.signature
-            )
-        ):
-            return False
-        self.body = message.body
-        self._distributor.hold_item(message, size)
-        self._distributor.offer_urgently(message.item, self.flood.graph.de_bruijn_targets + self.flood.graph.leaves)
-        self._host.handle_delta_progress(self.assignment.epoch)
-        return True
 
     def _start_aggregation(
         self, topic: Topic, committee: tuple[int, ...], relays: Sequence[int], secret: bytes = b""

@@ -122,11 +122,14 @@ class Exchange:
         self._aggregations[stage].cast_vote(hash_statement(self._assignment.base_hash, result.statement))
         self._publish_result(stage)
 
+    def find_aggregation(self, topic: Topic) -> Aggregation | None:
+        is_known = topic.group == self.group and topic.index <= self._last_stage
+        return self._aggregations[topic.index] if is_known else None
+
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
-        stage = contribution.topic.index
-        if contribution.topic.group == self.group and stage <= self._last_stage:
-            self._aggregations[stage].handle_contribution(sender, contribution)
-            if stage == contribution.level == 0:
+        if aggregation := self.find_aggregation(contribution.topic):
+            aggregation.handle_contribution(sender, contribution)
+            if contribution.topic.index == contribution.level == 0:
                 self._check_vote(sender, contribution.digest, contribution.aggregate.signature)
 
     def handle_attestation(self, attestation: Certificate) -> None:

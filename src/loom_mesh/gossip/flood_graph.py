@@ -7,6 +7,7 @@ A de Bruijn graph spreads a message that starts anywhere else. A member that is 
 
 import functools
 import heapq
+import itertools
 from collections.abc import Sequence
 
 from loom_mesh.chain.records import Kind, Topic
@@ -15,8 +16,9 @@ DEGREE = 3
 MAX_SMALL_RELAY_COUNT = 72
 MAX_CHILD_COUNT = 6
 FORWARDING_DELAY = 2  # From a relay's receipt of a message to its first child's, in transmissions of that message.
-SECTOR_COUNT = 5
-_SECTORS = {Kind.PREPARE: 1, Kind.CREDIT: 1, Kind.COMMIT: 2, Kind.TIMEOUT: 3}
+SECTOR_COUNT = 8  # The aggregators of a topic fit in one sector.
+SECTOR_STRIDE = 3  # Keeps consecutive topics apart.
+_PHASES = {Kind.PROPOSE: -1, Kind.PREPARE: 1, Kind.CREDIT: 1, Kind.COMMIT: 2, Kind.TIMEOUT: 3}
 
 
 def count_roots(relay_count: int) -> int:
@@ -25,9 +27,13 @@ def count_roots(relay_count: int) -> int:
 
 
 def get_root_position(topic: Topic, relay_count: int) -> int:
-    """Return the index of the first root of `topic`. The topics of an epoch load different sectors of the relays."""
-    sector = _SECTORS.get(topic.kind, 0) + (SECTOR_COUNT - 1) * topic.index
-    return sector * relay_count // SECTOR_COUNT + topic.index // 2
+    """Return the index of the first root of `topic`.
+
+    The votes of views 0 to 2 load different sectors of the relays. A later proposal takes the sector of the commit
+    votes of the view that failed.
+    """
+    number = max(0, _PHASES.get(topic.kind, 0) + _PHASES[Kind.TIMEOUT] * topic.index)
+    return SECTOR_STRIDE * number * relay_count // SECTOR_COUNT + topic.index // 3
 
 
 @functools.lru_cache(maxsize=8)
@@ -63,17 +69,22 @@ class FloodGraph:
 
     def __init__(self, members: Sequence[int], relays: Sequence[int], node_id: int | None) -> None:
         relay_set, count = set(relays), len(relays)
-        leaves = [member for member in members if member not in relay_set]
+        leaves = list(itertools.filterfalse(relay_set.__contains__, members))
         self.position = relays.index(node_id) if node_id in relay_set else None
         slots = range(0) if self.position is None else range(self.position, DEGREE * len(leaves), count)
         # Of the three slots of a leaf, its index selects the one that pushes, so that all relays push equally often.
         self.pushed_leaves = [leaves[slot // DEGREE] for slot in slots if slot % DEGREE == slot // DEGREE % DEGREE]
         self.leaves = [leaves[slot // DEGREE] for slot in slots]
-        self.de_bruijn_targets = (
-            [] if self.position is None else [relays[index] for index in list_de_bruijn_targets(self.position, count)]
-        )
+        self._relays = relays
+        self.de_bruijn_targets = self.list_rotated_targets(0)
         self.leaf_sources = (
             [relays[(DEGREE * leaves.index(node_id) + offset) % count] for offset in range(DEGREE)]
             if relays and node_id in leaves
             else []
         )
+
+    def list_rotated_targets(self, rotation: int) -> list[int]:
+        """Return this node's targets in the de Bruijn graph whose positions are shifted by `rotation`."""
+        count = len(self._relays)
+        positions = [] if self.position is None else list_de_bruijn_targets((self.position + rotation) % count, count)
+        return [self._relays[(position - rotation) % count] for position in positions]

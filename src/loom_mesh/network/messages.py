@@ -8,7 +8,6 @@ from msgspec import Meta
 from loom_mesh.chain.records import (
     Aggregate,
     Block,
-    Body,
     Certificate,
     Digest,
     Index,
@@ -30,7 +29,7 @@ BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger en
 
 
 class ItemId(Record, frozen=True):
-    """Names a Part, or with `stage == BODY_STAGE` the epoch's SignedBody."""
+    """Names a Part, or with `stage == BODY_STAGE` a SignedBody."""
 
     epoch: Index
     stage: Index
@@ -46,6 +45,15 @@ class Contribution(Record, frozen=True, tag=1):
     level: Index
     index: Index
     aggregate: Aggregate
+
+
+class ContributionRequest(Record, frozen=True, tag=14):
+    """An aggregator asks for the Contribution of a child range, if that has more than `signer_count` signers."""
+
+    topic: Topic
+    level: Index
+    index: Index
+    signer_count: Index
 
 
 class Proposal(Record, frozen=True, tag=2):
@@ -78,8 +86,11 @@ class Part(Record, frozen=True, tag=6):
 
 
 class SignedBody(Record, frozen=True, tag=7):
+    """Part `item.part_index` of the encoded body."""
+
     item: ItemId
-    body: Body
+    part_count: Index
+    data: bytes
     signature: Signature
 
 
@@ -197,6 +208,7 @@ TransferMessage: TypeAlias = Offer | Request | Cancellation | Part | SignedBody
 Message: TypeAlias = (
     Certificate
     | Contribution
+    | ContributionRequest
     | Proposal
     | Announcement
     | FloodRequest

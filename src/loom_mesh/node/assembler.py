@@ -187,7 +187,7 @@ class BlockAssembler:
             delay = 0 if target.is_certified else PROPOSED_GRACE * self._context.timing.latency_seconds
             self._session.exchange.pursue_delta(mask, delay)
             if block.body_digest:
-                self._session.pursue_body(delay / 4)
+                self._session.body_transfer.pursue_body(delay / 4)
 
     def _tolerate_block(self, target: _Target, callbacks: list[BlockCallback]) -> None:
         target.is_tolerated = True

@@ -21,15 +21,10 @@ from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
 from loom_mesh.learning.interface import Update, count_checkpoint_bytes
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
-    Announcement,
-    Contribution,
-    FloodRequest,
     Keepalive,
-    Offer,
     Part,
     Poll,
     PollReply,
-    Proposal,
     Submission,
     SyncMessage,
     decode_message,
@@ -38,7 +33,7 @@ from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.resync import Resync
-from loom_mesh.node.router import EpochRouter
+from loom_mesh.node.router import EpochMessage, EpochRouter
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.submitter import Submitter
 from loom_mesh.node.trainer import Trainer
@@ -85,7 +80,7 @@ class NodeCore:
         self._poller = Poller(context, self.ledger, self._recency, self)
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
         self._pool = OperationPool(rules)
-        self._submitter = Submitter(context, settings, self._pool)
+        self._submitter = Submitter(context, settings, self._pool, self._list_pending_operations)
         self._trainer = Trainer(context, environment, self.archive, self._is_base_current, self._submit_update)
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
@@ -136,13 +131,12 @@ class NodeCore:
                 self._poller.handle_reply(peer, message)
             case _ if isinstance(message, SyncMessage):
                 self._sync.handle_message(peer, message)
-            case Submission() if self.ledger.state.find_node_id(peer.transport_key) is None:
-                self._pool.add_join(peer.transport_key, message.operation)
             case Submission():
-                self._pool.add_operation(peer.transport_key, message.operation)
+                has_account = self.ledger.state.find_node_id(peer.transport_key) is not None
+                self._submitter.handle_submission(peer.transport_key, message.operation, has_account)
             case _ if sender is None:
                 pass
-            case Certificate() | Contribution() | Proposal() | Offer() | Announcement() | FloodRequest():
+            case _ if isinstance(message, EpochMessage):
                 self._router.route_message(sender, message)
             case _:
                 self._distributor.handle_message(sender, message)
@@ -413,16 +407,16 @@ class NodeCore:
             if assignment.leader == node_id and (
                 body := self._pool.select_body(state, self._list_pending_operations())
             ):
-                session.publish_body(body)
+                session.body_transfer.publish_body(body)
         if state.next_leader != node_id or state.assignments[-1].leader == node_id:
-            self._submitter.empty_pool()
+            self._pool.clear()
 
     def _submit_operations(self) -> None:
         previous = self._sessions.get(self.tip.state.epoch - 1)
         operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
         for epoch, session in self._sessions.items():
             operations += session.list_operations() if epoch <= self.tip.state.epoch else []
-        self._submitter.submit_operations(operations, self._list_pending_operations())
+        self._submitter.submit_operations(operations)
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         self._reporter.record_task(epoch)

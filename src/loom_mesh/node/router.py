@@ -8,11 +8,11 @@ from loom_mesh.consensus.hotstuff import VOTE_KINDS, Consensus
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
-from loom_mesh.network.messages import Announcement, Contribution, FloodRequest, Offer, Proposal
+from loom_mesh.network.messages import Announcement, Contribution, ContributionRequest, FloodRequest, Offer, Proposal
 
 MAX_EARLY_MESSAGES_PER_PEER = 16
 
-EpochMessage = Certificate | Contribution | Proposal | Offer | Announcement | FloodRequest
+EpochMessage = Certificate | Contribution | ContributionRequest | Proposal | Offer | Announcement | FloodRequest
 
 
 class RouterHost(Protocol):
@@ -77,6 +77,9 @@ class EpochRouter:
                 consensus.handle_proposal(message)
             case Contribution() if handler := consensus or session:
                 handler.handle_contribution(sender, message)
+            case ContributionRequest() if handler := consensus or session:
+                if aggregation := handler.find_aggregation(message.topic):
+                    aggregation.handle_request(sender, message)
             case Certificate() if consensus:
                 consensus.handle_certificate(message)
             case Certificate() if session and message.topic.kind == Kind.ATTEST:

@@ -1,6 +1,7 @@
 """Sends this node's operations to the next leader: its registration, receipts, heartbeats, verdicts and evidence."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Callable, Iterable
 
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, RECENT_EPOCH_COUNT
 from loom_mesh.chain.records import (
@@ -16,6 +17,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.operation_pool import OperationPool
+from loom_mesh.consensus.registration_relay import RegistrationRelay
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Submission
@@ -23,42 +25,73 @@ from loom_mesh.node.environment import NodeSettings
 
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
-MAX_FORWARDED_COUNT = 8
+ENTRY_RELAY_COUNT = 2
 
 
 class Submitter:
-    def __init__(self, context: NodeContext, settings: NodeSettings, pool: OperationPool) -> None:
-        self._context, self._settings, self._pool = context, settings, pool
+    def __init__(
+        self, context: NodeContext, settings: NodeSettings, pool: OperationPool, list_pending: Callable[[], Body]
+    ) -> None:
+        """`list_pending` returns the operations of the bodies that are published but not final."""
+        self._context, self._settings, self._pool, self._list_pending = context, settings, pool, list_pending
+        self._relay = RegistrationRelay(context, list_pending, self._send_operation)
         # These are repeated with each leader until the chain holds them, because a leader may omit them.
         self._equivocations: dict[int, Equivocation] = {}
         self._receipts: dict[int, Receipt] = {}
-        self._forwarded: list[Operation] = []
         self._registration_epoch = -1
         self._has_left = False
 
     def add_equivocation(self, evidence: Equivocation) -> None:
         self._equivocations[evidence.node_id] = evidence
 
-    def empty_pool(self) -> None:
-        """Registrations that came too late for this node's body are passed on, since their authors may lag."""
-        operations = self._pool.remove_operations()
-        self._forwarded = [item for item in operations if isinstance(item, Join | Presence)]
-        del self._forwarded[:-MAX_FORWARDED_COUNT]
+    def handle_submission(self, sender_key: bytes, operation: Operation, has_account: bool) -> None:
+        if has_account:
+            self._pool.add_operation(sender_key, operation)
+        else:
+            self._pool.add_join(sender_key, operation)
+        if isinstance(operation, Join | Presence):
+            sender = self._context.state.find_node_id(sender_key)
+            self._relay.relay_operation(operation, isinstance(operation, Presence) and operation.node_id == sender)
 
     def submit_departure(self) -> None:
         context, state, self._has_left = self._context, self._context.state, True
         if context.node_id in state.registry:
             presence = Presence(context.node_id, state.epoch, self._settings.advertised_address, True, b"")
-            self._send_operations(state, [context.sign_operation(presence)])
+            self._send_registration(state, context.sign_operation(presence), len(state.registry))
 
     def submit_registration(self, state: ChainState) -> None:
-        """`state` may be ahead of the tip: by the time its slices have arrived, its leader would have published."""
-        self._send_operations(state, self._build_registration(state))
+        """Send the operation, if any is due, that gets this node into the registry or keeps it there.
 
-    def submit_operations(self, new_operations: Iterable[Operation], pending: Body) -> None:
-        """Send what neither the chain nor `pending`, the bodies that are published but not final, makes redundant."""
+        `state` may be ahead of the tip: by the time its slices have arrived, its leader would have published.
+        """
+        context, settings, address = self._context, self._settings, self._settings.advertised_address
+        node_id = state.find_node_id(context.key.transport_key)
+        if self._has_left or state.epoch <= self._registration_epoch or node_id in state.banned:
+            return
+        self._registration_epoch = state.epoch
+        if node_id is None:
+            if settings.ticket:
+                identity = Identity(context.key.public_key, context.key.transport_key, settings.name)
+                join = Join(identity, address, settings.ticket.admission, b"")
+                self._send_registration(state, context.sign_operation(join), math.inf)
+            return
+        if node_id not in state.registry:
+            author_count = len(state.accounts) - len({*state.registry, *state.banned})
+        elif state.missed_heartbeats.get(node_id, 0) >= MAX_MISSED_HEARTBEATS // 2:
+            author_count = sum(count >= MAX_MISSED_HEARTBEATS // 2 for count in state.missed_heartbeats.values())
+        elif state.accounts[node_id].address != address:
+            author_count = len(state.registry)
+        else:
+            return
+        presence = Presence(node_id, state.epoch, address, False, b"")
+        self._send_registration(state, context.sign_operation(presence), author_count)
+
+    def submit_operations(self, new_operations: Iterable[Operation]) -> None:
+        """Send what neither the chain nor the pending bodies make redundant."""
         context, state = self._context, self._context.state
-        operations, self._forwarded = self._build_registration(state) + self._forwarded, []
+        self.submit_registration(state)
+        self._relay.repeat_departures()
+        operations: list[Operation] = []
         for operation in new_operations:
             if isinstance(operation, Receipt):
                 self._receipts[operation.epoch] = operation
@@ -72,34 +105,21 @@ class Submitter:
         operations = [item for item in operations if draw * holder_counts.get(type(item), 1) < EXPECTED_SENDER_COUNT]
         if operations:
             kinds = set(map(type, operations))
-            editor = context.rules.create_editor(state, [other for other in pending if type(other) in kinds])
-            self._send_operations(state, filter(editor.apply_operation, operations))
+            editor = context.rules.create_editor(state, [item for item in self._list_pending() if type(item) in kinds])
+            for operation in filter(editor.apply_operation, operations):
+                self._send_operation(state, state.next_leader, operation)
 
-    def _build_registration(self, state: ChainState) -> list[Operation]:
-        """Return the operation, if any is due, that gets this node into the registry or keeps it there."""
-        context, settings, address = self._context, self._settings, self._settings.advertised_address
-        node_id = state.find_node_id(context.key.transport_key)
-        if self._has_left or state.epoch <= self._registration_epoch or node_id in state.banned:
-            return []
-        self._registration_epoch = state.epoch
-        if node_id is None:
-            identity, ticket = (
-                Identity(context.key.public_key, context.key.transport_key, settings.name),
-                settings.ticket,
-            )
-            return [context.sign_operation(Join(identity, address, ticket.admission, b""))] if ticket else []
-        is_at_risk = state.missed_heartbeats.get(node_id, 0) >= MAX_MISSED_HEARTBEATS // 2
-        if is_at_risk:
-            suspect_count = sum(count >= MAX_MISSED_HEARTBEATS // 2 for count in state.missed_heartbeats.values())
-            is_at_risk = context.random.random() * suspect_count < EXPECTED_SENDER_COUNT
-        if is_at_risk or node_id not in state.registry or state.accounts[node_id].address != address:
-            return [context.sign_operation(Presence(node_id, state.epoch, address, False, b""))]
-        return []
+    def _send_registration(self, state: ChainState, operation: Join | Presence, author_count: float) -> None:
+        """`author_count` bounds the nodes with the same cause to write. Hostile nodes can exhaust only the relays."""
+        generator, relays = self._context.random, state.assignments[-1].relays
+        is_direct = generator.random() < EXPECTED_SENDER_COUNT / author_count
+        receivers = [state.next_leader] * is_direct + generator.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
+        for receiver in dict.fromkeys(receivers):
+            self._send_operation(state, receiver, operation)
 
-    def _send_operations(self, state: ChainState, operations: Iterable[Operation]) -> None:
-        context, leader = self._context, state.accounts[state.next_leader]
-        for operation in operations:
-            if state.next_leader == context.node_id:
-                self._pool.add_operation(context.key.transport_key, operation)
-            else:
-                context.send_to_peer(Peer(leader.identity.transport_key, leader.address), Submission(operation))
+    def _send_operation(self, state: ChainState, receiver: int, operation: Operation) -> None:
+        context, account = self._context, state.accounts[receiver]
+        if receiver == context.node_id:
+            self._pool.add_operation(context.key.transport_key, operation)
+        else:
+            context.send_to_peer(Peer(account.identity.transport_key, account.address), Submission(operation))

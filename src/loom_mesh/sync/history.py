@@ -35,7 +35,7 @@ def list_replica_nodes(state: ChainState, entry: LedgerEntry) -> tuple[int, ...]
 
 def get_last_replicated_epoch(state: ChainState, config: MeshConfig) -> int:
     """Return the last epoch that fewer than `REPLICA_COUNT` honest reachable nodes have been registered since."""
-    presence_epochs = sorted(state.accounts[node_id].presence_epoch for node_id in _list_reachable_nodes(state))
+    presence_epochs = state.reachable_presence_epochs
     needed_count = count_hostile_nodes(len(state.registry), config) + REPLICA_COUNT
     return presence_epochs[needed_count - 1] if needed_count <= len(presence_epochs) else state.epoch
 
