@@ -50,7 +50,8 @@ def test_priorities_preempt_between_fragments_and_keep_their_order(network):
 
 def test_each_priority_stops_at_its_share_of_the_window(network):
     network.get_delays = lambda packet: []
-    sender, peer = network.add_host(uplink_bytes_per_second=1e6), network.add_host().peer
+    sender = network.add_host(uplink_bytes_per_second=1e6, control_reserve_share=0.05, background_stop_share=0.85)
+    peer = network.add_host().peer
     for priority, limit_bytes in [(Priority.BACKGROUND, 20_000), (Priority.BULK, 76_000), (Priority.CONTROL, 80_000)]:
         for _ in range(200):
             sender.endpoint.send_message(peer, bytes(447), priority)

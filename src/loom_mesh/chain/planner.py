@@ -33,6 +33,9 @@ PAYLOAD_HEADROOM = 3.0
 MIN_SLICE_BYTES = 256
 MAX_PART_CAP_SHARE = 0.08  # Leaves room to transfer a part again.
 MAX_PARTS_PER_SLICE = 4
+# With one group, the chain grows at this many uplink rates at most: enough to supply a quarter of the nodes.
+MAX_UPLINKS_PER_FOLLOWER = 3
+NODES_PER_FOLLOWER_UPLINK = 8
 
 
 class PlanError(ValueError):
@@ -64,7 +67,8 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def min_epoch_seconds(self) -> float:
         """With one group no slice travels. Epochs are then paced, so that a node that is behind can catch up."""
-        return self.delta_slice_bytes / self.uplink_bytes_per_second if self.group_count == 1 else 0
+        uplink_count = min(MAX_UPLINKS_PER_FOLLOWER, max(1, self.node_count / NODES_PER_FOLLOWER_UPLINK))
+        return self.delta_slice_bytes / uplink_count / self.uplink_bytes_per_second if self.group_count == 1 else 0
 
     @property
     def parts_per_slice(self) -> int:

@@ -37,8 +37,8 @@ def hash_manifest(manifest: Manifest) -> bytes:
     return hash_bytes(msgspec.msgpack.encode(manifest))
 
 
-def _append_assignment(state: ChainState, epoch: int, era: Era) -> ChainState:
-    assignment, next_leader = draw_assignment(state, epoch, era)
+def _append_assignment(state: ChainState, epoch: int, era: Era, batch_beacon: bytes) -> ChainState:
+    assignment, next_leader = draw_assignment(state, epoch, era, batch_beacon)
     return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)
 
 
@@ -74,7 +74,7 @@ class ChainRules:
         )
         era = draw_era(genesis, 1, state.registry, state.beacon)
         for epoch in range(1, genesis.config.mesh.pipeline_depth + 1):
-            state = _append_assignment(state, epoch, era)
+            state = _append_assignment(state, epoch, era, state.beacon)
         return state
 
     def is_valid_header(self, state: ChainState, block: Block) -> bool:
@@ -143,4 +143,5 @@ class ChainRules:
         if is_era_over(self.genesis, replace(state, registry=parent.registry), era, epoch):
             # The parent's registry was final before this block's beacon value was published.
             era = draw_era(self.genesis, epoch, parent.registry, state.beacon)
-        return _append_assignment(state, epoch, era).inherit_index(parent)
+        batch_seed = hash_values("early batch", parent.beacon) if self.genesis.plan.is_sequential else b""
+        return _append_assignment(state, epoch, era, batch_seed).inherit_index(parent)

@@ -7,6 +7,7 @@ none. Each member therefore merges when it holds all inputs, or those that it ho
 
 import functools
 import itertools
+import math
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
@@ -33,8 +34,6 @@ DELTA_DEADLINE = 0.55
 INTERRUPTED_DEADLINE = 0.25  # From the start of an exchange that a restart has interrupted.
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
 LEADER_SOURCE_COUNT = 5
-# Share of `min_epoch_seconds`. If paced epochs ended in pairs, a node that is late for one would be two behind.
-MIN_EPOCH_SPACING = 0.8
 
 
 class ExchangeHost(Protocol):
@@ -57,7 +56,8 @@ class Exchange:
         self._context, self._assignment, self._distributor, self._host = context, assignment, distributor, host
         self._epoch, self._last_stage = assignment.epoch, len(context.plan.fan_ins)
         self._timers = Timers(context.clock)
-        self._earliest_end_time = context.clock.time() + context.config.pipeline_depth * context.plan.min_epoch_seconds
+        self._earliest_end_time = -math.inf
+        self.end_time = math.inf  # Of the wait for the delta.
         self.matching = Matching(assignment, context.plan.parts_per_slice)
         self.group = assignment.era.find_group(context.node_id)
         self.members = () if self.group is None else assignment.era.groups[self.group]
@@ -85,10 +85,10 @@ class Exchange:
         for aggregation in self._aggregations:
             aggregation.close()
 
-    def start_deadlines(self) -> None:
+    def start_deadlines(self, previous_end_time: float) -> None:
         """The previous epoch is finalized. Until now it had priority on all links, so nothing could be overdue."""
-        spaced_time = self._context.clock.time() + MIN_EPOCH_SPACING * self._context.plan.min_epoch_seconds
-        self._earliest_end_time = max(self._earliest_end_time, spaced_time)
+        context = self._context
+        self._earliest_end_time = min(previous_end_time, context.clock.time()) + context.plan.min_epoch_seconds
         for stage, items in enumerate(self._inputs):
             if any(item in self.parts for item in items):
                 self._schedule_deadlines(stage)
@@ -311,7 +311,7 @@ class Exchange:
 
     def _end_wait(self) -> None:
         if not self.is_delta_ready:
-            self.is_delta_ready = True
+            self.is_delta_ready, self.end_time = True, self._context.clock.time()
             slice_count = sum(map(bool, self.list_delta_slices()))
             self._context.record_event("delta_ready", epoch=self._epoch, slice_count=slice_count)
             self._host.handle_delta_progress(self._epoch)

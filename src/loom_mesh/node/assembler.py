@@ -78,6 +78,7 @@ class BlockAssembler:
         self._part_digests: dict[ItemId, bytes] = {}
         self._entries: list[SliceEntry | None] = [None] * context.plan.group_count
         self._target: _Target | None = None
+        self._is_predicted = False
         self._successor: BlockAssembler | None = None
         self._checkpoints: dict[Manifest, tuple[Checkpoint, bytes]] = {}  # The latest one; only jobs use it.
         self.assembled: AssembledBlock | None = None
@@ -109,22 +110,28 @@ class BlockAssembler:
 
         self._environment.jobs.submit_job(JobQueue.MERGING, job, handle_result)
 
+    def predict_block(self, on_predicted: Callable[[AssembledBlock], None]) -> None:
+        """Once the delta is complete, compute the checkpoint that an honest leader will propose, in a blank block."""
+        self._collect_session_data()
+        if self._is_predicted or self._target or not all(self._entries):
+            return
+        self._is_predicted, manifest = True, tuple(self._entries)
+
+        def handle_result(result: tuple[Checkpoint, bytes]) -> None:
+            if not (self._timers.is_closed or self.assembled):
+                on_predicted(AssembledBlock(self._create_block(0, b"", (), manifest), (), manifest, result[0]))
+
+        job = functools.partial(self._compute_checkpoint, manifest)
+        self._environment.jobs.submit_job(JobQueue.MERGING, job, handle_result)
+
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         self._collect_session_data()
         # View 0 may have failed because of its body, so view 1 goes without, unless evictions are urgent.
         session = self._session
         body = session.body if session and not is_empty and (view != 1 or session.is_degraded) else ()
         manifest = tuple(None if is_empty else entry for entry in self._entries)
-        block = Block(
-            epoch=self._epoch,
-            view=view,
-            parent_hash=self._parent.state.block_hash,
-            beacon_signature=self._context.key.sign_message(build_beacon_message(self._context.run_id, self._epoch)),
-            body_digest=hash_body(body),
-            slices=encode_mask(build_mask(index for index, entry in enumerate(manifest) if entry)),
-            manifest_digest=hash_manifest(manifest),
-            weights_root=b"",
-        )
+        signature = self._context.key.sign_message(build_beacon_message(self._context.run_id, self._epoch))
+        block = self._create_block(view, signature, body, manifest)
 
         def handle_result(result: AssembledBlock | None) -> None:
             if result and not (self._target and self._target.is_certified):
@@ -188,6 +195,18 @@ class BlockAssembler:
             self._session.exchange.pursue_delta(mask, delay)
             if block.body_digest:
                 self._session.body_transfer.pursue_body(delay / 4)
+
+    def _create_block(self, view: int, beacon_signature: bytes, body: Body, manifest: Manifest) -> Block:
+        return Block(
+            epoch=self._epoch,
+            view=view,
+            parent_hash=self._parent.state.block_hash,
+            beacon_signature=beacon_signature,
+            body_digest=hash_body(body),
+            slices=encode_mask(build_mask(index for index, entry in enumerate(manifest) if entry)),
+            manifest_digest=hash_manifest(manifest),
+            weights_root=b"",
+        )
 
     def _tolerate_block(self, target: _Target, callbacks: list[BlockCallback]) -> None:
         target.is_tolerated = True

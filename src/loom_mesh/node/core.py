@@ -6,6 +6,7 @@ are equal, the node runs consensus for the next epoch and a session for each epo
 
 import contextlib
 import functools
+import math
 from collections.abc import Callable, Sequence
 
 from loom_mesh.api.status import NodeStatus
@@ -29,7 +30,7 @@ from loom_mesh.network.messages import (
     SyncMessage,
     decode_message,
 )
-from loom_mesh.node.assembler import BlockAssembler
+from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
 from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.resync import Resync
@@ -175,6 +176,7 @@ class NodeCore:
             return
         consensus, session = self._consensus, self._sessions.get(epoch)
         if self._assembler:
+            self._assembler.predict_block(self._train_on_block)
             self._assembler.continue_assembly()
         if consensus and session and session.exchange.is_delta_ready:
             consensus.start_proposing()
@@ -192,9 +194,12 @@ class NodeCore:
 
     def _train_on_proposed_block(self) -> None:
         if self._assembler and (assembled := self._assembler.assembled):
-            content = BlockContent(assembled.block, assembled.body, assembled.manifest)
-            state = self.context.rules.apply_block(self.tip.state, content)
-            self._trainer.add_proposed_tip(Tip(state, assembled.checkpoint))
+            self._train_on_block(assembled)
+
+    def _train_on_block(self, assembled: AssembledBlock) -> None:
+        content = BlockContent(assembled.block, assembled.body, assembled.manifest)
+        state = self.context.rules.apply_block(self.tip.state, content)
+        self._trainer.add_tentative_tip(Tip(state, assembled.checkpoint))
 
     def report_equivocation(self, evidence: Equivocation) -> None:
         self._submitter.add_equivocation(evidence)
@@ -301,7 +306,7 @@ class NodeCore:
             return
         entry = LedgerEntry(assembled.block, certificate, assembled.body, assembled.manifest)
         if self.ledger.state.epoch < entry.block.epoch and not self._try_write(lambda: self.ledger.append_entry(entry)):
-            retry = functools.partial(self._finalize_block, assembler, certificate, is_live, block)
+            retry = functools.partial(self._finalize_block, assembler, certificate, False, block)
             self._timers.schedule("storage", self.context.timing.latency_seconds / 2, retry)
             return
         is_live &= not self._sync.has_fallen_behind()
@@ -377,7 +382,8 @@ class NodeCore:
             self.apply_stored_entries()
             return
         if session:
-            session.exchange.start_deadlines()
+            previous = self._sessions.get(state.epoch)
+            session.exchange.start_deadlines(previous.exchange.end_time if previous else -math.inf)
         if self.ledger.is_caught_up:
             self._enable_signing()
         flood = session.flood if session else None

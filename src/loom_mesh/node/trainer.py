@@ -1,7 +1,7 @@
 """Runs this node's tasks in order, and recomputes its group's residual after it has missed some.
 
-A task may start on a proposed block, so that training overlaps the votes on that block. Its result is neither used nor
-signed until that block is final, and it is discarded if another block is finalized.
+A task may start on a predicted or proposed checkpoint, so that training overlaps consensus. Its result is neither used
+nor signed until that checkpoint is final, and it is discarded if the finalized block assigns another task.
 """
 
 import itertools
@@ -31,7 +31,7 @@ class _Computation:
     """A task that has been submitted. `update` is None while it runs."""
 
     step: _Step
-    proposed_hash: bytes | None  # Of its base, until that is finalized.
+    tentative_base: Tip | None  # None once the base is finalized.
     is_replay: bool
     start_time: float
     cancellation: threading.Event = field(default_factory=threading.Event)
@@ -55,7 +55,7 @@ class Trainer:
         self._finished_epoch = 0
         self._residual: Residual | None = None
         self._current: _Computation | None = None
-        self._proposed_tip: Tip | None = None
+        self._tentative_tip: Tip | None = None
         self._task_seconds = 0.0
         self._is_stopped = False
 
@@ -77,16 +77,16 @@ class Trainer:
         first_epoch = tip.state.epoch + 1 - self._context.config.pipeline_depth
         self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= first_epoch}
         self._tips[tip.state.epoch] = tip
-        self._proposed_tip = None
+        self._tentative_tip = None
         self._cancel_conflicting_task(tip)
         if current := self._current:
-            current.proposed_hash = None
+            current.tentative_base = None
             if current.step.era_start_epoch < tip.state.assignments[0].era.start_epoch:
                 current.cancellation.set()
 
-    def add_proposed_tip(self, tip: Tip) -> None:
-        """`tip` follows the finalized tip, and this node has verified its block."""
-        self._proposed_tip = tip
+    def add_tentative_tip(self, tip: Tip) -> None:
+        """`tip` follows the finalized tip, and this node has verified its delta."""
+        self._tentative_tip = tip
         self._cancel_conflicting_task(tip)
         self.start_next_task()
 
@@ -101,10 +101,10 @@ class Trainer:
             return
         if not is_replay:
             context.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
-        tip = self._proposed_tip if base_epoch > context.state.epoch else self._tips.get(base_epoch)
+        tip = self._tentative_tip if base_epoch > context.state.epoch else self._tips.get(base_epoch)
         residual = self._residual if step.epoch > step.era_start_epoch else None
         computation = self._current = _Computation(
-            step, tip.state.block_hash if tip and tip is self._proposed_tip else None, is_replay, context.clock.time()
+            step, tip if tip is self._tentative_tip else None, is_replay, context.clock.time()
         )
         if tip:
             self._history = None
@@ -130,8 +130,12 @@ class Trainer:
         self._environment.jobs.submit_job(JobQueue.TRAINING, run_job, handle_result)
 
     def _cancel_conflicting_task(self, tip: Tip) -> None:
-        if self._current and self._current.proposed_hash not in (None, tip.state.block_hash):
-            self._current.cancellation.set()
+        """Blocks with the same parent and delta share one checkpoint object, and differ only in a new era's groups."""
+        if (current := self._current) and current.tentative_base:
+            assignment = tip.state.assignments[-1]
+            step = assignment.era.start_epoch, assignment.epoch, assignment.era.find_group(self._context.node_id)
+            if tip.checkpoint is not current.tentative_base.checkpoint or step != current.step:
+                current.cancellation.set()
 
     def _collect_result(self) -> None:
         current = self._current
@@ -139,7 +143,7 @@ class Trainer:
             return
         if current.cancellation.is_set():
             self._current = None
-        elif current.proposed_hash is None:
+        elif current.tentative_base is None:
             self._current, self._finished_epoch, self._residual = None, current.step.epoch, current.update.residual
             self._report_update(current.step, current.update, current.is_replay)
 
@@ -159,7 +163,7 @@ class Trainer:
         context, config = self._context, self._context.config
         spare_seconds = context.timing.epoch_seconds - self._task_seconds
         assignments = context.state.assignments + (
-            self._proposed_tip.state.assignments[-1:] if self._proposed_tip else ()
+            self._tentative_tip.state.assignments[-1:] if self._tentative_tip else ()
         )
         last_era = assignments[-1].era
         for assignment in assignments:
