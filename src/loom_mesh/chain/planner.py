@@ -34,8 +34,8 @@ MIN_SLICE_BYTES = 256
 MAX_PART_CAP_SHARE = 0.08  # Leaves room to transfer a part again.
 MAX_PARTS_PER_SLICE = 4
 # With one group, the chain grows at this many uplink rates at most: enough to supply a quarter of the nodes.
-MAX_UPLINKS_PER_FOLLOWER = 3
-NODES_PER_FOLLOWER_UPLINK = 8
+MAX_SOURCES_PER_FOLLOWER = 3
+NODES_PER_SOURCE = 8
 
 
 class PlanError(ValueError):
@@ -67,8 +67,7 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def min_epoch_seconds(self) -> float:
         """With one group no slice travels. Epochs are then paced, so that a node that is behind can catch up."""
-        uplink_count = min(MAX_UPLINKS_PER_FOLLOWER, max(1, self.node_count / NODES_PER_FOLLOWER_UPLINK))
-        return self.delta_slice_bytes / uplink_count / self.uplink_bytes_per_second if self.group_count == 1 else 0
+        return self.roofline_epoch_seconds if self.group_count == 1 else 0
 
     @property
     def parts_per_slice(self) -> int:
@@ -194,6 +193,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     delta_slice_bytes = payload_bytes // group_count - sketch_slice_bytes
     exchanged_bytes = sketch_slice_count * sketch_slice_bytes + delta_slice_count * delta_slice_bytes
     hostile_count = count_hostile_nodes(node_count, mesh)
+    source_count = min(MAX_SOURCES_PER_FOLLOWER, max(1, node_count / NODES_PER_SOURCE))
+    uplink_bytes = max(framing * exchanged_bytes + sum(typical.values()) / 2, delta_slice_bytes / source_count)
     return Plan(
         node_count=node_count,
         group_count=group_count,
@@ -211,6 +212,6 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         budget_bytes=budget,
         uplink_bytes_per_second=uplink,
         exchanged_payload_bytes=exchanged_bytes,
-        roofline_epoch_seconds=max(framing * exchanged_bytes + sum(typical.values()) / 2, delta_slice_bytes) / uplink,
+        roofline_epoch_seconds=uplink_bytes / uplink,
         nominal_epoch_seconds=cap_bytes / uplink,
     )

@@ -5,7 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Callable, Hashable
 
-from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.planner import MAX_PARTS_PER_SLICE, Plan
 from loom_mesh.network.interface import Clock, Timer
 
 EPOCHS_PER_LATENCY = 2
@@ -36,12 +36,16 @@ class LatencyEstimator:
     def __init__(self, plan: Plan) -> None:
         self._hop_count = HOPS_PER_LATENCY + HOPS_PER_DOUBLING * max(0, math.log2(plan.node_count / 64))
         # With one group no slice travels in a healthy epoch, but timeouts must still allow for one.
-        self._min_seconds = max(MIN_LATENCY_SECONDS, 2 * plan.delta_slice_bytes / plan.uplink_bytes_per_second)
+        transfer_bytes = min(plan.delta_slice_bytes, MAX_PARTS_PER_SLICE * plan.delta_part_bytes)
+        self._min_seconds = max(MIN_LATENCY_SECONDS, 2 * transfer_bytes / plan.uplink_bytes_per_second)
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self.latency_seconds = max(
-            self._min_seconds, 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
-        )
+        self.expected_seconds = 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
         self._planned_seconds, self._max_seconds = self.latency_seconds, math.inf
+
+    @property
+    def latency_seconds(self) -> float:
+        """The estimate from which timeouts derive."""
+        return max(self._min_seconds, self.expected_seconds)
 
     @property
     def epoch_seconds(self) -> float:
@@ -57,13 +61,13 @@ class LatencyEstimator:
         # In a degraded mesh, samples consist of timeouts. Without a ceiling, those would lengthen each other.
         self._max_seconds = 1.5 * self._planned_seconds + 4 * seconds + MAX_PROPAGATION_SECONDS
         if len(self._samples) < MIN_SAMPLE_COUNT or is_chain_incomplete:
-            self.latency_seconds = max(self.latency_seconds, 2.5 * seconds)
+            self.expected_seconds = max(self.expected_seconds, 2.5 * seconds)
 
     def record_latency(self, seconds: float) -> None:
         # The epochs in flight during a pause measure the pause, so one sample can at most triple the estimate.
         self._samples.append(min(seconds, 3 * self.latency_seconds, self._max_seconds))
-        floor = self.latency_seconds if len(self._samples) < MIN_SAMPLE_COUNT else self._min_seconds
-        self.latency_seconds = max(floor, statistics.median_low(self._samples))
+        floor = self.expected_seconds if len(self._samples) < MIN_SAMPLE_COUNT else 0
+        self.expected_seconds = max(floor, statistics.median_low(self._samples))
 
 
 class RoundTripEstimator:

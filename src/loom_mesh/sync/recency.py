@@ -40,7 +40,7 @@ class Recency:
         context = self._context
         # An estimate that is too short must not stop training permanently.
         growth = compute_deadline_factor(context.state.incomplete_streak)
-        epoch_seconds = growth * min(self._latencies, default=context.timing.latency_seconds) / EPOCHS_PER_LATENCY
+        epoch_seconds = growth * min(self._latencies, default=context.timing.expected_seconds) / EPOCHS_PER_LATENCY
         return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * epoch_seconds
 
     def is_base_current(self, base_epoch: int) -> bool:
@@ -59,7 +59,7 @@ class Recency:
     def record_commit_certificate(self, certificate: Certificate) -> None:
         """`certificate` finalizes the successor of the tip."""
         context = self._context
-        self.record_latency(context.timing.latency_seconds)
+        self.record_latency(context.timing.expected_seconds)
         is_signer = has_member(certificate.aggregate.signers, context.state.registry, context.node_id)
         if not (is_signer and self._last_vote and self._last_vote[0] == certificate.topic):
             return
