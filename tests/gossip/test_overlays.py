@@ -69,7 +69,7 @@ def test_a_range_has_two_distinct_aggregators_and_more_on_retries():
 @pytest.mark.parametrize("seed", range(3))
 def test_every_node_has_one_primary_source_in_each_other_group(seed):
     groups, registry = ((0, 1, 2, 3, 4), (5, 6, 7, 8, 9, 10), (11, 12, 13, 14, 15)), tuple(range(20))
-    matching = Matching(Assignment(1, 0, b"", bytes([seed]), b"", Era(1, groups, 3), registry, registry, 0), 4)
+    matching = Matching(Assignment(1, 0, b"", bytes([seed]), Era(1, groups, 3), registry, registry, 0), 4)
     for group, members in enumerate(groups):
         pairs = [
             (source, receiver)

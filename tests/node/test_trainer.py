@@ -2,10 +2,10 @@ import pytest
 
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.consensus.hotstuff import Consensus
+from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
-from loom_mesh.testbed.simulator.simulation import run_simulation
+from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 
 def list_event_times(simulation, name, epoch):
@@ -14,6 +14,17 @@ def list_event_times(simulation, name, epoch):
         for event in simulation.monitor.records.events
         if (event.name, event.fields.get("epoch")) == (name, epoch)
     ]
+
+
+def drop_prepare_votes(monkeypatch, epoch, view_count):
+    handle_contribution = Aggregation.handle_contribution
+
+    def filter_contribution(aggregation, sender, contribution):
+        topic = contribution.topic
+        if (topic.kind, topic.epoch) != (Kind.PREPARE, epoch) or topic.index >= view_count:
+            handle_contribution(aggregation, sender, contribution)
+
+    monkeypatch.setattr(Aggregation, "handle_contribution", filter_contribution)
 
 
 @pytest.mark.parametrize("depth", [1, 2])
@@ -26,14 +37,7 @@ def test_task_starts_on_a_proposed_base_and_is_reported_only_after_its_finalizat
 
 @pytest.mark.parametrize("training_seconds", [0.01, 30])
 def test_task_on_a_proposal_that_fails_is_repeated_on_the_finalized_block(monkeypatch, training_seconds):
-    handle_contribution = Consensus.handle_contribution
-
-    def drop_first_view(consensus, sender, contribution):
-        topic = contribution.topic
-        if (topic.kind, topic.epoch, topic.index) != (Kind.PREPARE, 3, 0):
-            handle_contribution(consensus, sender, contribution)
-
-    monkeypatch.setattr(Consensus, "handle_contribution", drop_first_view)
+    drop_prepare_votes(monkeypatch, epoch=3, view_count=1)
     config = create_small_config({"pipeline_depth": 1}, training_seconds=training_seconds)
     simulation = run_simulation(config)
     report = create_report(simulation)
@@ -41,3 +45,29 @@ def test_task_on_a_proposal_that_fails_is_repeated_on_the_finalized_block(monkey
     assert len(list_event_times(simulation, "task_started", 4)) >= config.node_count + compute_quorum(config.node_count)
     assert len(list_event_times(simulation, "task_finished", 4)) == config.node_count
     assert (report.violations, report.merged_fraction, report.banned_count) == ([], 1, 0)
+
+
+@pytest.mark.parametrize(("view_count", "start_count"), [(0, 1), (1, 1), (2, 2)])
+def test_sequential_task_precedes_the_proposal_and_restarts_only_on_another_delta(monkeypatch, view_count, start_count):
+    drop_prepare_votes(monkeypatch, epoch=3, view_count=view_count)
+    config = create_small_config({"pipeline_depth": 1, "group_count": 1})
+    simulation = run_simulation(config)
+    start_times = list_event_times(simulation, "task_started", 4)
+    assert min(start_times) < min(list_event_times(simulation, "proposed", 3))
+    assert all(simulation.monitor.chain[3].entry.manifest) == (view_count < 2)
+    assert len(start_times) == start_count * config.node_count
+    assert len(list_event_times(simulation, "task_finished", 4)) == config.node_count
+    assert (simulation.monitor.records.violations, simulation.monitor.latest_state.banned) == ([], ())
+
+
+def test_merged_work_is_credited_after_a_restart_of_all_nodes():
+    simulation = Simulation(create_small_config())
+    assert simulation.run_to_epoch(6)
+    for host in simulation.hosts:
+        simulation.stop_process(host)
+    for host in simulation.hosts:
+        simulation.start_process(host)
+    assert not any(simulation.monitor.latest_state.find_merged_epoch(5).credited)
+    assert simulation.run_to_epoch(11)
+    for epoch in (4, 5):
+        assert all(simulation.monitor.latest_state.find_merged_epoch(epoch).credited)

@@ -40,7 +40,7 @@ def list_failed_leaders(parent: ChainState, view: int) -> tuple[int, ...]:
     return tuple(dict.fromkeys((*failed, *parent.failed_leaders)))[:limit]
 
 
-def draw_assignment(state: ChainState, epoch: int, era: Era, batch_beacon: bytes) -> tuple[Assignment, int]:
+def draw_assignment(state: ChainState, epoch: int, era: Era, batch_seed: bytes) -> tuple[Assignment, int]:
     """Return the assignment of `epoch`, whose base is `state`, and the leader of the epoch after it."""
     seed = hash_values("epoch", state.beacon, epoch)
     reachable = [node_id for node_id in state.registry if state.accounts[node_id].address] or list(state.registry)
@@ -49,8 +49,6 @@ def draw_assignment(state: ChainState, epoch: int, era: Era, batch_beacon: bytes
     # A hostile leader can omit a third of the heartbeats; that must not concentrate the roles on few nodes.
     relays = shuffle_nodes(active if 2 * len(active) > len(reachable) else reachable, "relays", seed)
     leader = state.next_leader if state.next_leader in relays else relays[len(relays) // 2]
-    assignment = Assignment(
-        epoch, state.epoch, state.block_hash, seed, batch_beacon, era, state.registry, relays, leader
-    )
+    assignment = Assignment(epoch, state.epoch, state.block_hash, seed, era, state.registry, relays, leader, batch_seed)
     candidates = sorted(set(relays).difference(state.failed_leaders)) or relays
     return assignment, shuffle_nodes(candidates, "leader", seed)[0]

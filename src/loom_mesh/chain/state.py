@@ -46,17 +46,17 @@ class Assignment(Record, frozen=True):
     base_epoch: int
     base_hash: bytes
     seed: bytes
-    batch_beacon: bytes  # Of the base's parent, so that a task can start before its base is proposed.
     era: Era
     registry: tuple[int, ...]
     relays: tuple[int, ...]  # Reachable nodes that sent their last heartbeat, in random order.
     leader: int  # Leader of view 0.
+    early_batch_seed: bytes = b""  # In a sequential run, from the beacon of the base's parent.
 
     def get_leader(self, view: int) -> int:
         return self.leader if view == 0 else self.relays[(len(self.relays) // 2 + view) % len(self.relays)]
 
     def derive_batch_seed(self, group: int) -> bytes:
-        return hash_values("batch", self.batch_beacon, self.epoch, group)
+        return hash_values("batch", self.early_batch_seed or self.seed, group)
 
 
 class MergedEpoch(Record, frozen=True):

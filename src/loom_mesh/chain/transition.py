@@ -37,8 +37,8 @@ def hash_manifest(manifest: Manifest) -> bytes:
     return hash_bytes(msgspec.msgpack.encode(manifest))
 
 
-def _append_assignment(state: ChainState, epoch: int, era: Era, batch_beacon: bytes) -> ChainState:
-    assignment, next_leader = draw_assignment(state, epoch, era, batch_beacon)
+def _append_assignment(state: ChainState, epoch: int, era: Era, batch_seed: bytes = b"") -> ChainState:
+    assignment, next_leader = draw_assignment(state, epoch, era, batch_seed)
     return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)
 
 
@@ -74,7 +74,7 @@ class ChainRules:
         )
         era = draw_era(genesis, 1, state.registry, state.beacon)
         for epoch in range(1, genesis.config.mesh.pipeline_depth + 1):
-            state = _append_assignment(state, epoch, era, state.beacon)
+            state = _append_assignment(state, epoch, era)
         return state
 
     def is_valid_header(self, state: ChainState, block: Block) -> bool:

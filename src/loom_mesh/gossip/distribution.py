@@ -240,10 +240,8 @@ class Distributor:
             self._refuse_request(receiver, item)
             return
         priority = upload.offered.get(receiver, Priority.BULK)
-        if (
-            receiver in upload.preferred
-            and self._context.transport.get_queued_bytes(Priority.URGENT) < upload.size // 2
-        ):
+        is_preferred = receiver in upload.preferred or item.epoch <= self._context.state.epoch
+        if is_preferred and self._context.transport.get_queued_bytes(Priority.URGENT) < upload.size // 2:
             priority, upload.preferred = Priority.URGENT, ()
         is_busy = priority == Priority.BULK and self._count_backlog_hops() > MAX_BACKLOG_HOPS
         if is_busy or not self._fits_budget(item, upload.size):

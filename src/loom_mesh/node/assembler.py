@@ -78,7 +78,7 @@ class BlockAssembler:
         self._part_digests: dict[ItemId, bytes] = {}
         self._entries: list[SliceEntry | None] = [None] * context.plan.group_count
         self._target: _Target | None = None
-        self._is_predicted = False
+        self._may_predict = context.plan.is_sequential
         self._successor: BlockAssembler | None = None
         self._checkpoints: dict[Manifest, tuple[Checkpoint, bytes]] = {}  # The latest one; only jobs use it.
         self.assembled: AssembledBlock | None = None
@@ -113,9 +113,9 @@ class BlockAssembler:
     def predict_block(self, on_predicted: Callable[[AssembledBlock], None]) -> None:
         """Once the delta is complete, compute the checkpoint that an honest leader will propose, in a blank block."""
         self._collect_session_data()
-        if self._is_predicted or self._target or not all(self._entries):
+        if not (self._may_predict and all(self._entries)) or self._target:
             return
-        self._is_predicted, manifest = True, tuple(self._entries)
+        self._may_predict, manifest = False, tuple(self._entries)
 
         def handle_result(result: tuple[Checkpoint, bytes]) -> None:
             if not (self._timers.is_closed or self.assembled):

@@ -11,7 +11,17 @@ from collections.abc import Callable, Sequence
 
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
-from loom_mesh.chain.records import Block, BlockContent, Body, Certificate, Equivocation, Kind, LedgerEntry, Topic
+from loom_mesh.chain.records import (
+    Block,
+    BlockContent,
+    Body,
+    Certificate,
+    Equivocation,
+    Kind,
+    LedgerEntry,
+    Receipt,
+    Topic,
+)
 from loom_mesh.consensus.hotstuff import Consensus, VoteLog
 from loom_mesh.consensus.operation_pool import OperationPool
 from loom_mesh.gossip.context import NodeContext
@@ -81,7 +91,7 @@ class NodeCore:
         self._poller = Poller(context, self.ledger, self._recency, self)
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
         self._pool = OperationPool(rules)
-        self._submitter = Submitter(context, settings, self._pool, self._list_pending_operations)
+        self._submitter = Submitter(context, settings, self.archive, self._pool, self._list_pending_operations)
         self._trainer = Trainer(context, environment, self.archive, self._is_base_current, self._submit_update)
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
@@ -421,7 +431,8 @@ class NodeCore:
         previous = self._sessions.get(self.tip.state.epoch - 1)
         operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
         for epoch, session in self._sessions.items():
-            operations += session.list_operations() if epoch <= self.tip.state.epoch else []
+            is_final = epoch <= self.tip.state.epoch
+            operations += [item for item in session.list_operations() if is_final or isinstance(item, Receipt)]
         self._submitter.submit_operations(operations)
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:

@@ -1,5 +1,6 @@
 """Sends this node's operations to the next leader: its registration, receipts, heartbeats, verdicts and evidence."""
 
+import contextlib
 import math
 from collections.abc import Callable, Iterable
 
@@ -22,22 +23,30 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Submission
 from loom_mesh.node.environment import NodeSettings
+from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.interface import StorageError
 
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
 ENTRY_RELAY_COUNT = 2
+RECEIPTS_KEY = "receipts"
 
 
 class Submitter:
     def __init__(
-        self, context: NodeContext, settings: NodeSettings, pool: OperationPool, list_pending: Callable[[], Body]
+        self,
+        context: NodeContext,
+        settings: NodeSettings,
+        archive: Archive,
+        pool: OperationPool,
+        list_pending: Callable[[], Body],
     ) -> None:
         """`list_pending` returns the operations of the bodies that are published but not final."""
         self._context, self._settings, self._pool, self._list_pending = context, settings, pool, list_pending
         self._relay = RegistrationRelay(context, list_pending, self._send_operation)
         # These are repeated with each leader until the chain holds them, because a leader may omit them.
         self._equivocations: dict[int, Equivocation] = {}
-        self._receipts: dict[int, Receipt] = {}
+        self._archive, self._receipts = archive, archive.read_value(RECEIPTS_KEY, dict[int, Receipt]) or {}
         self._registration_epoch = -1
         self._has_left = False
 
@@ -92,12 +101,13 @@ class Submitter:
         self.submit_registration(state)
         self._relay.repeat_departures()
         operations: list[Operation] = []
+        receipts = {epoch: item for epoch, item in self._receipts.items() if state.epoch - epoch < RECENT_EPOCH_COUNT}
         for operation in new_operations:
             if isinstance(operation, Receipt):
-                self._receipts[operation.epoch] = operation
+                receipts[operation.epoch] = operation
             elif not (isinstance(operation, FalseResult) and operation.node_id == context.node_id):
                 operations.append(operation)
-        self._receipts = {key: item for key, item in self._receipts.items() if state.epoch - key < RECENT_EPOCH_COUNT}
+        self._store_receipts(receipts)
         self._equivocations = {node: item for node, item in self._equivocations.items() if node not in state.banned}
         operations += [*self._receipts.values(), *self._equivocations.values()]
         attester_count, draw = context.plan.group_count * context.plan.group_size, context.random.random()
@@ -108,6 +118,13 @@ class Submitter:
             editor = context.rules.create_editor(state, [item for item in self._list_pending() if type(item) in kinds])
             for operation in filter(editor.apply_operation, operations):
                 self._send_operation(state, state.next_leader, operation)
+
+    def _store_receipts(self, receipts: dict[int, Receipt]) -> None:
+        """A receipt is final three blocks after its epoch, so a restart of all nodes would lose that much credit."""
+        if receipts != self._receipts:
+            self._receipts = receipts
+            with contextlib.suppress(StorageError):  # The group's other aggregators store them too.
+                self._archive.write_values({RECEIPTS_KEY: receipts})
 
     def _send_registration(self, state: ChainState, operation: Join | Presence, author_count: float) -> None:
         """`author_count` bounds the nodes with the same cause to write. Hostile nodes can exhaust only the relays."""

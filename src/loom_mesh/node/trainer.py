@@ -130,11 +130,11 @@ class Trainer:
         self._environment.jobs.submit_job(JobQueue.TRAINING, run_job, handle_result)
 
     def _cancel_conflicting_task(self, tip: Tip) -> None:
-        """Blocks with the same parent and delta share one checkpoint object, and differ only in a new era's groups."""
+        """Blocks with the same parent and delta share one checkpoint object."""
         if (current := self._current) and current.tentative_base:
-            assignment = tip.state.assignments[-1]
-            step = assignment.era.start_epoch, assignment.epoch, assignment.era.find_group(self._context.node_id)
-            if tip.checkpoint is not current.tentative_base.checkpoint or step != current.step:
+            base = current.tentative_base
+            seeds = {other.state.assignments[-1].derive_batch_seed(current.step.group) for other in (base, tip)}
+            if tip.checkpoint is not base.checkpoint or len(seeds) > 1:
                 current.cancellation.set()
 
     def _collect_result(self) -> None:
