@@ -123,9 +123,12 @@ class Distributor:
         return has_room and not any(map(self._get_progress, downloads))
 
     def count_inbound_bytes(self) -> int:
-        """Return the bytes that were requested and have not arrived yet."""
-        running = (download for download in self._downloads.values() if download.source is not None)
-        return sum(max(0, download.size - self._get_progress(download)) for download in running)
+        """Return the bytes that have not arrived yet, and were requested or belong to the next epoch to finalize."""
+        return sum(
+            max(0, download.size - self._get_progress(download))
+            for item, download in self._downloads.items()
+            if download.source is not None or item.epoch <= self._context.state.epoch + 1
+        )
 
     def cancel_download(self, item: ItemId) -> None:
         download = self._downloads.pop(item, None)

@@ -144,6 +144,7 @@ class Subscription(Record, frozen=True, tag=33):
     is_repair: bool = False  # The sender is caught up, and needs only old history.
     is_reachable: bool = False
     start_epoch: Index = 0  # The mesh's epoch when the sender began to catch up. All servers order by it.
+    is_urgent: bool = False  # The sender lacks so few epochs that it can vote again before it is evicted.
 
 
 class BatchOffer(Record, frozen=True, tag=34):

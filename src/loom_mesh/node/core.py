@@ -229,7 +229,6 @@ class NodeCore:
     def handle_commit(self, certificate: Certificate) -> None:
         self.ledger.certified_epoch = certificate.topic.epoch
         self._recency.record_commit_certificate(certificate)
-        self._sync.handle_commit()
         self._await_block(certificate, is_live=not self._router.is_replaying)
 
     # RouterHost
@@ -306,6 +305,7 @@ class NodeCore:
     def _await_block(self, certificate: Certificate, is_live: bool) -> None:
         if self._assembler and not self._is_finalizing:
             self._is_finalizing = True
+            self._sync.handle_commit()
             finalize = functools.partial(self._finalize_block, self._assembler, certificate, is_live)
             self._assembler.fetch_certified_block(certificate, finalize)
 
@@ -319,7 +319,7 @@ class NodeCore:
             retry = functools.partial(self._finalize_block, assembler, certificate, False, block)
             self._timers.schedule("storage", self.context.timing.latency_seconds / 2, retry)
             return
-        is_live &= not self._sync.has_fallen_behind()
+        is_live &= self.ledger.reported_epoch <= entry.block.epoch
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
         session = self._sessions.get(state.epoch)

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE, DOWNLOAD_CAP_SHARE
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
@@ -28,29 +28,30 @@ class SpareBudget:
     def __init__(
         self, context: NodeContext, count_inbound_bytes: Callable[[], int], on_window: Callable[[], None]
     ) -> None:
-        """`count_inbound_bytes` returns what the exchange has requested and not yet received."""
+        """`count_inbound_bytes` returns what the exchange must still receive in this epoch."""
         self._context, self._count_inbound_bytes, self._on_window = context, count_inbound_bytes, on_window
         self._own_bytes: deque[int] = deque(maxlen=WINDOW_COUNT)  # Of the latest epochs, without `charged_bytes`.
         self.charged_bytes = self.window_index = self._renewal_count = self._download_bytes = 0
         self.is_lagging = False  # The latest epoch was not finalized live.
-        self.has_early_window = False  # The transport's window already belongs to the epoch after the next.
+        self._has_early_window = False  # The transport's window already belongs to the epoch after the next.
         self._epoch_start_time = context.clock.time()
         self._open_window(is_idle=False)
 
     def start_window(self, is_live: bool) -> None:
         """Call at each finalization. Also starts the window of the transport."""
-        if is_live and not self.is_idle() and not self._renewal_count:
+        if is_live and not (self.is_idle() or self._renewal_count or self._has_early_window):
             self._own_bytes.append(max(0, self._context.transport.get_window_bytes() - self.charged_bytes))
         self._renewal_count, self.is_lagging = 0, not is_live
         self._epoch_start_time = self._context.clock.time()
-        if not self.has_early_window:
+        if not self._has_early_window:
             self._context.transport.start_window()
-        self.has_early_window = False
+        self._has_early_window = False
         self._open_window(is_idle=False)
 
     def start_early_window(self) -> None:
         """Start the transport window that the next finalization would start."""
-        self.has_early_window = True
+        self._has_early_window = True
+        self._context.record_event("window_started", epoch=self._context.state.epoch + 1)
         self.extend_download_window()
 
     def extend_download_window(self) -> None:
@@ -97,6 +98,9 @@ class SpareBudget:
         context = self._context
         is_overdue = context.clock.time() - self._epoch_start_time > OVERDUE_EPOCH_COUNT * context.timing.epoch_seconds
         return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
+
+    def fits_download(self, payload_bytes: int) -> bool:
+        return self.fits_window(payload_bytes, DOWNLOAD_CAP_SHARE)
 
     def fits_window(self, payload_bytes: int, cap_share: float = BULK_CAP_SHARE) -> bool:
         transport, plan = self._context.transport, self._context.plan

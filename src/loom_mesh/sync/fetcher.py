@@ -100,7 +100,7 @@ class Fetcher:
         is_part = isinstance(key, bytes) and fetch.size >= context.plan.delta_part_bytes
         is_in_batch = context.clock.time() < fetch.request_time + get_urgent_timeout(context)
         if is_in_batch or (
-            is_part and not self._budget.fits_window(fetch.size + self.subscriber.count_inbound_bytes())
+            is_part and not self._budget.fits_download(fetch.size + self.subscriber.count_inbound_bytes())
         ):
             self._timers.schedule(key, get_urgent_timeout(context) / 4, functools.partial(self._send_request, key))
             return

@@ -40,7 +40,6 @@ class Requester:
     last_time: float
     is_subscribed: bool = True
     is_referred: bool = False  # It has not addressed this node itself.
-    is_voter: bool = False  # At one of its subscriptions. An eviction does not interrupt its download.
     waited_windows: int = 0
     offered_bytes: int = 0  # Of the open offer.
     unanswered_count: int = 0
@@ -72,9 +71,7 @@ class RequesterQueue:
         requester = Requester(peer, subscription, now, is_referred=is_referred, next_offer_time=now)
         previous = self._requesters.get(key)
         if previous and previous.subscription.is_repair == subscription.is_repair:
-            requester.waited_windows, requester.is_voter = previous.waited_windows, previous.is_voter
-        state = self._context.state
-        requester.is_voter |= state.find_node_id(key) in state.registry and not subscription.is_repair
+            requester.waited_windows = previous.waited_windows
         if previous:
             requester.offered_bytes, requester.next_offer_time = previous.offered_bytes, previous.next_offer_time
         self._requesters[key] = requester
@@ -143,8 +140,8 @@ class RequesterQueue:
         return min(MAX_GUARANTEED_SHARE, share + REGISTERED_SHARE * (state.find_node_id(key) in state.registry))
 
     def _get_sort_key(self, requester: Requester) -> tuple[int, bool, float, bytes]:
-        key, subscription = requester.peer.transport_key, requester.subscription
+        key, subscription, state = requester.peer.transport_key, requester.subscription, self._context.state
         # Nodes that are behind follow one another. Repairs come after them, and share the remainder equally.
-        repair_order = self._context.state.epoch + 1 + self._used_turns.get(key, 0)
-        order = repair_order if subscription.is_repair else subscription.start_epoch
-        return self.count_turns(key), not requester.is_voter, order, key
+        order = state.epoch + 1 + self._used_turns.get(key, 0) if subscription.is_repair else subscription.start_epoch
+        is_urgent = subscription.is_urgent and state.find_node_id(key) in state.registry
+        return self.count_turns(key), not is_urgent, order, key

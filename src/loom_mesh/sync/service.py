@@ -63,15 +63,11 @@ class SyncService:
         self.history = HistoryRepair(context, archive, self.ledger, self.fetcher)
 
     def handle_commit(self) -> None:
-        """The mesh has begun its next epoch. If the window cannot hold the rest of the delta, this node is behind."""
+        """The mesh has begun its next epoch. The rest of the delta counts against that one if this window is full."""
         self._timers.schedule("window", WINDOW_CHECK_HOPS * self._context.timing.hop_seconds, self._check_window)
 
-    def has_fallen_behind(self) -> bool:
-        """Return whether this node will finalize its next epoch too late for that to count as live."""
-        return self._budget.has_early_window or self.ledger.reported_epoch > self._context.state.epoch + 1
-
     def _check_window(self) -> None:
-        if self._budget.fits_window(self._context.plan.delta_part_bytes):
+        if self._budget.fits_window(self._context.plan.delta_part_bytes) or not self.ledger.is_participating():
             self.handle_commit()
         else:
             self._budget.start_early_window()

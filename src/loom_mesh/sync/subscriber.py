@@ -30,6 +30,7 @@ EXPECTED_CHUNK_COMPRESSION = 5  # Too high an estimate only lengthens requests b
 EXPECTED_ENTRY_COMPRESSION = 2  # Bodies are mostly far from full.
 MAX_OPEN_BATCHES_PER_SERVER = 3
 SETTLING_EPOCHS = 16  # A node that falls behind again within this many live epochs keeps its position at the servers.
+MAX_URGENT_SUBSCRIPTION_LAG_EPOCHS = 12  # An eviction takes about this long.
 TICK_INTERVAL = 1 / 16  # In rounds.
 # In typical reply times.
 DUPLICATION_AGE = 3  # With no other work left, a blob that was requested this long ago is requested again.
@@ -130,7 +131,7 @@ class Subscriber:
             return
         server, byte_count = self._get_server(peer), min(offer.byte_count, get_batch_bytes(context.plan))
         fetches = self._select_fetches(server, byte_count) if self._is_usable(server) else []
-        if self._sources.is_participating() and not self._budget.fits_window(byte_count + self.count_inbound_bytes()):
+        if self._sources.is_participating() and not self._budget.fits_download(byte_count + self.count_inbound_bytes()):
             fetches = [fetch for fetch in fetches if isinstance(fetch.key, int)]  # Each entry extends the allowance.
         if not fetches:
             if server.subscription_end_time > now:
@@ -234,6 +235,8 @@ class Subscriber:
             or [fetch for fetch in self._iterate_fetches(DUPLICATION_AGE) if not (fetch.holders or fetch in own)]
             or [item for item in self._list_repairs() if any(peer.transport_key == key for peer in item.list_holders())]
         )
+        # Entries go first, because they decide which blobs are still needed.
+        candidates = [fetch for fetch in candidates if isinstance(fetch.key, int)] or candidates
         selected: list[Fetch] = []
         for fetch in candidates:
             if byte_count <= 0 or len(selected) == MAX_BATCH_BLOBS:
@@ -283,4 +286,7 @@ class Subscriber:
         start_epoch = max(context.state.epoch, self._sources.reported_epoch)
         if not is_repair:
             start_epoch = self._start_epoch = self._start_epoch or start_epoch
-        context.send_to_peer(server.peer, Subscription(self.snapshot_epoch, is_repair, self.is_reachable, start_epoch))
+        lag_epochs = self._sources.reported_epoch - context.state.epoch
+        is_urgent = not is_repair and lag_epochs <= MAX_URGENT_SUBSCRIPTION_LAG_EPOCHS
+        subscription = Subscription(self.snapshot_epoch, is_repair, self.is_reachable, start_epoch, is_urgent)
+        context.send_to_peer(server.peer, subscription)
