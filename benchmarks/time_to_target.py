@@ -122,6 +122,12 @@ def print_row(row):
     print(*(f"{row.get(name, '-'):<{width}}" for name, width in COLUMN_WIDTHS.items()), flush=True)
 
 
+def parse_rows(text):
+    """Invert `print_row`. Headers, empty lines and lines that start with # are skipped."""
+    lines = [line for line in text.splitlines() if line and not line.startswith(("#", "case "))]
+    return [dict(zip(COLUMN_WIDTHS, line.split(), strict=True)) for line in lines]
+
+
 def create_parser():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="+", metavar="CASE", help="SCHEDULE.DATASET.TARGET; * matches any text")
