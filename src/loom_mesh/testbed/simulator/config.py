@@ -50,6 +50,7 @@ class SimulationConfig(Struct, frozen=True, forbid_unknown_fields=True):
     jitter_seconds: NonNegative = 0.005
     loss_fraction: Fraction = 0.0
     uplink_sigma: NonNegative = 0.0  # Of the log-normal factor, with mean 1, on the planned uplink rate.
+    downlink_bits_per_second: NonNegative = 0.0  # 0: unlimited.
     outbound_only_fraction: Fraction = 0.0
     nat_timeout_seconds: NonNegative = 120.0
 

@@ -1,4 +1,4 @@
-"""Datagram delivery in virtual time: uplink serialization, latency, loss, NAT and faults. Downlinks are unlimited."""
+"""Datagram delivery in virtual time: serialization on both links, latency, loss, NAT and faults."""
 
 import random
 from collections import defaultdict
@@ -11,6 +11,10 @@ from loom_mesh.network.wire import get_ip_header_bytes
 from loom_mesh.testbed.checker.history import Counters
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.scheduler import Scheduler
+
+# A limited downlink drops a datagram once its queue exceeds both bounds.
+DOWNLINK_QUEUE_SECONDS = 0.1
+DOWNLINK_QUEUE_BYTES = 20_000
 
 
 @dataclass(eq=False)
@@ -29,6 +33,7 @@ class Link:
     received_bytes: int = 0
     flood_bytes: int = 0  # The part of `received_bytes` that came from flooding hosts.
     idle_time: float = 0.0
+    downlink_idle_time: float = 0.0
     nat_expiry_times: dict[Address, float] = field(default_factory=dict)
 
     def read_counters(self) -> Counters:
@@ -98,4 +103,12 @@ class VirtualNetwork:
                 destination.flood_bytes += packet_bytes if source.is_flooding else 0
                 receive_datagram(data, source.address)
 
-            clock.call_later(arrival_time - self._scheduler.now, handle_arrival)
+            def queue_on_downlink() -> None:
+                now, rate = self._scheduler.now, self._config.downlink_bits_per_second / 8
+                if destination.downlink_idle_time - now <= max(DOWNLINK_QUEUE_SECONDS, DOWNLINK_QUEUE_BYTES / rate):
+                    byte_count = len(data) + get_ip_header_bytes(source.address) + TransportLimits.link_overhead_bytes
+                    destination.downlink_idle_time = max(destination.downlink_idle_time, now) + byte_count / rate
+                    clock.call_later(destination.downlink_idle_time - now, handle_arrival)
+
+            callback = queue_on_downlink if self._config.downlink_bits_per_second else handle_arrival
+            clock.call_later(arrival_time - self._scheduler.now, callback)
