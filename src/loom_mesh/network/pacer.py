@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
+from loom_mesh.network.congestion import RateController
 from loom_mesh.network.interface import Address, Clock, Priority, Timer
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Meter
@@ -34,6 +35,7 @@ class OutboundMessage:
     next_index: int = 0
     repair_indices: tuple[int, ...] = ()
     repair_count: int = 0
+    rate_controller: RateController | None = None  # Created at the first loss.
     last_send_time: float = 0.0
     queued_bytes: int = 0  # Zero if and only if the message is in no queue.
 
@@ -83,6 +85,8 @@ class Pacer:
         if not message.queued_bytes:
             self._queues[message.priority].appendleft(message)
         message.repair_indices += tuple(indices)
+        message.rate_controller = message.rate_controller or RateController()
+        message.rate_controller.record_losses(indices, message.next_index, self._clock.time())
         self._add_queued_bytes(message, sum(map(message.get_datagram_bytes, indices)))
         self.send_due_datagrams()
 
@@ -133,6 +137,8 @@ class Pacer:
             self._set_timer(min(self._meter.get_window().end_time, now + limits.window_seconds), now)
             return False
         duration = (byte_count + limits.link_overhead_bytes) / limits.uplink_bytes_per_second
+        if message.rate_controller:
+            duration /= message.rate_controller.get_rate_share(now)
         self._idle_time = max(self._idle_time, now - TIMER_SLACK_SECONDS) + duration
         if message.repair_indices:
             message.repair_indices = message.repair_indices[1:]
