@@ -215,10 +215,10 @@ class Distributor:
         return int((self._context.clock.time() - self._epoch_start_time) / self._context.timing.epoch_seconds)
 
     def _count_backlog_hops(self) -> float:
-        return self._context.get_backlog_seconds(Priority.BULK) / self._context.timing.hop_seconds
+        return self._context.get_backlog_seconds(Priority.BULK) / self._context.timing.transfer_hop_seconds
 
     def _send_offers(self) -> None:
-        context, hop_seconds = self._context, self._context.timing.hop_seconds
+        context, hop_seconds = self._context, self._context.timing.transfer_hop_seconds
         while self._pending_offers:
             now = context.clock.time()
             delay = max((self._count_backlog_hops() - OFFER_LEAD_HOPS) * hop_seconds, self._next_offer_time - now)
@@ -275,7 +275,7 @@ class Distributor:
             self._context.send_message([receiver], Cancellation(item))
 
     def _schedule_request(self, item: ItemId, hop_count: float) -> None:
-        delay = hop_count * self._context.timing.hop_seconds
+        delay = hop_count * self._context.timing.transfer_hop_seconds
         self._timers.schedule(item, delay, functools.partial(self._request_item, item))
 
     def _request_item(self, item: ItemId) -> None:
@@ -317,7 +317,8 @@ class Distributor:
         return self._context.transport.get_inbound_progress(transport_key) - download.start_progress
 
     def _schedule_check(self, item: ItemId) -> None:
-        self._timers.schedule(item, 6 * self._context.timing.hop_seconds, functools.partial(self._check_transfer, item))
+        delay = 6 * self._context.timing.transfer_hop_seconds
+        self._timers.schedule(item, delay, functools.partial(self._check_transfer, item))
 
     def _check_transfer(self, item: ItemId) -> None:
         context, download = self._context, self._downloads[item]
@@ -325,16 +326,20 @@ class Distributor:
             return
         progress, elapsed = self._get_progress(download), context.clock.time() - download.start_time
         is_stalled, download.last_progress = progress == download.last_progress, progress
-        expected = MIN_SOURCE_SPEED * context.plan.uplink_bytes_per_second * (elapsed - 4 * context.timing.hop_seconds)
+        sending_seconds = elapsed - 4 * context.timing.transfer_hop_seconds
+        expected = MIN_SOURCE_SPEED * context.plan.uplink_bytes_per_second * sending_seconds
         # Switching discards the bytes received so far.
         is_cheap = 2 * progress < download.size
-        is_overdue = elapsed > context.timing.latency_seconds * (0.25 if is_cheap else 0.5)
+        is_overdue = elapsed > context.timing.transfer_latency_seconds * (0.25 if is_cheap else 0.5)
         # A holder that was asked at random and has neither declined nor sent a byte is probably offline.
         is_overdue |= bool(download.holders) and not progress and download.request_count <= MAX_QUICK_REQUESTS
         is_slow = (is_stalled or progress < expected) and elapsed > context.round_trips.get_min_timeout()
         if is_slow and (is_overdue or (download.offers and is_cheap)):
             context.send_message([download.source], Cancellation(item))
             self._distrusted[download.source] = item.epoch
+            is_only_source = not (download.offers or download.holders)
+            if is_only_source and context.timing.is_compute_bound and download.request_count < MAX_OFFERS_PER_SOURCE:
+                download.offers.append(download.source)  # The request may be lost, and holders are asked much later.
             download.source = None
             self._request_item(item)
         else:

@@ -13,6 +13,7 @@ SAMPLE_COUNT = 7
 MIN_SAMPLE_COUNT = 3
 MIN_LATENCY_SECONDS = 0.5
 MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts only transmission time.
+MIN_TRANSFER_CEILING_SECONDS = 32  # On fast links, it leaves room for propagation and for busy event loops.
 HOPS_PER_LATENCY = 64  # With up to 64 nodes.
 HOPS_PER_DOUBLING = 6
 INCOMPLETE_GROWTH = 1.2
@@ -55,6 +56,19 @@ class LatencyEstimator:
     def hop_seconds(self) -> float:
         """About the time that a short message needs to cross a busy link."""
         return self.latency_seconds / self._hop_count
+
+    @property
+    def transfer_latency_seconds(self) -> float:
+        """The latency without the time of long tasks, which do not slow a transfer down."""
+        return min(self.latency_seconds, max(2 * self._planned_seconds, MIN_TRANSFER_CEILING_SECONDS))
+
+    @property
+    def transfer_hop_seconds(self) -> float:
+        return self.transfer_latency_seconds / self._hop_count
+
+    @property
+    def is_compute_bound(self) -> bool:
+        return self.latency_seconds > self.transfer_latency_seconds
 
     def record_training(self, seconds: float, is_chain_incomplete: bool = False) -> None:
         """Without recent samples, this node's own training time bounds the estimate from below."""

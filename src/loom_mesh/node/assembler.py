@@ -35,7 +35,7 @@ from loom_mesh.sync.fetcher import BlobFetcher
 BLOCK_BYTES = 300
 FIRST_LENIENT_VIEW = 2
 REFUSAL_DURATION = 0.25  # Share of the epoch latency. If the view has not ended by then, too few nodes refused.
-# Shares of the epoch latency for which the exchange may still deliver a block's data by itself.
+# Shares of the transfer latency for which the exchange may still deliver a block's data by itself.
 PROPOSED_GRACE = 0.35
 CERTIFIED_GRACE = 0.25
 
@@ -156,7 +156,7 @@ class BlockAssembler:
         target.is_certified = True
         target.callbacks.append(on_fetched)
         self._collect_session_data()
-        delay = CERTIFIED_GRACE * self._context.timing.latency_seconds if self._part_digests else 0
+        delay = CERTIFIED_GRACE * self._context.timing.transfer_latency_seconds if self._part_digests else 0
         self._timers.schedule("fetch", delay, self._allow_fetching)
         self.continue_assembly()
 
@@ -191,7 +191,7 @@ class BlockAssembler:
             target.is_applying = True
             self._apply_block(block, *content, functools.partial(self._handle_applied, target))
         elif self._session:
-            delay = 0 if target.is_certified else PROPOSED_GRACE * self._context.timing.latency_seconds
+            delay = 0 if target.is_certified else PROPOSED_GRACE * self._context.timing.transfer_latency_seconds
             self._session.exchange.pursue_delta(mask, delay)
             if block.body_digest:
                 self._session.body_transfer.pursue_body(delay / 4)

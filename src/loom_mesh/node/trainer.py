@@ -19,6 +19,8 @@ from loom_mesh.learning.schedule import get_task_share
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.storage.archive import Archive
 
+ELAPSED_TIME_REPORT_INTERVAL = 0.15  # Share of the epoch latency.
+
 
 class _Step(NamedTuple):
     era_start_epoch: int
@@ -128,6 +130,19 @@ class Trainer:
                 self.start_next_task()
 
         self._environment.jobs.submit_job(JobQueue.TRAINING, run_job, handle_result)
+        self._schedule_elapsed_time_report(computation)
+
+    def _schedule_elapsed_time_report(self, computation: _Computation) -> None:
+        """Faster groups start this node's deadlines, which must allow for a first task that is still running."""
+        clock, timing = self._context.clock, self._context.timing
+
+        def report_elapsed_time() -> None:
+            if self._current is computation and not self._task_seconds:
+                timing.record_training(clock.time() - computation.start_time)
+                self._schedule_elapsed_time_report(computation)
+
+        if not self._task_seconds:
+            clock.call_later(ELAPSED_TIME_REPORT_INTERVAL * timing.latency_seconds, report_elapsed_time)
 
     def _cancel_conflicting_task(self, tip: Tip) -> None:
         """Blocks with the same parent and delta share one checkpoint object."""

@@ -1,0 +1,51 @@
+"""Meshes whose tasks take far longer than their transfers, as those of large models do."""
+
+import pytest
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.gossip.distribution import Distributor
+from loom_mesh.network.messages import Request
+from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
+from loom_mesh.testbed.simulator.report import create_report
+from loom_mesh.testbed.simulator.simulation import run_simulation
+
+TASK_SECONDS = 180
+EPOCH_COUNT = 4
+
+
+def simulate_long_tasks(max_direct_group_count, **settings):
+    mesh = MeshConfig(group_count=4, max_direct_group_count=max_direct_group_count, max_hostile_fraction=0)
+    config = SimulationConfig(
+        node_count=4,
+        epoch_count=EPOCH_COUNT,
+        run=RunConfig(mesh=mesh),
+        training_seconds=TASK_SECONDS,
+        apply_seconds=20,
+        **settings,
+    )
+    report = create_report(run_simulation(config))
+    assert not report.violations
+    return report
+
+
+@pytest.mark.parametrize("max_direct_group_count", [0, 4])
+def test_founder_that_starts_a_minute_late_loses_no_slice(max_direct_group_count):
+    report = simulate_long_tasks(max_direct_group_count, faults=(Fault(0, "crash", (3,), 60),))
+    assert report.merged_fraction == 1
+    assert sum(report.epoch_durations_seconds) < (EPOCH_COUNT + 1) * TASK_SECONDS
+
+
+def test_lost_request_to_the_only_source_delays_an_epoch_by_far_less_than_a_task(monkeypatch):
+    handle_message, dropped = Distributor.handle_message, set()
+
+    def drop_first_request(distributor, sender, message):
+        if isinstance(message, Request) and message.item.stage == 0 and (sender, message.item.epoch) not in dropped:
+            dropped.add((sender, message.item.epoch))
+        else:
+            handle_message(distributor, sender, message)
+
+    monkeypatch.setattr(Distributor, "handle_message", drop_first_request)
+    report = simulate_long_tasks(4)
+    assert len(dropped) >= 4 * EPOCH_COUNT
+    assert report.merged_fraction == 1
+    assert sum(report.epoch_durations_seconds) < (EPOCH_COUNT + 0.5) * TASK_SECONDS
