@@ -82,3 +82,14 @@ def test_close_cancels_every_timer(network):
     sender.endpoint.close()
     receiver.endpoint.close()
     assert network.clock.count_timers() == 0
+
+
+def test_window_renews_only_a_full_interval_after_renewal_is_enabled(network):
+    endpoint = network.add_host().endpoint
+    endpoint.set_renewal(False)
+    network.advance_time(600)
+    endpoint.set_renewal(True)
+    network.advance_time(59)
+    assert endpoint.get_window_index() == 0
+    network.advance_time(2)
+    assert endpoint.get_window_index() == 1

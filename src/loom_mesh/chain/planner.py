@@ -27,6 +27,8 @@ SLICE_ENTRY_BYTES = 120  # Upper bound on an encoded SliceEntry without its dige
 ENTRY_HEADER_BYTES = 500  # Upper bound on a block and its certificate, without the signer bitmap.
 JOIN_BYTES = 265
 CHURN_PER_HOUR = 0.3
+MAX_FLAT_COMMITTEE_SIZE = 72  # A root then receives about as many bytes as a lower aggregator would exchange.
+RESERVED_CERTIFICATE_COUNT = 30
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.0
@@ -72,6 +74,12 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
         return self.roofline_epoch_seconds if self.group_count == 1 else 0
 
     @property
+    def vote_reserve_bytes(self) -> int:
+        """What an aggregator may still send and receive in an overdue epoch that needs two more views."""
+        role_bytes = min(self.node_count, MAX_FLAT_COMMITTEE_SIZE) * SIGNED_MESSAGE_BYTES
+        return role_bytes + RESERVED_CERTIFICATE_COUNT * _estimate_certificate_bytes(self.node_count)
+
+    @property
     def parts_per_slice(self) -> int:
         return math.ceil(self.delta_slice_bytes / self.delta_part_bytes)
 
@@ -107,6 +115,10 @@ def factor_group_count(group_count: int, max_fan_in: int) -> tuple[int, ...] | N
 
 def _count_attesters(node_count: int, group_count: int) -> int:
     return min(MAX_ATTESTER_COUNT, math.ceil(node_count / group_count))
+
+
+def _estimate_certificate_bytes(node_count: int) -> int:
+    return SIGNED_MESSAGE_BYTES + min(node_count // 8, 25 + node_count // 15)  # Bitmaps are compressed.
 
 
 def _estimate_flood_bytes(message_bytes: int) -> int:
@@ -156,7 +168,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     part_count = sum(fan_in - 1 for fan_in in fan_ins) + group_count - 1
     if group_count > 1 and not fan_ins:
         part_count = max(part_count, MAX_PARTS_PER_SLICE)
-    certificate_bytes = SIGNED_MESSAGE_BYTES + min(node_count // 8, 25 + node_count // 15)  # Bitmaps are compressed.
+    certificate_bytes = _estimate_certificate_bytes(node_count)
     attestation_bytes = stage_count * _estimate_flood_bytes(SIGNED_MESSAGE_BYTES + group_size // 8)
     typical = {
         "proposal and certificates": _estimate_flood_bytes(300) + 2 * _estimate_flood_bytes(certificate_bytes),

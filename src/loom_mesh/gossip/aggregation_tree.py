@@ -8,10 +8,10 @@ import math
 from collections.abc import Sequence
 
 from loom_mesh.chain.bitmaps import BLOCK_BITS
+from loom_mesh.chain.planner import MAX_FLAT_COMMITTEE_SIZE
 from loom_mesh.chain.records import Topic
 from loom_mesh.gossip.flood_graph import count_roots, get_root_position
 
-MAX_FLAT_COMMITTEE_SIZE = 72  # A root then receives about as many bytes as a lower aggregator would exchange.
 LOWEST_FAN_IN = BLOCK_BITS  # A range that a certificate omits then costs one bit.
 MAX_UPPER_FAN_IN = 6  # Upper aggregators receive several versions from each aggregator of a child.
 MIN_EXPENDABLE_RANGE_COUNT = 12

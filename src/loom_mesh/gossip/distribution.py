@@ -10,15 +10,16 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
+from loom_mesh.chain.planner import Plan
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
 
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
-DOWNLOAD_CAP_SHARE = 0.92
-OVERDUE_CAP_SHARE = 0.86  # For uploads while finalization is overdue: the quorum probably lacks a few parts.
 BULK_CAP_SHARE = 0.78
+MAX_OVERDUE_CAP_SHARE = 0.86  # For uploads while finalization is overdue: the quorum probably lacks a few parts.
+DOWNLOAD_EXTRA_SHARE = 0.06  # Above that, so that a node's uploads cannot keep it from completing its own delta.
 # For an epoch whose predecessor is not final yet. If this did not shrink with the payload, sources would be busy with
 # that epoch and decline the nodes that still need the predecessor.
 PREFETCH_CONTROL_SHARE = 0.1
@@ -63,6 +64,14 @@ class _Download:
 
 def _count_payload_bytes(message: Part | SignedBody) -> int:
     return sum(map(len, message.slices)) if isinstance(message, Part) else 0
+
+
+def _get_overdue_share(plan: Plan) -> float:
+    return min(MAX_OVERDUE_CAP_SHARE, max(BULK_CAP_SHARE, 1 - plan.vote_reserve_bytes / plan.traffic_cap_bytes))
+
+
+def get_download_share(plan: Plan) -> float:
+    return _get_overdue_share(plan) + DOWNLOAD_EXTRA_SHARE
 
 
 class Distributor:
@@ -202,8 +211,8 @@ class Distributor:
             elif other.epoch <= next_epoch and item not in self._downloads:
                 reserved += download.size
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.PREFETCH)
-        upload_share = OVERDUE_CAP_SHARE if self._count_elapsed_epochs() else BULK_CAP_SHARE
-        share = DOWNLOAD_CAP_SHARE if item in self._downloads else upload_share
+        upload_share = _get_overdue_share(context.plan) if self._count_elapsed_epochs() else BULK_CAP_SHARE
+        share = get_download_share(context.plan) if item in self._downloads else upload_share
         if item.epoch > next_epoch:
             # The window renews during a pause, but only what that epoch needs may use the new allowance.
             used += context.count_traffic_bytes() - self._epoch_start_bytes - transport.get_window_bytes()

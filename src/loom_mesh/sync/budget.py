@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE, DOWNLOAD_CAP_SHARE
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE, get_download_share
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
@@ -100,7 +100,7 @@ class SpareBudget:
         return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
 
     def fits_download(self, payload_bytes: int) -> bool:
-        return self.fits_window(payload_bytes, DOWNLOAD_CAP_SHARE)
+        return self.fits_window(payload_bytes, get_download_share(self._context.plan))
 
     def fits_window(self, payload_bytes: int, cap_share: float = BULK_CAP_SHARE) -> bool:
         transport, plan = self._context.transport, self._context.plan

@@ -1,0 +1,37 @@
+# The traffic cap in slow epochs
+
+## Problem
+
+The meter renewed its allowance after 42 s in any epoch, and the checker did the same. P5 grants that only during a pause.
+Real runs reached 2.4 to 3.2% in epochs without one, while the checker reported P5 as kept.
+
+My first explanation was that slow epochs accumulate retries. It was backwards: **epochs were slow because nodes had used
+up their allowance and waited for the renewal.** Dumping every node's meter in a simulated slow epoch showed three causes.
+
+1. Only a group's members served its parts. They stood at the limit while other holders had 20 to 40 kB left.
+2. Prefetching stopped at 57 kB, and an upload could not start above 58 kB. Nothing was left to replace a silent source.
+3. While an epoch was overdue, links were idle, so batches for joiners filled every window, with 10 to 26 kB.
+
+Nodes that missed a part then needed two deltas in the next window, and the debt grew from epoch to epoch.
+
+## Changes
+
+Simulated; each cell is the longest epoch and the worst node's literal bytes. Rows are cumulative. The first two rows have
+two seeds, and the last has three. Churn is 60% an hour at 16 nodes. The 32 nodes are under attack, at `payload_share = 1`.
+
+| Change | 16 nodes, 150 epochs | 32 nodes, 60 epochs |
+|---|---|---|
+| Renew only while a timeout vote is unanswered | 140 s, 110 kB | 29 s, 71 kB |
+| Ask any node for an overdue part; empty block from view 2 | 68 s, 70 kB | 383 s, 230 kB |
+| Higher limits for overdue uploads, downloads and votes | 29 s, 67 kB | 27 s, 70 kB |
+
+The second row shows that spreading the load is not enough: all nodes then reach the limit together. Its collapse may be
+chance, since a change of the code redraws the whole run. [catch-up.md](catch-up.md) has the remedy for the third cause, and
+[consensus-at-scale.md](consensus-at-scale.md) the cost of failed views.
+
+## Rejected
+
+- **No renewal at all.** Retries during a real pause would exhaust the allowance, and the mesh could not resume (P6).
+- **A smaller payload alone.** That was the earlier remedy. It made violations rarer but left all three causes.
+
+The renewal remains as the last resort for liveness. If a mesh ever needs it outside a pause, the checker now fails the run.
