@@ -20,14 +20,14 @@ def send_requested(sender, receiver, payload, priority=Priority.BULK, **options)
     sender.endpoint.send_message(receiver.peer, payload, priority, **options)
 
 
-def test_small_message_costs_one_datagram_with_25_bytes_of_overhead(network):
+def test_small_message_costs_one_datagram_with_17_bytes_of_overhead(network):
     sender, receiver = network.add_host(), network.add_host()
     sender.endpoint.send_message(receiver.peer, b"plaintext!", Priority.CONTROL)
     network.advance_time(100)
     assert (receiver.payloads, receiver.senders) == ([b"plaintext!"], [sender.peer])
-    assert [len(packet.data) for packet in network.packets] == [35]
+    assert [len(packet.data) for packet in network.packets] == [27]
     assert b"plaintext" not in network.packets[0].data
-    assert sender.endpoint.sent_bytes == receiver.endpoint.received_bytes == 63
+    assert sender.endpoint.sent_bytes == receiver.endpoint.received_bytes == 55
 
 
 @pytest.mark.parametrize("introduce", [False, True])

@@ -17,7 +17,7 @@ OTHER_ADDRESS = ("192.0.2.1", 9)
 def inject_datagram(sender, receiver, kind, sequence, body, source=None):
     header = wire.encode_header(kind, sender.key, introduce=True)
     cipher, _ = derive_ciphers(sender.secret_key, receiver.key, sender.run_id)
-    data = header + cipher.encrypt(sequence.to_bytes(4) + body, [header])
+    data = wire.encrypt_datagram(cipher, header, sequence.to_bytes(4) + body)
     receiver.endpoint.receive_datagram(data, source or sender.address)
 
 
@@ -89,10 +89,29 @@ def test_sender_whose_clock_was_set_back_loses_one_message(network):
     assert receiver.payloads == [b"before", b"after"]
 
 
+def test_empty_message_needs_a_valid_tag(network):
+    sender, receiver = network.add_host(), network.add_host()
+    network.get_delays = lambda packet: []
+    sender.endpoint.send_message(receiver.peer, b"", Priority.CONTROL)
+    data = network.packets[0].data
+    receiver.endpoint.receive_datagram(data[:-1] + bytes([data[-1] ^ 1]), sender.address)
+    assert receiver.payloads == []
+    receiver.endpoint.receive_datagram(data, sender.address)
+    assert receiver.payloads == [b""]
+
+
+def test_equal_fragments_and_messages_have_different_keystreams(network):
+    sender, receiver = network.add_host(), network.add_host()
+    for _ in range(2):
+        sender.endpoint.send_message(receiver.peer, bytes(1800), Priority.BULK)
+    network.advance_time(10)
+    assert len({packet.data[100:116] for packet in sender.get_sent_packets()}) == 6
+
+
 def test_bytes_beyond_the_quota_are_dropped_and_grants_outlive_the_window(network):
     sender, receiver = network.add_host(), network.add_host()
     for _ in range(20):
-        sender.endpoint.send_message(receiver.peer, bytes(447), Priority.BULK)
+        sender.endpoint.send_message(receiver.peer, bytes(455), Priority.BULK)
     network.advance_time(10)
     assert (len(receiver.payloads), receiver.endpoint.get_window_bytes()) == (8, 4000)
     assert receiver.endpoint.received_bytes == 10_000
@@ -139,7 +158,7 @@ def test_replies_to_an_unvalidated_address_are_bounded(network, reply_bytes):
 def test_false_nacks_obtain_a_bounded_number_of_repairs(network):
     sender, receiver = network.add_host(), network.add_host()
     network.get_delays = lambda packet: []
-    sender.endpoint.send_message(receiver.peer, bytes(12_000), Priority.BULK)
+    sender.endpoint.send_message(receiver.peer, bytes(12_160), Priority.BULK)
     for sequence in range(50):
         network.advance_time(1)
         inject_datagram(receiver, sender, Kind.NACK, sequence, wire.encode_nack(0, 255, range(1000))[0])

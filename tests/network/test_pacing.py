@@ -41,7 +41,7 @@ def test_priorities_preempt_between_fragments_and_keep_their_order(network):
     for label, priority in [(b"a", Priority.BACKGROUND), (b"b", Priority.BULK), (b"c", Priority.BULK)]:
         sender.endpoint.send_message(receiver.peer, label * 2000, priority)
     assert sender.endpoint.get_queued_bytes(Priority.URGENT) == 0
-    assert sender.endpoint.get_queued_bytes(Priority.BULK) == 2 * (2000 + 4 * 55)
+    assert sender.endpoint.get_queued_bytes(Priority.BULK) == 2 * (2000 + 4 * 47)
     sender.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
     network.advance_time(10)
     assert [payload[:1] for payload in receiver.payloads] == [b"v", b"b", b"c", b"a"]
@@ -54,7 +54,7 @@ def test_each_priority_stops_at_its_share_of_the_window(network):
     peer = network.add_host().peer
     for priority, limit_bytes in [(Priority.BACKGROUND, 20_000), (Priority.BULK, 76_000), (Priority.CONTROL, 80_000)]:
         for _ in range(200):
-            sender.endpoint.send_message(peer, bytes(447), priority)
+            sender.endpoint.send_message(peer, bytes(455), priority)
         network.advance_time(1)
         assert sender.endpoint.sent_bytes == sender.endpoint.get_window_bytes() == limit_bytes
     sender.endpoint.start_window()

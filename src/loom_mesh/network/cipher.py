@@ -1,26 +1,28 @@
-"""Pairwise keys without a handshake: static-static X25519, HKDF-SHA256 and AES-SIV (RFC 5297).
+"""Pairwise keys without a handshake: static-static X25519, HKDF-SHA256 and AES-128-CCM-8 (RFC 6655).
 
-The keys outlive restarts, so a nonce could repeat. AES-SIV takes none, and reveals only whether two plaintexts are
-equal. There is no forward secrecy, and whoever holds a node's secret key can also impersonate any peer to that node.
+The keys outlive restarts, so a nonce can repeat if a clock is set back. In CCM, that reveals the XOR of two plaintexts,
+which are public data, and enables no forgery. There is no forward secrecy, and whoever holds a node's secret key can
+also impersonate any peer to that node.
 """
 
 from collections.abc import Callable
 from typing import Protocol, TypeAlias
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-TAG_BYTES = 16
-_KEY_CONTEXT = b"loom-mesh transport 1"
+TAG_BYTES = 8  # A forged datagram passes with probability 2**-64. Votes and blocks have their own signatures.
+NONCE_BYTES = 11
+_KEY_CONTEXT = b"loom-mesh transport 2"
 
 
 class Cipher(Protocol):
-    def encrypt(self, data: bytes, associated_data: list[bytes], /) -> bytes:
+    def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
         """Return a ciphertext that is `TAG_BYTES` longer than `data`."""
 
-    def decrypt(self, data: bytes, associated_data: list[bytes], /) -> bytes:
+    def decrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
         """Return the plaintext, or raise `cryptography.exceptions.InvalidTag`."""
 
 
@@ -34,6 +36,7 @@ def derive_ciphers(secret_key: bytes, peer_key: bytes, run_id: bytes) -> tuple[C
     shared_secret = private_key.exchange(X25519PublicKey.from_public_bytes(peer_key))
 
     def derive_cipher(sender_key: bytes, receiver_key: bytes) -> Cipher:
-        return AESSIV(HKDF(SHA256(), 32, run_id, _KEY_CONTEXT + sender_key + receiver_key).derive(shared_secret))
+        key = HKDF(SHA256(), 16, run_id, _KEY_CONTEXT + sender_key + receiver_key).derive(shared_secret)
+        return AESCCM(key, TAG_BYTES)
 
     return derive_cipher(own_key, peer_key), derive_cipher(peer_key, own_key)

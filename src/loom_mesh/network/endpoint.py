@@ -325,6 +325,6 @@ class Endpoint:
             self._repair_buffer.retain_message(message)
         header = wire.encode_header(kind, self.transport_key, message.introduce)
         plaintext = message.sequence.to_bytes(wire.SEQUENCE_BYTES) + body
-        data = header + message.session.send_cipher.encrypt(plaintext, [header])
+        data = wire.encrypt_datagram(message.session.send_cipher, header, plaintext)
         self.sent_bytes += len(data) + wire.get_ip_header_bytes(message.address)
         self._send_datagram(data, message.address)

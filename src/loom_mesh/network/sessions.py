@@ -131,7 +131,7 @@ class SessionTable:
             if session is None:
                 continue
             try:
-                plaintext = session.receive_cipher.decrypt(data[header_bytes:], [header])
+                plaintext = wire.decrypt_datagram(session.receive_cipher, header, data[header_bytes:])
             except InvalidTag:
                 continue
             is_registered = transport_key in registered_keys

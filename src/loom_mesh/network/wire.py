@@ -1,8 +1,9 @@
 """The datagram format. Integers are big-endian.
 
 header      version (4 bits), introduce (1 bit), kind (3 bits); the sender's key prefix, or whole key if introduce
-tag         16 bytes; authenticates the header too
-encrypted   the message's sequence number (4 bytes); a body that depends on the kind
+nonce       the message's sequence number (4 bytes); in a fragment, its index and the fragment count
+encrypted   a body that depends on the kind
+tag         8 bytes; authenticates the header too
 """
 
 from collections.abc import Iterable
@@ -10,10 +11,10 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
-from loom_mesh.network.cipher import TAG_BYTES
+from loom_mesh.network.cipher import NONCE_BYTES, TAG_BYTES, Cipher
 from loom_mesh.network.interface import Address
 
-VERSION = 1
+VERSION = 2
 INTRODUCE_FLAG = 0x08
 KIND_MASK = 0x07
 KEY_BYTES = 32
@@ -35,6 +36,9 @@ class Kind(IntEnum):
     RESYNC = 5  # The highest sequence number received; answers a datagram that looked like a replay.
     CHALLENGE = 6  # An address validation token.
     RESPONSE = 7  # The same token.
+
+
+_FRAGMENT_HEADER_BYTES: dict[int, int] = {Kind.SHORT_FRAGMENT: 2, Kind.LONG_FRAGMENT: 6}
 
 
 class MalformedDatagramError(ValueError):
@@ -85,6 +89,23 @@ def encode_header(kind: Kind, transport_key: bytes, introduce: bool) -> bytes:
     if introduce:
         return bytes([VERSION << 4 | INTRODUCE_FLAG | kind]) + transport_key
     return bytes([VERSION << 4 | kind]) + transport_key[:KEY_PREFIX_BYTES]
+
+
+def _split_nonce(header: bytes, data: bytes) -> tuple[bytes, bytes]:
+    length = SEQUENCE_BYTES + _FRAGMENT_HEADER_BYTES.get(header[0] & KIND_MASK, 0)
+    return data[:length], data[length:]
+
+
+def encrypt_datagram(cipher: Cipher, header: bytes, plaintext: bytes) -> bytes:
+    """`plaintext` starts with the fields of the nonce."""
+    nonce, body = _split_nonce(header, plaintext)
+    return header + nonce + cipher.encrypt(nonce.ljust(NONCE_BYTES, b"\0"), body, header)
+
+
+def decrypt_datagram(cipher: Cipher, header: bytes, ciphertext: bytes) -> bytes:
+    """`ciphertext` is all that follows `header`. Raises `cryptography.exceptions.InvalidTag`."""
+    nonce, body = _split_nonce(header, ciphertext)
+    return nonce + cipher.decrypt(nonce.ljust(NONCE_BYTES, b"\0"), body, header)
 
 
 def encode_fragment(payload: bytes, fragment_index: int, fragment_count: int) -> tuple[Kind, bytes]:

@@ -45,10 +45,10 @@ class NullCipher:
     def __init__(self, sender_key: bytes, receiver_key: bytes) -> None:
         self._tag = sender_key[: TAG_BYTES // 2] + receiver_key[: TAG_BYTES // 2]
 
-    def encrypt(self, data: bytes, associated_data: list[bytes], /) -> bytes:
+    def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
         return self._tag + data
 
-    def decrypt(self, data: bytes, associated_data: list[bytes], /) -> bytes:
+    def decrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
         if not data.startswith(self._tag):
             raise InvalidTag
         return data[TAG_BYTES:]
