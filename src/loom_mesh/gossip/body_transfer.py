@@ -38,6 +38,10 @@ class BodyTransfer:
         self._part_bytes = math.ceil(context.plan.body_bytes / max_count)
         self._items = [ItemId(assignment.epoch, BODY_STAGE, 0, index) for index in range(max_count)]
         self._parts: dict[ItemId, bytes] = {}
+        hop_count = math.log(len(assignment.relays), DEGREE)
+        self._due_time = (
+            context.clock.time() + hop_count * context.plan.body_bytes / context.plan.uplink_bytes_per_second
+        )
         self.body: Body = ()
         for item in self._items:
             distributor.expect_item(item, self._part_bytes + HEADER_BYTES, self._accept_part)
@@ -53,6 +57,8 @@ class BodyTransfer:
             self._accept_part(SignedBody(item, len(parts), data, self._context.sign_vote(topic, hash_bytes(data))))
 
     def pursue_body(self, delay: float) -> None:
+        """Ask random relays for the missing parts, but not before most relays can hold them."""
+        delay = max(delay, self._due_time - self._context.clock.time())
         for item in self._items:
             pursue = functools.partial(self._distributor.pursue_item, item, self._assignment.relays)
             self._timers.schedule(item, delay, pursue)

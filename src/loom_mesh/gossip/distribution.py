@@ -14,7 +14,16 @@ from loom_mesh.chain.planner import Plan
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Priority
-from loom_mesh.network.messages import Cancellation, ItemId, Offer, Part, Request, SignedBody, TransferMessage
+from loom_mesh.network.messages import (
+    BODY_STAGE,
+    Cancellation,
+    ItemId,
+    Offer,
+    Part,
+    Request,
+    SignedBody,
+    TransferMessage,
+)
 
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
 BULK_CAP_SHARE = 0.78
@@ -213,7 +222,7 @@ class Distributor:
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.PREFETCH)
         upload_share = _get_overdue_share(context.plan) if self._count_elapsed_epochs() else BULK_CAP_SHARE
         share = get_download_share(context.plan) if item in self._downloads else upload_share
-        if item.epoch > next_epoch:
+        if item.epoch > next_epoch and item.stage != BODY_STAGE:  # A large body needs two epochs to spread.
             # The window renews during a pause, but only what that epoch needs may use the new allowance.
             used += context.count_traffic_bytes() - self._epoch_start_bytes - transport.get_window_bytes()
             share = PREFETCH_CONTROL_SHARE + PREFETCH_PAYLOAD_SHARE * context.config.payload_share

@@ -19,12 +19,18 @@ STEP_BYTES = 64  # A step is the time that the planned uplink needs for this sho
 MIN_GROUP_MEMBERS_PER_SHARD = 8  # To recognize valid slices, each shard must compute the results of every group.
 MAX_SESSION_COUNT = 512  # Per node of a worker. Sessions with thousands of former peers would take most of the memory.
 GC_THRESHOLDS = (200_000, 20, 20)  # Full collections of a large mesh's heap take seconds.
+GC_INTERVAL_STEPS = 3000  # Shards collect in the same step, because a pause of one stops all.
 
 
 class Shard(Simulation):
+    _step_count = 0
+
     def run_step(self) -> list[bytes]:
         """Return the message for each shard."""
         super().advance_time(STEP_BYTES / self.genesis.plan.uplink_bytes_per_second)
+        self._step_count += 1
+        if self._step_count % GC_INTERVAL_STEPS == 0:
+            gc.collect()
         entries, self.monitor.new_entries = self.monitor.new_entries, []
         outboxes = self.network.outboxes
         return [pickle.dumps((outboxes.pop(index, []), entries)) for index in range(self.config.shard_count)]
@@ -61,7 +67,7 @@ class MainShard(Shard):
 
 
 def _run_worker(config: SimulationConfig, shard_index: int, connection: Connection) -> None:
-    gc.set_threshold(*GC_THRESHOLDS)
+    gc.disable()
     sessions.MAX_KNOWN_SESSIONS = MAX_SESSION_COUNT
     shard = Shard(config, shard_index)
     while True:
@@ -86,6 +92,8 @@ def open_simulation(config: SimulationConfig) -> Iterator[Simulation]:
         )
     context = multiprocessing.get_context("spawn")
     with contextlib.ExitStack() as stack:
+        gc.disable()
+        stack.callback(gc.enable)
         for shard_index in range(1, config.shard_count):
             connection, worker_connection = context.Pipe()
             process = context.Process(target=_run_worker, args=(config, shard_index, worker_connection))
