@@ -79,3 +79,16 @@ def test_every_node_has_one_primary_source_in_each_other_group(seed):
         assert sorted(receiver for _, receiver in pairs) == sorted(set(registry) - set(members))
         era = Era(1, groups, 3)
         assert all(source in matching.list_sources(receiver, era.find_group(receiver)) for source, receiver in pairs)
+
+
+@pytest.mark.parametrize("node_count", [32, 64, 512, 4000, 10_000])
+def test_no_node_aggregates_two_votes_of_the_first_three_views(node_count):
+    phases = list(itertools.product(range(3), (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)))[:-1]
+    aggregators = [
+        node
+        for tree in (AggregationTree(node_count, range(node_count), Topic(kind, 1, view)) for view, kind in phases)
+        for level in range(1, tree.root_level + 1)
+        for index in range(tree.count_ranges(level))
+        for node in tree.list_aggregators(level, index, 0)
+    ]
+    assert len(aggregators) == len(set(aggregators))
