@@ -37,6 +37,7 @@ FRAMING = 1.07
 OFFER_LEAD_HOPS = 1.25  # An offer leaves this long before the uplink runs idle.
 BACKUP_OFFER_HOPS = 0.2  # Between backup offers. Most are ignored, but a burst would draw several requests at once.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
+CANCELLATION_HOPS = 4
 MAX_UNSOLICITED_REQUESTS = 2  # Per item.
 MAX_OFFERED_TRANSFERS = 2  # Per item and receiver, which may have cancelled the first and have no other source.
 MAX_OFFERS_PER_SOURCE = 3  # Per item.
@@ -93,6 +94,7 @@ class Distributor:
         self._open_offer: tuple[ItemId, int] | None = None
         self._next_offer_time = 0.0
         self._distrusted: dict[int, int] = {}  # Sources that failed to deliver, with the epoch.
+        self._abandoned: list[tuple[float, int]] = []  # Until each time, this many cancelled bytes may still arrive.
         self._refusal_counts: Counter[int] = Counter()
         self._epoch_start_bytes, self._epoch_start_time = 0, context.clock.time()
         self.payload_bytes = 0
@@ -142,7 +144,7 @@ class Distributor:
 
     def count_inbound_bytes(self) -> int:
         """Return the bytes that have not arrived yet, and were requested or belong to the next epoch to finalize."""
-        return sum(
+        return self._count_abandoned_bytes() + sum(
             max(0, download.size - self._get_progress(download))
             for item, download in self._downloads.items()
             if download.source is not None or item.epoch <= self._context.state.epoch + 1
@@ -151,8 +153,8 @@ class Distributor:
     def cancel_download(self, item: ItemId) -> None:
         download = self._downloads.pop(item, None)
         self._timers.cancel(item)
-        if download and download.source is not None:
-            self._context.send_message([download.source], Cancellation(item))
+        if download:
+            self._abandon_transfer(item, download)
 
     def handle_finalization(self, epoch: int) -> None:
         """Drop what is obsolete, and resume what waited for the new traffic window.
@@ -211,7 +213,7 @@ class Distributor:
         """Return whether a transfer leaves room for running transfers and for the epoch that is finalized next."""
         context, transport = self._context, self._context.transport
         next_epoch = context.state.epoch + 1
-        reserved = 0
+        reserved = self._count_abandoned_bytes()
         for other, download in self._downloads.items():
             if other.epoch <= next_epoch < item.epoch and download.source is None:
                 reserved += 2 * download.size  # This node will also send about as much.
@@ -227,6 +229,21 @@ class Distributor:
             used += context.count_traffic_bytes() - self._epoch_start_bytes - transport.get_window_bytes()
             share = PREFETCH_CONTROL_SHARE + PREFETCH_PAYLOAD_SHARE * context.config.payload_share
         return used + FRAMING * (size + reserved) <= share * context.plan.traffic_cap_bytes
+
+    def _abandon_transfer(self, item: ItemId, download: _Download) -> None:
+        context = self._context
+        if download.source is not None:
+            context.send_message([download.source], Cancellation(item))
+            delay = (
+                context.get_backlog_seconds(Priority.CONTROL) + CANCELLATION_HOPS * context.timing.transfer_hop_seconds
+            )
+            self._abandoned.append((context.clock.time() + delay, max(0, download.size - self._get_progress(download))))
+            download.source = None
+
+    def _count_abandoned_bytes(self) -> int:
+        now = self._context.clock.time()
+        self._abandoned = [transfer for transfer in self._abandoned if transfer[0] > now]
+        return sum(byte_count for _, byte_count in self._abandoned)
 
     def _count_elapsed_epochs(self) -> int:
         """Return the usual epoch durations that have passed since the last finalization."""
@@ -311,12 +328,15 @@ class Distributor:
             source = self._select_holder(download)
         download.recent_sources.append(source)
         transport_key = context.get_peer(source).transport_key
-        download.source, download.start_time, download.last_progress = source, context.clock.time(), 0
+        download.source, download.last_progress = source, 0
         download.start_progress = context.transport.get_inbound_progress(transport_key)
         download.request_count = min(16, download.request_count + 1)
         context.transport.expect_bytes(transport_key, download.size)
         context.send_message([source], Request(item))
-        self._schedule_check(item)
+        # On a slow uplink, the request would otherwise time out in this node's own queue.
+        queue_seconds = context.get_backlog_seconds(Priority.CONTROL)
+        download.start_time = context.clock.time() + queue_seconds
+        self._schedule_check(item, queue_seconds)
 
     def _select_holder(self, download: _Download) -> int:
         context = self._context
@@ -334,8 +354,8 @@ class Distributor:
         transport_key = self._context.get_peer(download.source).transport_key
         return self._context.transport.get_inbound_progress(transport_key) - download.start_progress
 
-    def _schedule_check(self, item: ItemId) -> None:
-        delay = 6 * self._context.timing.transfer_hop_seconds
+    def _schedule_check(self, item: ItemId, queue_seconds: float = 0) -> None:
+        delay = queue_seconds + 6 * self._context.timing.transfer_hop_seconds
         self._timers.schedule(item, delay, functools.partial(self._check_transfer, item))
 
     def _check_transfer(self, item: ItemId) -> None:
@@ -353,12 +373,11 @@ class Distributor:
         is_overdue |= bool(download.holders) and not progress and download.request_count <= MAX_QUICK_REQUESTS
         is_slow = (is_stalled or progress < expected) and elapsed > context.round_trips.get_min_timeout()
         if is_slow and (is_overdue or (download.offers and is_cheap)):
-            context.send_message([download.source], Cancellation(item))
             self._distrusted[download.source] = item.epoch
             is_only_source = not (download.offers or download.holders)
             if is_only_source and context.timing.is_compute_bound and download.request_count < MAX_OFFERS_PER_SOURCE:
                 download.offers.append(download.source)  # The request may be lost, and holders are asked much later.
-            download.source = None
+            self._abandon_transfer(item, download)
             self._request_item(item)
         else:
             self._schedule_check(item)
