@@ -4,6 +4,7 @@ A weight change depends only on its base and batch, so worker processes train in
 residual of its group's previous update, so the sketches of one group follow each other.
 """
 
+import atexit
 import contextlib
 import dataclasses
 import functools
@@ -52,10 +53,10 @@ def open_update_pool(
         return
     context = multiprocessing.get_context("spawn")
     cancellation = context.Event()
-    # Sketches have their own processes, so that none waits behind queued training. Processes start on demand.
+    # Sketches have their own processes, so that none waits behind queued training.
+    counts = worker_count, math.ceil(worker_count / TRAINERS_PER_SKETCHER)
     trainers, sketchers = (
-        ProcessPoolExecutor(count, context, _initialize_worker, (create_learner, cancellation))
-        for count in (worker_count, math.ceil(worker_count / TRAINERS_PER_SKETCHER))
+        ProcessPoolExecutor(count, context, _initialize_worker, (create_learner, cancellation)) for count in counts
     )
     threads = ThreadPoolExecutor(worker_count)
 
@@ -70,13 +71,25 @@ def open_update_pool(
         return threads.submit(wait_for_sketch, base, task, trainers.submit(_compute_change, base, task), previous)
 
     try:
+        for executor, count in zip((trainers, sketchers), counts, strict=True):
+            _start_workers(executor, count)
         yield submit_update
     except BrokenExecutor:
         raise OSError(f"a worker process died, probably for lack of memory; use fewer than {worker_count=}") from None
     finally:
         cancellation.set()
-        for executor in (trainers, threads, sketchers):
-            executor.shutdown(cancel_futures=True)
+        for pool in (trainers, threads, sketchers):
+            pool.shutdown(cancel_futures=True)
+
+
+def _start_workers(executor: ProcessPoolExecutor, worker_count: int) -> None:
+    """Started on demand, the sketchers would load their learners only after the first task."""
+    with contextlib.ExitStack() as cleanup:
+        if hasattr(signal, "pthread_sigmask"):  # Workers inherit the mask, so Ctrl-C does not interrupt their imports.
+            mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+            cleanup.callback(signal.pthread_sigmask, signal.SIG_SETMASK, mask)
+        for _ in range(worker_count):
+            executor.submit(_is_worker_cancelled)
 
 
 def _compute_update_now(
@@ -93,6 +106,7 @@ def _initialize_worker(create_learner: LearnerFactory, cancellation: Event) -> N
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     _worker_learner, _worker_cancellation = create_learner(), cancellation
     threadpoolctl.threadpool_limits(1)
+    atexit.register(os._exit, 0)  # The parent would wait for the interpreter to free the compiled kernels.
 
 
 def _exit_with_parent() -> None:
