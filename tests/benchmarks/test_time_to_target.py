@@ -1,12 +1,8 @@
-import argparse
-
-import msgspec
 import pytest
 
 from benchmarks import time_to_target
 from loom_mesh.chain.planner import create_plan
-from loom_mesh.cli import cluster
-from loom_mesh.testbed.scenario import Scenario
+from loom_mesh.cli.cluster import read_scenario
 
 CASES = time_to_target.load_cases(time_to_target.SETTINGS_PATH)
 REPORT = {
@@ -31,11 +27,7 @@ REPORT = {
 
 @pytest.mark.parametrize("name", CASES)
 def test_case_is_a_valid_scenario_within_the_traffic_cap(name):
-    parser = argparse.ArgumentParser()
-    cluster.add_arguments(parser)
-    options = [f"--set={assignment}" for assignment in CASES[name]]
-    arguments = parser.parse_args(["run", str(time_to_target.SCENARIO_PATH), "--output-directory=unused", *options])
-    scenario = msgspec.convert(cluster._read_document(arguments), Scenario)
+    scenario = read_scenario(time_to_target.SCENARIO_PATH, CASES[name])
     assert create_plan(scenario, scenario.node_count).traffic_cap_bytes == 81_356
     assert (scenario.time_compression, scenario.mesh.uplink_bits_per_second) == (1, None)
     assert (scenario.hostile.share, scenario.churn.rate_per_hour) == (0.1, 0.3)

@@ -53,6 +53,15 @@ def test_verify_names_the_epoch_of_a_changed_delta(run_loom, stored_chain, sourc
     assert (result.exit_status, "error: epoch 5: " in result.stderr) == (1, True)
 
 
+def test_verify_names_the_epoch_of_a_changed_snapshot(run_loom, stored_chain):
+    (path,) = (stored_chain.directory.store_path / "files").iterdir()
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    result = run_loom("verify --device numpy", stored_chain.directory.path)
+    assert (result.exit_status, "error: epoch 4: the stored snapshot" in result.stderr) == (1, True)
+
+
 @pytest.mark.parametrize("command", ["verify", "replay --epoch 2 --group 1"])
 def test_forged_update_fails(run_loom, create_stored_chain, command):
     chain = create_stored_chain().append_epochs(1)
@@ -95,6 +104,11 @@ def test_successor_run_starts_from_the_exported_weights(run_loom, stored_chain):
     np.testing.assert_equal(
         dict(learner.create_initial_checkpoint().weights), dict(stored_chain.tip.checkpoint.weights)
     )
+
+
+def test_port_above_65535_does_not_wrap_around(run_loom, create_stored_chain, start_api):
+    origin, _, port = start_api(create_stored_chain()).rpartition(":")
+    assert "Port out of range" in run_loom("status", f"{origin}:{int(port) + 2**16}").stderr
 
 
 def test_status_explains_a_stall_and_escapes_control_characters(run_loom, create_stored_chain, start_api):

@@ -1,5 +1,6 @@
 import json
 import re
+import signal
 import subprocess
 import sys
 import tomllib
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.cli import plan
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.main import COMMANDS
 from loom_mesh.cli.plan import compute_run_forgery_bound
@@ -75,6 +77,23 @@ def test_task_fills_the_link_time_unless_its_size_is_set(run_loom, initialized_r
     assert run_loom("plan sized.toml --node-count 1") == run_loom("plan sized/genesis.json")
 
 
+def test_plan_accepts_a_scenario(run_loom):
+    Path("scenario.toml").write_text("node_count = 32\nseed = 1\nduration_epochs = 10\n")
+    assert "32 nodes, quorum 22" in run_loom("plan scenario.toml").stdout
+    assert "7 nodes, quorum 5" in run_loom("plan scenario.toml --node-count 7").stdout
+
+
+def test_signal_inside_a_compiled_kernel_counts_as_an_interruption(run_loom, monkeypatch):
+    def run_command(arguments):
+        try:
+            signal.raise_signal(signal.SIGTERM)
+        except KeyboardInterrupt as error:
+            raise SystemError("returned a result with an exception set") from error
+
+    monkeypatch.setattr(plan, "run_command", run_command)
+    assert run_loom("plan run.toml") == (130, "", "")
+
+
 def test_run_forgery_bound_counts_every_draw_and_withheld_beacon_values():
     assert compute_run_forgery_bound(1e-9, 4, 1000, 0.25) == pytest.approx(8e-6)
     assert compute_run_forgery_bound(0.01, 4, 1000, 0) == 1
@@ -96,6 +115,8 @@ def test_run_forgery_bound_counts_every_draw_and_withheld_beacon_values():
         ("node --data-directory bob --genesis genesis.json", "not in the genesis"),
         ("node --data-directory ada --ticket bob/member.ticket.json", "differs from this node's"),
         ("node --data-directory ada --genesis genesis.json --peer 127.0.0.1:7471", "pass KEY@HOST:PORT"),
+        ("node --data-directory bob --genesis bob/member.ticket.json", "is not a genesis file"),
+        ("node --data-directory ada --ticket genesis.json", "is not a ticket file"),
         ("node --uplink 20", "such as 500kbit or 20Mbit"),
         ("status", "no node is running"),
         ("verify ada", "neither an http:// URL nor a directory with a genesis.json"),
@@ -132,3 +153,8 @@ def test_prepared_data_is_pinned_in_the_genesis(run_loom, initialized_run):
     assert run_loom("init shards.toml ada/member.json --output-directory other").exit_status == 0
     data = json.loads(Path("other/genesis.json").read_bytes())["config"]["data"]
     assert tomllib.loads(settings)["data"].items() <= data.items()
+    Path("shards").rename("moved")
+    assert (
+        "as --training-data"
+        in run_loom("doctor --device numpy --data-directory ada --genesis other/genesis.json --outbound-only").stdout
+    )

@@ -58,9 +58,9 @@ def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -
     if not is_url(url) or not parts.hostname:
         raise ValueError(f"{url=} is invalid; expected http://HOST:PORT")
     connection_type = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
-    error_type = ApiError
+    port, error_type = parts.port or connection_type.default_port, ApiError
     try:
-        with contextlib.closing(connection_type(parts.netloc, timeout=timeout_seconds)) as connection:
+        with contextlib.closing(connection_type(parts.hostname, port, timeout=timeout_seconds)) as connection:
             connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path)
             with connection.getresponse() as response:
                 if response.status != http.HTTPStatus.OK:

@@ -4,6 +4,7 @@ A group's residual passes through every epoch of its era, so updates that were n
 """
 
 import collections
+import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -26,7 +27,9 @@ from loom_mesh.chain.checkpoints import Tip, create_commitment
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.learning.interface import Learner, Update
+from loom_mesh.storage.archive import Archive
 
 
 class Failure(NamedTuple):
@@ -113,6 +116,17 @@ def replay_update(
         for _, pending in zip(track_progress("Replaying", epochs), pending_epochs, strict=True):
             updates = pending.wait_for_updates()
     return commitment, create_commitment(updates[group])
+
+
+def check_snapshots(archive: Archive, last_epoch: int) -> None:
+    """Raise ChainError if a stored snapshot up to `last_epoch` does not hash to its block's `weights_root`."""
+    for epoch in [epoch for epoch in archive.store.list_snapshots() if epoch <= last_epoch]:
+        root = archive.read_entry(epoch).block.weights_root
+        try:
+            collections.deque(read_chunks(root, functools.partial(archive.read_blob, epoch)), maxlen=0)
+        except ChainError:
+            if epoch in archive.store.list_snapshots():  # A running node deletes old snapshots.
+                raise ChainError(epoch, f"the stored snapshot does not match weights_root={root.hex()}") from None
 
 
 def _check_records(source: ChainSource, last_epoch: int) -> None:

@@ -2,12 +2,13 @@
 
 import argparse
 import functools
-import signal
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-from loom_mesh.cli.files import convert_document, parse_file, write_json
+from loom_mesh.cli.files import convert_document, parse_toml, write_json
+from loom_mesh.testbed.scenario import Scenario
 
 DEFAULT_TUNNEL_PORT = 7469
 _OVERRIDDEN_KEYS = ("node_count", "seed", "duration_epochs")
@@ -36,9 +37,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         return write_report(arguments.histories, arguments.output_directory)
 
     from loom_mesh.network.udp import parse_address, resolve_address
-    from loom_mesh.testbed.scenario import Scenario
 
-    scenario = convert_document(_read_document(arguments), Scenario, arguments.scenario)
+    overrides = [f"{key}={value}" for key in _OVERRIDDEN_KEYS if (value := getattr(arguments, key)) is not None]
+    scenario = read_scenario(arguments.scenario, [*arguments.set, *overrides])
     addresses = [parse_address(host, DEFAULT_TUNNEL_PORT) for host in arguments.hosts.split(",") if host]
 
     from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
@@ -51,7 +52,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         resume=arguments.resume,
         log=functools.partial(print, flush=True),
     )
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     run_machine(scenario, options)
     if len(options.hosts) > 1:
         print("Copy every machine's history-*.jsonl.gz into one directory and run `loom cluster report` on it.")
@@ -59,14 +59,14 @@ def run_command(arguments: argparse.Namespace) -> int:
     return write_report(list(arguments.output_directory.glob("history-0.jsonl*")), arguments.output_directory)
 
 
-def _read_document(arguments: argparse.Namespace) -> object:
-    document: Any = parse_file(arguments.scenario, tomllib.loads, "TOML")
-    for assignment in arguments.set:
+def read_scenario(path: Path, assignments: Iterable[str] = ()) -> Scenario:
+    document = parse_toml(path)
+    for assignment in assignments:
         try:
             _merge_tables(document, tomllib.loads(assignment))
         except tomllib.TOMLDecodeError as error:
             raise ValueError(f"--set {assignment!r} is not a TOML assignment (quote strings): {error}") from None
-    return document | {key: value for key in _OVERRIDDEN_KEYS if (value := getattr(arguments, key)) is not None}
+    return convert_document(document, Scenario, path)
 
 
 def _merge_tables(table: dict[str, Any], overrides: dict[str, Any]) -> None:

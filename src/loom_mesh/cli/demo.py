@@ -2,7 +2,6 @@
 
 import argparse
 import functools
-import signal
 import time
 from pathlib import Path
 
@@ -26,7 +25,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"Training on {scenario.node_count} node processes, {scenario.hostile_node_count} of them forging updates; "
         f"links run at {scenario.time_compression:g} times the true rate"
     )
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     log = functools.partial(print, flush=True)
     run_machine(scenario, LaunchOptions(output_directory, log=log, on_epoch=DemoProgress().log_epoch))
     return write_report([output_directory], output_directory)

@@ -17,12 +17,15 @@ from loom_mesh.storage.files import write_atomic_file
 Value = TypeVar("Value")
 
 
-def read_toml(path: Path, value_type: type[Value]) -> Value:
-    return convert_document(parse_file(path, tomllib.loads, "TOML"), value_type, path)
+def parse_toml(path: Path) -> dict[str, Any]:
+    return _parse_file(path, tomllib.loads, "TOML")
 
 
 def read_json(path: Path, value_type: type[Value]) -> Value:
-    return convert_document(parse_file(path, json.loads, "JSON"), value_type, path)
+    document = _parse_file(path, json.loads, "JSON")
+    _check_file_kind(document, value_type, path)
+    _check_version(document, value_type, path)
+    return convert_document(document, value_type, path)
 
 
 def write_json(path: Path, value: object) -> None:
@@ -30,7 +33,7 @@ def write_json(path: Path, value: object) -> None:
     write_atomic_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
-def parse_file(path: Path, parse_text: Callable[[str], object], format_name: str) -> object:
+def _parse_file(path: Path, parse_text: Callable[[str], Value], format_name: str) -> Value:
     try:
         return parse_text(path.read_text(encoding="utf-8-sig"))
     except UnicodeDecodeError as error:
@@ -40,16 +43,23 @@ def parse_file(path: Path, parse_text: Callable[[str], object], format_name: str
 
 
 def convert_document(document: object, value_type: type[Value], path: Path) -> Value:
-    _check_version(document, value_type, path)
     try:
         return msgspec.convert(document, value_type, str_keys=True)
     except msgspec.ValidationError as error:
         raise ValueError(f"{path}: {_describe_error(error, document, value_type)}") from None
 
 
+def _check_file_kind(document: object, value_type: type, path: Path) -> None:
+    """Each kind of file has its own version, so a ticket given as a genesis must not count as another release."""
+    expected = {*_list_field_names(value_type, "")} - {"version"}
+    if isinstance(document, dict) and (names := document.keys() - {"version"}) and names.isdisjoint(expected):
+        kind = value_type.__name__.removesuffix("File").lower()
+        raise ValueError(f"{path} is not a {kind} file: it has fields {sorted(names)}, expected {sorted(expected)}")
+
+
 def _check_version(document: object, value_type: type, path: Path) -> None:
     """Report another format version as such, before any of its unknown fields."""
-    if isinstance(document, dict) and (version := document.get("version")) is not None:
+    if isinstance(document, dict) and isinstance(version := document.get("version"), int):
         for schema in _find_field_types(value_type, "version"):
             if isinstance(schema, msgspec.inspect.LiteralType) and version not in schema.values:
                 raise ValueError(

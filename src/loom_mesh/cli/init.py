@@ -38,7 +38,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     genesis_path = arguments.output_directory / GENESIS_FILE_NAME
     key_path = arguments.output_directory / ADMISSION_KEY_FILE_NAME
     if genesis_path.exists():
-        raise FileExistsError(f"{genesis_path} already exists; select another --output-directory for a new run")
+        advice = "delete it if its run has not started, or select another --output-directory"
+        raise FileExistsError(f"{genesis_path} already exists; {advice}")
     config = read_run_config(arguments.config, member_count=len(arguments.members))
     members = [read_json(path, Member) for path in arguments.members]
     _check_distinct_addresses(members)

@@ -4,6 +4,7 @@ import argparse
 import importlib
 import io
 import os
+import signal
 import sys
 from collections.abc import Sequence
 
@@ -47,7 +48,23 @@ def create_parser(selected_command: str | None) -> argparse.ArgumentParser:
 
 
 def main(argv: Sequence[str] | None = None) -> int:
-    argv = sys.argv[1:] if argv is None else argv
+    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        return _dispatch_command(sys.argv[1:] if argv is None else argv)
+    except (KeyboardInterrupt, Exception) as error:
+        if not _is_interruption(error):
+            raise
+        return EXIT_INTERRUPTED
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+
+
+def _is_interruption(error: BaseException | None) -> bool:
+    """Numba's dispatcher wraps a KeyboardInterrupt in a SystemError, and some imports wrap it too."""
+    return error is not None and (isinstance(error, KeyboardInterrupt) or _is_interruption(error.__context__))
+
+
+def _dispatch_command(argv: Sequence[str]) -> int:
     # An idle OpenBLAS thread spins for 2**28 cycles by default, which costs 0.1 s per core in each process started.
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
     if isinstance(sys.stdout, io.TextIOWrapper):
@@ -63,8 +80,6 @@ def main(argv: Sequence[str] | None = None) -> int:
     try:
         exit_status: int = arguments.run_command(arguments)
         sys.stdout.flush()
-    except KeyboardInterrupt:
-        return EXIT_INTERRUPTED
     except BrokenPipeError:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # The flush at exit would fail again.
         return EXIT_BROKEN_PIPE

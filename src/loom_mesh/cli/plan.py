@@ -8,14 +8,15 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_plan, create_sketch_layout
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
-from loom_mesh.cli.files import read_json
+from loom_mesh.cli.cluster import read_scenario
+from loom_mesh.cli.files import parse_toml, read_json
 from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate, print_fields
 from loom_mesh.cli.options import parse_count, parse_path
 from loom_mesh.cli.run_file import read_run_config, replace_node_count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("config", type=parse_path, metavar="CONFIG", help="a run's TOML settings, or its genesis.json")
+    parser.add_argument("config", type=parse_path, metavar="CONFIG", help="TOML settings, a scenario or a genesis.json")
     parser.add_argument("--node-count", type=parse_count, metavar="N", help="replaces mesh.expected_node_count")
 
 
@@ -31,6 +32,9 @@ def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
         if node_count is None:
             return genesis.config, genesis.plan
         config = replace_node_count(genesis.config, node_count, path)
+    elif parse_toml(path).keys() >= {"node_count", "duration_epochs"}:
+        scenario = read_scenario(path, [f"mesh.expected_node_count={node_count}"] if node_count else [])
+        return scenario, create_plan(scenario, scenario.node_count)
     else:
         config = read_run_config(path, node_count=node_count)
     return config, create_plan(config, config.mesh.expected_node_count or 0)

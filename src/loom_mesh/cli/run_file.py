@@ -1,15 +1,14 @@
 """Reads an operator's TOML file, and sizes the task so that training fills the time that the links need."""
 
-import tomllib
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 from msgspec import Meta
 from msgspec.structs import asdict
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import create_plan
-from loom_mesh.cli.files import convert_document, parse_file
+from loom_mesh.cli.files import convert_document, parse_toml
 from loom_mesh.learning.model_config import ModelConfig
 
 # Training speeds in parameters times tokens per second. They are those of a busy core with VNNI and of a slow GPU,
@@ -34,7 +33,7 @@ def estimate_tokens_per_second(model: ModelConfig) -> float:
 
 def read_run_config(path: Path, *, member_count: int | None = None, node_count: int | None = None) -> RunConfig:
     """`node_count` replaces `mesh.expected_node_count`, and `member_count` applies if neither is set."""
-    document: Any = parse_file(path, tomllib.loads, "TOML")
+    document = parse_toml(path)
     values = asdict(convert_document(document, RunFile, path))
     node_tokens_per_second = values.pop("node_tokens_per_second")
     config = RunConfig(**values)

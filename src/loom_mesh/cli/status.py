@@ -45,9 +45,10 @@ def _find_api_url(directory: DataDirectory) -> str:
 
 
 def describe_phase(status: NodeStatus) -> str:
+    if status.phase in ACTIVE_PHASES:
+        return "waiting for a group" if status.group is None else f"{status.phase} in group {status.group}"
     if status.phase != "syncing":
-        has_group = status.phase in ACTIVE_PHASES and status.group is not None
-        return f"{status.phase} in group {status.group}" if has_group else status.phase
+        return status.phase
     if status.sync_target_epoch <= status.finalized_epoch:
         return "syncing, waiting for peers to confirm the latest epoch"
     eta = "" if status.sync_eta_seconds is None else f", about {format_duration(status.sync_eta_seconds)} left"

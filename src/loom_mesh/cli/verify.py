@@ -3,12 +3,13 @@
 import argparse
 import time
 
-from loom_mesh.audit.verify import verify_chain
+from loom_mesh.audit.verify import check_snapshots, verify_chain
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count
 from loom_mesh.cli.resources import select_worker_count
 from loom_mesh.cli.sources import bind_learner, open_source, select_epoch
+from loom_mesh.storage.archive import Archive
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,6 +23,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         genesis, last_epoch = source.rules.genesis, select_epoch(source, arguments.last_epoch)
         if last_epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to verify")
+        if isinstance(source, Archive):
+            _check_storage(source, last_epoch)
         worker_count = arguments.workers or select_worker_count(
             genesis, arguments.device, last_epoch * genesis.plan.group_count
         )
@@ -45,3 +48,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         ]
     )
     return 0
+
+
+def _check_storage(archive: Archive, last_epoch: int) -> None:
+    for epoch in range(1, last_epoch + 1):
+        if digests := archive.list_missing_parts(archive.read_entry(epoch)):
+            advice = "if this node synced from a later snapshot, verify its URL or another node's directory"
+            raise ChainError(epoch, f"the delta part {digests[0].hex()} is missing or corrupt; {advice}")
+    check_snapshots(archive, last_epoch)

@@ -9,6 +9,7 @@ from threadpoolctl import threadpool_limits
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_sketch_layout
 from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning.data.config import DataError
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.learning.learner import SketchLearner
@@ -28,7 +29,11 @@ def create_learner(
 ) -> SketchLearner:
     """Raise ValueError if the device fails the self-test or the data differs. `thread_count` limits the process."""
     config = genesis.config
-    dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
+    try:
+        dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
+    except (DataError, OSError) as error:
+        advice = "pass a copy or a mirror of the run's data as --training-data"
+        raise DataError(f"cannot use the training data: {error}; {advice}") from error
     is_wide = config.model.width >= MIN_THREADED_WIDTH
     cpu_thread_count = (thread_count or count_usable_cores()) if is_wide else 1
     backend = select_backend(device, cpu_thread_count)

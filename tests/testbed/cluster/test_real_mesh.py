@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from loom_mesh.api.restoration import DeltaRestorer
 from loom_mesh.chain import thresholds
 from loom_mesh.chain.records import list_part_digests
-from loom_mesh.cli.files import read_toml
+from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.main import main
 from loom_mesh.node.core import NodeCore
 from loom_mesh.testbed.checker.history import (
@@ -41,7 +41,7 @@ from loom_mesh.testbed.checker.report import build_report, list_failures
 from loom_mesh.testbed.cluster import node_image
 from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
 from loom_mesh.testbed.emulation.links import EncapsulatingSocket
-from loom_mesh.testbed.scenario import Fault, Scenario
+from loom_mesh.testbed.scenario import Fault
 
 SCENARIO = """
 node_count = 4
@@ -66,7 +66,7 @@ def scenario_path(tmp_path_factory):
 
 
 def record_history(scenario_path, output_directory, **changes):
-    run_machine(replace(read_toml(scenario_path, Scenario), **changes), LaunchOptions(output_directory, core_count=1))
+    run_machine(replace(read_scenario(scenario_path), **changes), LaunchOptions(output_directory, core_count=1))
     return read_history([output_directory])
 
 
@@ -248,7 +248,7 @@ def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, mo
             raise InterruptedError
 
     faults = (Fault("partition", at_epoch=0),)
-    scenario = replace(read_toml(scenario_path, Scenario), node_count=8, duration_epochs=100, faults=faults)
+    scenario = replace(read_scenario(scenario_path), node_count=8, duration_epochs=100, faults=faults)
     with pytest.raises(InterruptedError):
         run_machine(scenario, LaunchOptions(tmp_path, on_epoch=interrupt_once_both_sides_advanced))
     violations = build_report(read_history([tmp_path]))["violations"]

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from loom_mesh.cli.files import read_toml
+from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.main import main
 from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
 from loom_mesh.testbed.cluster.churn import iterate_departures
@@ -20,7 +20,7 @@ SCENARIO_PATHS = sorted((Path(__file__).parents[3] / "scenarios").glob("*.toml")
 
 @pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
 def test_committed_scenario_is_valid(path):
-    scenario = read_toml(path, Scenario)
+    scenario = read_scenario(path)
     assert set(scenario.hostile.behaviors) <= set(BEHAVIOR_NAMES)
     assert all(fault.at_epoch < scenario.duration_epochs for fault in scenario.faults)
 
