@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE, get_download_share
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE, FRAMING, get_download_share
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
@@ -32,6 +32,7 @@ class SpareBudget:
         self._context, self._count_inbound_bytes, self._on_window = context, count_inbound_bytes, on_window
         self._own_bytes: deque[int] = deque(maxlen=WINDOW_COUNT)  # Of the latest epochs, without `charged_bytes`.
         self.charged_bytes = self.window_index = self._renewal_count = self._download_bytes = 0
+        self._total_renewal_count = 0
         self.is_lagging = False  # The latest epoch was not finalized live.
         self._has_early_window = False  # The transport's window already belongs to the epoch after the next.
         self._epoch_start_time = context.clock.time()
@@ -59,6 +60,10 @@ class SpareBudget:
         self._context.transport.start_window()
         self._transport_window_index = self._context.transport.get_window_index()
 
+    def count_renewals(self) -> int:
+        self.renew_window()
+        return self._total_renewal_count
+
     def is_idle(self) -> bool:
         """Return whether the run is finished or paused."""
         self.renew_window()
@@ -67,6 +72,7 @@ class SpareBudget:
     def renew_window(self) -> None:
         if self._context.transport.get_window_index() != self._transport_window_index:
             self._renewal_count += 1
+            self._total_renewal_count += 1
             self._open_window(is_idle=self._renewal_count >= PAUSE_RENEWAL_COUNT)
 
     def charge_bytes(self, payload_bytes: int) -> None:
@@ -100,14 +106,21 @@ class SpareBudget:
         return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
 
     def fits_download(self, payload_bytes: int) -> bool:
-        return self.fits_window(payload_bytes, get_download_share(self._context.plan))
+        # Control messages beyond their reserve would hide some of the reserved bytes.
+        reserved_bytes = self._download_bytes
+        self.reserve_download(0)
+        fits = self.fits_window(reserved_bytes + payload_bytes, 1)
+        self.reserve_download(reserved_bytes)
+        return fits
 
     def fits_window(self, payload_bytes: int, cap_share: float = BULK_CAP_SHARE) -> bool:
+        """Return whether a transfer ends below `cap_share`, and leaves room for the rest of this epoch's delta."""
         transport, plan = self._context.transport, self._context.plan
-        used = (
-            transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND) + self._count_inbound_bytes()
+        used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND)
+        limit = get_download_share(plan) * plan.traffic_cap_bytes - FRAMING * self._count_inbound_bytes()
+        return used + compute_wire_bytes(payload_bytes, plan.datagram_bytes) <= min(
+            limit, cap_share * plan.traffic_cap_bytes
         )
-        return used + compute_wire_bytes(payload_bytes, plan.datagram_bytes) <= cap_share * plan.traffic_cap_bytes
 
     def _open_window(self, is_idle: bool) -> None:
         context = self._context

@@ -15,6 +15,7 @@ from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import BlobKey, BlobReply, BlobRequest
 from loom_mesh.storage.interface import StorageError, Store
+from loom_mesh.sync.allowance import DownloadAllowance
 from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.subscriber import ChunkPosition, Fetch, SourceDirectory, Subscriber
 
@@ -22,7 +23,7 @@ REPLY_HEADER_BYTES = 48
 MAX_CHECK_COUNT = 5
 # After this many refusals, the blob may also come in a bulk transfer, for which peers queue requests...
 SUBSCRIPTION_REFUSAL_COUNT = 2
-MAX_REFUSAL_COUNT = 12  # ...and after this many, only in one.
+MAX_REFUSAL_COUNT = 6  # ...and after this many, only in one.
 CANDIDATE_COUNT = 8
 FAILED_PEER_COUNT = 32
 
@@ -44,11 +45,11 @@ class Fetcher:
     """Repeats each request with other peers until a reply is accepted."""
 
     def __init__(self, context: NodeContext, sources: SourceDirectory, budget: SpareBudget) -> None:
-        self._context, self._sources, self._budget = context, sources, budget
+        self._context, self._sources, self.allowance = context, sources, DownloadAllowance(context, budget)
         self._timers = Timers(context.clock)
         self._requests: dict[BlobKey, _Request] = {}
         self._failed_peers: deque[Peer] = deque(maxlen=FAILED_PEER_COUNT)
-        self.subscriber = Subscriber(context, sources, budget)
+        self.subscriber = Subscriber(context, sources, budget, self.allowance)
 
     def start_fetch(self, fetch: Fetch) -> None:
         if fetch.key not in self._requests:
@@ -60,7 +61,6 @@ class Fetcher:
         self.subscriber.remove_fetch(key)
         if (request := self._requests.pop(key, None)) and request.peer:
             self._context.send_to_peer(request.peer, BlobRequest(key, is_cancelled=True))
-            self._update_reservation()
 
     def report_invalid_blob(self, fetch: Fetch) -> None:
         """The blob that `fetch` accepted has failed a later check."""
@@ -69,6 +69,7 @@ class Fetcher:
             self.subscriber.suspend_server(fetch.source)
 
     def handle_reply(self, peer: Peer, reply: BlobReply) -> None:
+        self.allowance.record_reply((peer.transport_key, reply.key), len(reply.blob or b""))
         request = self._requests.get(reply.key)
         if not (request and request.peer and request.peer.transport_key == peer.transport_key):
             if request and reply.blob is not None and isinstance(reply.key, bytes):
@@ -76,13 +77,12 @@ class Fetcher:
             return
         source, request.peer = request.peer, None
         request.fetch.source, request.fetch.request_time = source, -math.inf
-        self._update_reservation()
         self._timers.cancel(reply.key)
         if reply.blob is None or not request.fetch.accept(reply.blob):
             self._failed_peers.append(source)
             delay = request.failure_count * self._context.timing.hop_seconds
             request.failure_count += 1
-            if request.failure_count == SUBSCRIPTION_REFUSAL_COUNT:
+            if request.failure_count >= SUBSCRIPTION_REFUSAL_COUNT:
                 self.subscriber.add_fetch(request.fetch)
             self._timers.schedule(reply.key, delay, functools.partial(self._send_request, reply.key))
 
@@ -99,9 +99,7 @@ class Fetcher:
             return
         is_part = isinstance(key, bytes) and fetch.size >= context.plan.delta_part_bytes
         is_in_batch = context.clock.time() < fetch.request_time + get_urgent_timeout(context)
-        if is_in_batch or (
-            is_part and not self._budget.fits_download(fetch.size + self.subscriber.count_inbound_bytes())
-        ):
+        if is_in_batch or (is_part and not self.allowance.allows_request([key], fetch.size)):
             self._timers.schedule(key, get_urgent_timeout(context) / 4, functools.partial(self._send_request, key))
             return
         avoided_peers = [*self._failed_peers, *(other.peer for other in self._requests.values() if other.peer)]
@@ -110,13 +108,10 @@ class Fetcher:
             transport.expect_bytes(request.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
             context.send_to_peer(request.peer, BlobRequest(key))
             fetch.request_time = math.inf
-            self._update_reservation()
+            self.allowance.add_request((request.peer.transport_key, key), [key], fetch.size)
         request.start_progress = self._get_progress(request)
         timeout = max(get_urgent_timeout(context), context.round_trips.get_min_timeout())
         self._schedule_check(key, 0, backlog_seconds + timeout, 1)
-
-    def _update_reservation(self) -> None:
-        self._budget.reserve_download(sum(request.fetch.size for request in self._requests.values() if request.peer))
 
     def _get_progress(self, request: _Request) -> int:
         return self._context.transport.get_inbound_progress(request.peer.transport_key) if request.peer else 0
@@ -136,8 +131,7 @@ class Fetcher:
             self._failed_peers.append(request.peer)
             self._context.send_to_peer(request.peer, BlobRequest(key, is_cancelled=True))
             request.fetch.request_time = -math.inf
-        request.peer = None
-        self._update_reservation()
+            request.failure_count += 1
         self._send_request(key)
 
 

@@ -6,7 +6,6 @@ from loom_mesh.chain.genesis import Ticket
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
@@ -27,7 +26,7 @@ from loom_mesh.sync.batch_server import BatchServer
 from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.history import HistoryRepair
-from loom_mesh.sync.ledger import MAX_URGENT_LAG_EPOCHS, Ledger
+from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 from loom_mesh.sync.server import SyncServer
@@ -50,12 +49,14 @@ class SyncService:
         inspect_entry: Callable[[ChainState, LedgerEntry], None],
         on_entries: Callable[[], None],
     ) -> None:
-        self._context, self._finalization_bytes = context, 0
+        self._context = context
         self._timers = Timers(context.clock)
         self.tickets = TicketExchange(context, ticket)
         self._queue = RequesterQueue(context, self.tickets, checkpoint_bytes)
         self._budget = SpareBudget(context, count_inbound_bytes, self._queue.start_window)
         self.ledger = Ledger(context, archive, self._budget, ticket, bootstrap_peers, inspect_entry, on_entries)
+        self._allowance = self.ledger.fetcher.allowance
+        self.extend_allowance()
         self.ledger.fetcher.subscriber.is_reachable = is_reachable
         self.fetcher = BlobFetcher(context, archive.store, self.ledger.fetcher)
         self.server = SyncServer(context, archive, recency, self._budget, self._queue)
@@ -67,29 +68,26 @@ class SyncService:
         self._timers.schedule("window", WINDOW_CHECK_HOPS * self._context.timing.hop_seconds, self._check_window)
 
     def _check_window(self) -> None:
-        if self._budget.fits_window(self._context.plan.delta_part_bytes) or not self.ledger.is_participating():
+        if self._allowance.covers_several_epochs():
+            return
+        if not self._allowance.is_exhausted():
             self.handle_commit()
         else:
             self._budget.start_early_window()
+            self._allowance.reset(self._context.state.epoch + 1)
 
     def handle_finalization(self, is_live: bool) -> None:
         """Start the next traffic window."""
-        self._finalization_bytes = self._context.count_traffic_bytes()
         self._timers.cancel("window")
         self._budget.start_window(is_live)
+        if self.ledger.state.epoch == self._context.state.epoch:
+            self._allowance.reset(self._context.state.epoch)
         if is_live:
             self.ledger.fetcher.subscriber.count_live_epoch()
             self.batch_server.request_referral()
 
     def extend_allowance(self) -> None:
-        """Count a download against the epochs that it covers, except those whose exchange this node takes part in."""
-        context = self._context
-        epoch_count = self.ledger.state.epoch - context.state.epoch - MAX_URGENT_LAG_EPOCHS
-        if (
-            context.count_traffic_bytes() - self._finalization_bytes
-            < epoch_count * BULK_CAP_SHARE * context.plan.traffic_cap_bytes
-        ):
-            self._budget.extend_download_window()
+        self._allowance.extend_to_epoch(self.ledger.state.epoch)
 
     def handle_message(self, peer: Peer, message: SyncMessage) -> None:
         match message:

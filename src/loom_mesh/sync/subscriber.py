@@ -11,6 +11,7 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import MAX_BATCH_BLOBS, BatchOffer, BatchReply, BatchRequest, BlobKey, Subscription
+from loom_mesh.sync.allowance import DownloadAllowance
 from loom_mesh.sync.batches import (
     BATCH_FRAMING_BYTES,
     MAX_SERVER_COUNT,
@@ -92,8 +93,10 @@ class SourceDirectory(Protocol):
 
 
 class Subscriber:
-    def __init__(self, context: NodeContext, sources: SourceDirectory, budget: SpareBudget) -> None:
-        self._context, self._sources, self._budget = context, sources, budget
+    def __init__(
+        self, context: NodeContext, sources: SourceDirectory, budget: SpareBudget, allowance: DownloadAllowance
+    ) -> None:
+        self._context, self._sources, self._budget, self._allowance = context, sources, budget, allowance
         self._timers = Timers(context.clock)
         self._fetches: dict[BlobKey, Fetch] = {}
         self._servers: dict[bytes, _Server] = {}
@@ -117,11 +120,6 @@ class Subscriber:
         if self._live_epoch_count >= SETTLING_EPOCHS:
             self._start_epoch = self._live_epoch_count = 0
 
-    def count_inbound_bytes(self) -> int:
-        oldest_time = self._context.clock.time() - DUPLICATION_AGE * self._get_reply_seconds()
-        batches = [batch for batch in self._batches.values() if batch.request_time > oldest_time]
-        return sum(fetch.expected_bytes for batch in batches for fetch in batch.fetches)
-
     def handle_offer(self, peer: Peer, offer: BatchOffer) -> None:
         context, now = self._context, self._context.clock.time()
         is_known = (
@@ -131,8 +129,11 @@ class Subscriber:
             return
         server, byte_count = self._get_server(peer), min(offer.byte_count, get_batch_bytes(context.plan))
         fetches = self._select_fetches(server, byte_count) if self._is_usable(server) else []
-        if self._sources.is_participating() and not self._budget.fits_download(byte_count + self.count_inbound_bytes()):
-            fetches = [fetch for fetch in fetches if isinstance(fetch.key, int)]  # Each entry extends the allowance.
+        blob_keys = [fetch.key for fetch in fetches]
+        blob_bytes = min(sum(fetch.size for fetch in fetches), max(byte_count, fetches[0].size)) if fetches else 0
+        # Entries are always requested, because each one extends the allowance.
+        if fetches and isinstance(blob_keys[0], bytes) and not self._allowance.allows_request(blob_keys, blob_bytes):
+            fetches = []
         if not fetches:
             if server.subscription_end_time > now:
                 context.send_to_peer(peer, BatchRequest())
@@ -146,6 +147,7 @@ class Subscriber:
         reply_bytes = max(byte_count, fetches[0].size) + BATCH_FRAMING_BYTES
         if fetches[0].holders:
             self._budget.charge_bytes(reply_bytes)
+        self._allowance.add_request((peer.transport_key, ("batch", nonce)), blob_keys, blob_bytes)
         context.transport.expect_bytes(peer.transport_key, reply_bytes)
         keys = tuple(fetch.position.child_index if fetch.position else fetch.key for fetch in fetches)
         index_digest = fetches[0].position.index_digest if fetches[0].position else b""
@@ -157,6 +159,8 @@ class Subscriber:
         if batch is None or batch.server.peer.transport_key != peer.transport_key:
             return
         del self._batches[reply.nonce]
+        blob_bytes = sum(map(len, filter(None, reply.blobs)))
+        self._allowance.record_reply((peer.transport_key, ("batch", reply.nonce)), blob_bytes)
         sample = min(now - batch.request_time, 4 * self._get_reply_seconds())
         self._reply_seconds += (sample - self._reply_seconds) / 16
         for fetch in batch.fetches:
@@ -261,7 +265,12 @@ class Subscriber:
         if self._is_uplink_busy(1):
             return
         subscribed = {key for key, server in self._servers.items() if server.subscription_end_time > now}
-        byte_count = sum(item.expected_bytes for item in self._iterate_fetches(DUPLICATION_AGE) if not item.holders)
+        fetches = [item for item in self._iterate_fetches(DUPLICATION_AGE) if not item.holders]
+        if fetches and all(isinstance(item.key, bytes) for item in fetches):
+            oldest = min(fetches, key=lambda item: item.request_time)
+            if not self._allowance.allows_request([oldest.key], oldest.size):
+                return
+        byte_count = sum(item.expected_bytes for item in fetches)
         if byte_count:
             needed_count = SERVERS_PER_BATCH * math.ceil(byte_count / get_batch_bytes(context.plan))
             count = max(min_count, min(MAX_SERVER_COUNT, needed_count) - len(subscribed))
