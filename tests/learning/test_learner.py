@@ -231,6 +231,16 @@ def test_cooldown_lowers_only_the_late_rates_and_never_stops_training():
     assert ratios[3] == pytest.approx(ratios[2])
 
 
+def test_micro_batches_give_a_similar_change_with_the_same_bits_on_each_backend():
+    def compute_change(micro_batch_size, backend=None):
+        learner = create_learner(backend=backend, sequences_per_step=5, micro_batch_size=micro_batch_size)
+        return learner.compute_change(learner.create_initial_checkpoint(), Task(1, b"", ()))
+
+    whole, split = compute_change(0), compute_change(2)
+    assert compute_change(8).hash == whole.hash != split.hash == compute_change(2, NumpyBackend()).hash
+    assert np.corrcoef(whole.coefficients, split.coefficients)[0, 1] > 0.95
+
+
 def test_cancelled_task_raises():
     learner = create_learner()
     with pytest.raises(TaskCancelledError):

@@ -22,6 +22,7 @@ def train_cores(
     base_weights: Mapping[str, FloatArray],
     bases: Bases,
     steps: Iterable[tuple[IntegerArray, float]],
+    micro_batch_size: int | None = None,
 ) -> FloatArray:
     """Return the coefficient vector after `steps`, each a batch and the RMS of its change to the coefficients."""
     backend, weights = decoder.backend, decoder.upload_weights(base_weights)
@@ -39,7 +40,9 @@ def train_cores(
             core_momentum += core_map.project_gradient(gradient)
 
     for tokens, learning_rate in steps:
-        decoder.stream_gradients(weights, tokens, accumulate_gradient, trained_unit_count=unit_count)
+        decoder.stream_gradients(
+            weights, tokens, accumulate_gradient, micro_batch_size=micro_batch_size, trained_unit_count=unit_count
+        )
         for precision, source, target, total in zip(layout.stack_precisions, *stacks, strict=True):
             target[:] = orthogonalize_matrices(backend, source, NEWTON_SCHULZ_COUNT, 0, OPERAND_BITS)
             target *= -learning_rate * precision * math.sqrt(max(source.shape[1:]))

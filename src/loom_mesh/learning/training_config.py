@@ -14,6 +14,7 @@ _INCLUSIVE_RANGES = {
     "outer_learning_rate": (1e-6, 10),
     "cooldown_end_epoch": (0, 2**32 - 1),
     "residual_decay": (0, 1),
+    "micro_batch_size": (0, 2**16),
 }
 
 
@@ -30,6 +31,10 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cooldown_end_epoch: int = 0
     residual_decay: float = 0.5  # Share of the residual that is carried into the next epoch; 0 disables error feedback.
     initial_attention_patterns: bool = True  # See initialization.py; false gives purely random weights.
+    # If positive, a step runs this many sequences at a time and adds their gradients. With 8, the 1M model's
+    # activations stay in a CPU's cache, and a step of 32 sequences is about 15% faster. It is off because default steps
+    # are smaller, and a GPU needs large batches. See journal/learning-one-group.md.
+    micro_batch_size: int = 0
 
     def __post_init__(self) -> None:
         check_ranges(self, _INCLUSIVE_RANGES)
