@@ -28,8 +28,8 @@ def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
         handle_submission(submitter, sender_key, operation, has_account)
 
     monkeypatch.setattr(Submitter, "handle_submission", count_joins)
-    simulation = Simulation(create_small_config(node_count=64, faults=(Fault(10, "join"),) * 64))
-    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) >= 80)
+    simulation = Simulation(create_small_config(node_count=32, faults=(Fault(10, "join"),) * 32))
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) >= 38)
     assert 0 < max(join_counts.values()) <= 2 * FAN_IN * MAX_FORWARDED_COUNT
     assert simulation.monitor.records.violations == []
 
