@@ -58,7 +58,8 @@ tail, so their ranges are less full.
 
 - Votes without their digest would save about 170 B per node and epoch, under 1%. Aggregators would have to buffer votes
   until the proposal arrives.
-- An 8-byte authentication tag would save 2% of the link time, but AES-SIV defines none.
+- An 8-byte authentication tag would save 2% of the link time, but AES-SIV defines none. It was
+  [built later](short-datagram-tags.md).
 - Prepare votes on a parent that is only locked would take one phase out of the cycle. Transfers now set the pace.
 
 ## Wrong guesses
