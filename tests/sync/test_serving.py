@@ -9,7 +9,7 @@ from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import BatchReply, Poll, Subscription, TicketProof
 from loom_mesh.node.environment import create_transport_limits
-from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.modelled_crypto import create_null_ciphers
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -85,6 +85,20 @@ def test_outbound_only_nodes_serve_a_joiner():
     joiners = [simulation.admit_host() for _ in range(3)]
     assert all(wait_for_registration(simulation, joiner) for joiner in joiners)
     assert any(host.link.is_outbound_only for host in servers)
+
+
+def test_nodes_that_lose_their_disks_together_finish_in_turn_and_stay_live():
+    fault = Fault(150, "crash", (0, 1, 2, 3), 60, "empty")
+    simulation = Simulation(SimulationConfig(node_count=14, checkpoint_bytes=1_000_000, faults=(fault,)))
+    simulation.advance_time(211)
+    cores = [host.process.core for host in simulation.hosts[:4]]
+    epoch = simulation.monitor.latest_state.epoch
+    assert simulation.run_until(lambda: max(core.tip.state.epoch for core in cores) >= epoch)
+    assert min(core.tip.state.epoch for core in cores) < epoch / 2
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(simulation.monitor.latest_state.epoch))
+    epoch = simulation.monitor.latest_state.epoch + 8
+    assert simulation.run_to_epoch(epoch) and not simulation.list_lagging_hosts(epoch - 1)
+    assert simulation.monitor.records.violations == []
 
 
 def test_node_with_an_inflated_latency_estimate_catches_up():

@@ -11,11 +11,11 @@ from dataclasses import dataclass, field
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
 from loom_mesh.chain.planner import SHORT_MESSAGE_BYTES, SIGNED_MESSAGE_BYTES
-from loom_mesh.chain.records import Aggregate, Certificate, Topic
+from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import estimate_crossing_seconds
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
+from loom_mesh.gossip.timing import MIN_LATENCY_SECONDS, Timers, compute_backoff_seconds
 from loom_mesh.network.messages import Contribution, ContributionRequest
 
 MAX_DIGESTS_PER_SENDER = 3
@@ -247,7 +247,10 @@ class Aggregation:
 
     def _schedule_retry(self) -> None:
         if self._has_retries and (self._on_certificate or self._attempt < MAX_UNCERTIFIED_ATTEMPTS):
-            delay = self._context.timing.latency_seconds * min(0.6, 0.3 + 0.05 * self._attempt)
+            timing = self._context.timing
+            # Timeout votes wait for no transfer.
+            latency = timing.expected_seconds if self._topic.kind == Kind.TIMEOUT else timing.latency_seconds
+            delay = max(latency, MIN_LATENCY_SECONDS) * min(0.6, 0.3 + 0.05 * self._attempt)
             backoff = compute_backoff_seconds(self._context.plan, self._context.clock.time() - self._start_time)
             self._timers.schedule("retry", max(delay, backoff), self._retry_contributions)
 

@@ -31,7 +31,7 @@ PURSUIT_DELAY = 0.35
 # From the start of those requests:
 INPUT_DEADLINE = 0.35
 DELTA_DEADLINE = 0.55
-INTERRUPTED_DEADLINE = 0.25  # From the start of an exchange that a restart has interrupted.
+INTERRUPTED_DEADLINE = 0.125  # From the start of an exchange that a restart has interrupted.
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
 LEADER_SOURCE_COUNT = 5
 
@@ -77,8 +77,11 @@ class Exchange:
             for item in items:
                 distributor.expect_item(item, get_part_size(context.plan, item.stage), self._accept_part)
         # After a restart of all nodes, none has the residual to train for the epochs that were in flight.
-        is_interrupted = 0 < context.start_epoch >= assignment.base_epoch - 1
-        self._restart_idle_timer(INTERRUPTED_DEADLINE if is_interrupted else 1 if self.members else 2)
+        is_new_era = assignment.era.start_epoch > context.start_epoch + context.config.pipeline_depth
+        self.is_interrupted = 0 < context.start_epoch >= assignment.base_epoch - 1 and not is_new_era
+        interrupted_share = INTERRUPTED_DEADLINE * context.timing.expected_seconds / context.timing.latency_seconds
+        self._idle_share = interrupted_share if self.is_interrupted else 1
+        self._restart_idle_timer(self._idle_share if self.members or self.is_interrupted else 2)
 
     def close(self) -> None:
         self._timers.close()
@@ -305,7 +308,7 @@ class Exchange:
 
     def _handle_idle_timeout(self) -> None:
         if self._host.is_training(self._epoch):
-            self._restart_idle_timer(1)
+            self._restart_idle_timer(self._idle_share)
         else:
             self._end_wait()
 

@@ -323,7 +323,7 @@ class NodeCore:
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
         session = self._sessions.get(state.epoch)
-        if session and is_live and is_latest and not state.incomplete_streak:
+        if session and is_live and is_latest and not (state.incomplete_streak or session.exchange.is_interrupted):
             self.context.timing.record_latency(
                 (self.context.clock.time() - session.start_time)
                 * EPOCHS_PER_LATENCY

@@ -60,6 +60,10 @@ class SpareBudget:
         self._context.transport.start_window()
         self._transport_window_index = self._context.transport.get_window_index()
 
+    def count_elapsed_epochs(self) -> float:
+        """Return the usual epoch durations since the last finalization."""
+        return (self._context.clock.time() - self._epoch_start_time) / self._context.timing.epoch_seconds
+
     def count_renewals(self) -> int:
         self.renew_window()
         return self._total_renewal_count
@@ -101,8 +105,7 @@ class SpareBudget:
         return (self.get_spare_bytes() >= batch_bytes + margin_bytes or is_due) and self.fits_batch(2 * batch_bytes)
 
     def fits_batch(self, payload_bytes: int) -> bool:
-        context = self._context
-        is_overdue = context.clock.time() - self._epoch_start_time > OVERDUE_EPOCH_COUNT * context.timing.epoch_seconds
+        is_overdue = self.count_elapsed_epochs() > OVERDUE_EPOCH_COUNT
         return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
 
     def fits_download(self, payload_bytes: int) -> bool:

@@ -102,8 +102,12 @@ class Fetcher:
         if is_in_batch or (is_part and not self.allowance.allows_request([key], fetch.size)):
             self._timers.schedule(key, get_urgent_timeout(context) / 4, functools.partial(self._send_request, key))
             return
-        avoided_peers = [*self._failed_peers, *(other.peer for other in self._requests.values() if other.peer)]
-        request.peer = min(self._sources.select_sources(CANDIDATE_COUNT), key=avoided_peers.count, default=None)
+        busy_peers = [other.peer for other in self._requests.values()]
+        request.peer = min(
+            self._sources.select_sources(CANDIDATE_COUNT),
+            key=lambda peer: 2 * busy_peers.count(peer) + self._failed_peers.count(peer),
+            default=None,
+        )
         if request.peer:
             transport.expect_bytes(request.peer.transport_key, fetch.size + REPLY_HEADER_BYTES)
             context.send_to_peer(request.peer, BlobRequest(key))

@@ -18,10 +18,12 @@ from loom_mesh.sync.fetcher import get_urgent_timeout
 from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 
+STALLED_EPOCH_COUNT = 1.5
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
 DATA_SHARE = 0.06  # More if the window has spare traffic.
 SHORT_REPLY_SHARE = 0.1
 SHORT_REPLY_SHARE_PER_PEER = 0.01
+SHORT_BLOB_SHARE = 0.015
 
 
 class SyncServer:
@@ -32,6 +34,7 @@ class SyncServer:
         self._budget, self._queue = budget, queue
         self._window_index = self._served_bytes = 0
         self._short_reply_bytes: Counter[bytes] = Counter()
+        self._served_keys: set[bytes] = set()  # Of the peers that got a blob in this window.
 
     def reply_within_quota(self, peer: Peer, message: Message) -> None:
         self._renew_window()
@@ -61,10 +64,23 @@ class SyncServer:
         self._renew_window()
         state = self._context.state
         node_id = state.find_node_id(peer.transport_key)
-        blob = self._archive.read_encoded(key) if node_id is not None and self._has_capacity(peer) else None
+        # A stalled epoch may be waiting for this voter, so it gets one blob whatever the budget.
+        is_needed = (
+            node_id in state.registry
+            and peer.transport_key not in self._served_keys
+            and self._budget.count_elapsed_epochs() > STALLED_EPOCH_COUNT
+        )
+        has_capacity = is_needed or self._has_capacity(peer)
+        may_read = node_id is not None and (has_capacity or self._can_reply(peer))
+        blob = self._archive.read_encoded(key) if may_read else None
         if blob is None or not self._budget.fits_window(len(blob)):
             self.reply_within_quota(peer, BlobReply(key, None))
             return
+        if not has_capacity:  # Without the block and its manifest, the peer cannot even subscribe to the parts.
+            is_short = len(blob) <= SHORT_BLOB_SHARE * self._context.plan.traffic_cap_bytes
+            self.reply_within_quota(peer, BlobReply(key, blob if is_short else None))
+            return
+        self._served_keys.add(peer.transport_key)
         self._served_bytes += len(blob)
         self._budget.charge_bytes(len(blob))
         self._queue.charge_bytes(peer.transport_key, len(blob), uses_allowance=True)
@@ -73,12 +89,16 @@ class SyncServer:
         self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
 
     def _has_capacity(self, peer: Peer) -> bool:
-        """A node that has used up its allowance gets spare traffic in batches instead."""
+        """A node that has used up its allowance gets only idle time and spare traffic that no download needs."""
         plan = self._context.plan
         if self._budget.is_idle():
             limit = IDLE_SHARE * plan.traffic_cap_bytes
         elif self._queue.has_used_allowance(peer.transport_key):
-            return False
+            has_downloads = any(
+                item.is_subscribed and self._queue.is_catching_up(item) for item in self._queue.list_requesters()
+            )
+            is_busy = self._context.transport.get_queued_bytes(Priority.PREFETCH) > plan.datagram_bytes
+            return self._budget.get_spare_bytes() >= plan.delta_part_bytes and not (has_downloads or is_busy)
         else:
             limit = max(DATA_SHARE * plan.traffic_cap_bytes, self._served_bytes + self._budget.get_spare_bytes())
         backlog_seconds = self._context.get_backlog_seconds(Priority.BULK)
@@ -99,6 +119,7 @@ class SyncServer:
             self._window_index = self._budget.window_index
             self._served_bytes = min(self._served_bytes, self._budget.charged_bytes)
             self._short_reply_bytes.clear()
+            self._served_keys.clear()
 
     def _can_reply(self, peer: Peer) -> bool:
         cap_bytes = self._context.plan.traffic_cap_bytes
