@@ -4,7 +4,7 @@ import pytest
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.gossip.distribution import Distributor
-from loom_mesh.network.messages import Request
+from loom_mesh.network.messages import Cancellation, Request
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import run_simulation
@@ -41,6 +41,8 @@ def test_lost_request_to_the_only_source_delays_an_epoch_by_far_less_than_a_task
     def drop_first_request(distributor, sender, message):
         if isinstance(message, Request) and message.item.stage == 0 and (sender, message.item.epoch) not in dropped:
             dropped.add((sender, message.item.epoch))
+        elif isinstance(message, Cancellation):  # A request that follows at once overtakes it.
+            distributor._context.clock.call_later(0.1, lambda: handle_message(distributor, sender, message))
         else:
             handle_message(distributor, sender, message)
 

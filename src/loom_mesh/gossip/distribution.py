@@ -377,7 +377,11 @@ class Distributor:
             is_only_source = not (download.offers or download.holders)
             if is_only_source and context.timing.is_compute_bound and download.request_count < MAX_OFFERS_PER_SOURCE:
                 download.offers.append(download.source)  # The request may be lost, and holders are asked much later.
+            is_repeat = list(download.offers or download.holders[:2]) == [download.source]
             self._abandon_transfer(item, download)
-            self._request_item(item)
+            if is_repeat:  # A request that overtook the cancellation would be cancelled too.
+                self._schedule_request(item, 1)
+            else:
+                self._request_item(item)
         else:
             self._schedule_check(item)
