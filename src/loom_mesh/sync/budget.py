@@ -12,7 +12,9 @@ from loom_mesh.sync.batches import get_batch_bytes
 
 WINDOW_COUNT = 4
 OVERDUE_EPOCH_COUNT = 1.2
-PAUSE_RENEWAL_COUNT = 2  # Long delays can cause one renewal without a pause, so the first adds no spare traffic.
+# A slow epoch can cause renewals too, so they add spare traffic only after this many, and this many epoch durations.
+PAUSE_RENEWAL_COUNT = 2
+PAUSE_EPOCH_COUNT = 5
 # Shares of the traffic cap.
 TARGET_SHARE = 0.7  # Spare traffic fills a typical window up to this...
 CATCH_UP_TARGET_SHARE = 0.8  # ...or up to this for a node that will join.
@@ -77,7 +79,8 @@ class SpareBudget:
         if self._context.transport.get_window_index() != self._transport_window_index:
             self._renewal_count += 1
             self._total_renewal_count += 1
-            self._open_window(is_idle=self._renewal_count >= PAUSE_RENEWAL_COUNT)
+            is_stalled = self.count_elapsed_epochs() >= PAUSE_EPOCH_COUNT
+            self._open_window(is_idle=is_stalled and self._renewal_count >= PAUSE_RENEWAL_COUNT)
 
     def charge_bytes(self, payload_bytes: int) -> None:
         self.charged_bytes += compute_wire_bytes(payload_bytes, self._context.plan.datagram_bytes)
