@@ -9,6 +9,8 @@ from urllib.parse import quote, urlsplit
 
 import msgspec
 
+from loom_mesh.learning.data.file_store import is_url
+
 DEFAULT_TIMEOUT_SECONDS = 30.0
 MAX_JSON_BYTES = 32 << 20
 _READ_CHUNK_BYTES = 2**20
@@ -34,10 +36,6 @@ _ERROR_TYPES: dict[int, type[ApiError]] = {
     http.HTTPStatus.SERVICE_UNAVAILABLE: MissingDataError,
     http.HTTPStatus.TOO_MANY_REQUESTS: NodeBusyError,
 }
-
-
-def is_url(source: str) -> bool:
-    return source.startswith(("http://", "https://"))
 
 
 def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:

@@ -4,11 +4,11 @@ import argparse
 import hashlib
 
 from loom_mesh.api.client import MeshClient
-from loom_mesh.api.http_client import is_url
 from loom_mesh.audit.ledger import load_verified_tip
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_source, select_epoch
+from loom_mesh.learning.data.file_store import is_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model
 from loom_mesh.node.learner_setup import create_learner
 

@@ -11,6 +11,7 @@ from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import derive_default_name
 from loom_mesh.node.key_file import create_key_file, read_key_file
 from loom_mesh.node.vote_store import create_initial_log
 
@@ -31,7 +32,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
     secret = read_key_file(directory.key_path) if arguments.reuse_key else secrets.token_bytes(SECRET_BYTES)
     key = NodeKey(secret)
-    member = create_member(key, arguments.name or f"node-{key.transport_key[:4].hex()}", arguments.advertise)
+    member = create_member(key, arguments.name or derive_default_name(key), arguments.advertise)
     if not arguments.reuse_key:
         try:
             create_key_file(directory.key_path, secret)

@@ -15,6 +15,7 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.interface import Address, Peer
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.options import NodeOptions
 
 
@@ -119,7 +120,7 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
     genesis, ticket = files.genesis, files.ticket
     admission_message = build_admission_message(genesis.run_id, Identity(key.public_key, key.transport_key, ""))
     if ticket is None:
-        if all(member.identity.public_key != key.public_key for member in genesis.members):
+        if find_genesis_member(genesis, key) is None:
             raise ValueError("this node's key is not in the genesis; get a ticket from the operator and pass --ticket")
     elif ticket.run_id != genesis.run_id:
         raise ValueError(f"ticket.run_id={ticket.run_id.hex()} differs from the genesis hash {genesis.run_id.hex()}")

@@ -6,13 +6,13 @@ import functools
 from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
-from loom_mesh.api.http_client import is_url
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
+from loom_mesh.learning.data.file_store import is_url
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive

@@ -31,7 +31,11 @@ def read_ticket(directory: DataDirectory) -> Ticket | None:
 def select_name(options: NodeOptions, member: Member | None, key: NodeKey) -> str:
     if options.name is not None:
         return create_member(key, options.name, None).identity.name  # This validates the name.
-    return member.identity.name if member else f"node-{key.transport_key[:4].hex()}"
+    return member.identity.name if member else derive_default_name(key)
+
+
+def derive_default_name(key: NodeKey) -> str:
+    return f"node-{key.transport_key[:4].hex()}"
 
 
 def bind_store(store: DiskStore, genesis: Genesis) -> None:
