@@ -66,9 +66,19 @@ def test_validation_loss_falls(depth, is_direct):
 
 
 @pytest.mark.parametrize("create_backend", [NumpyBackend, lambda: select_backend("cpu")])
-@pytest.mark.parametrize(("is_direct", "expected_digest"), [(False, "2c066569e1d528a4"), (True, "ccc3d8e3c1450af7")])
-def test_chain_matches_stored_digest(create_backend, is_direct, expected_digest):
-    learner = create_learner(is_direct=is_direct, backend=create_backend())
+@pytest.mark.parametrize(
+    ("settings", "expected_digest"),
+    [
+        ({}, "2c066569e1d528a4"),
+        ({"is_direct": True}, "ccc3d8e3c1450af7"),
+        (
+            {"group_count": 1, "depth": 1, "is_direct": True, "micro_batch_size": 3, "balance_rows": True},
+            "ec71d7ffbd67380d",
+        ),
+    ],
+)
+def test_chain_matches_stored_digest(create_backend, settings, expected_digest):
+    learner = create_learner(backend=create_backend(), **settings)
     checkpoints, updates, _ = run_chain(learner, 4)
     data = encode_checkpoint(learner, checkpoints[-1]) + updates[0].change_hash + updates[0].residual_hash
     assert hashlib.sha256(data).hexdigest()[:16] == expected_digest

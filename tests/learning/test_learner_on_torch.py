@@ -28,6 +28,8 @@ VIEWS = {
     "unbind",
 }
 COPIES = {"copy", "clone", "fill", "index", "index_put", "lift_fresh", "local_scalar_dense", "scalar_tensor"}
+DEFAULT_TRAINING = TrainingConfig(local_step_count=2)
+TRAINING_CONFIGS = [DEFAULT_TRAINING, TrainingConfig(local_step_count=2, micro_batch_size=3, balance_rows=True)]
 
 
 class OperatorRecorder(torch.utils._python_dispatch.TorchDispatchMode):
@@ -60,9 +62,9 @@ class TorchTensorBackend:
         return values.numpy().copy()
 
 
-def run_epochs(backend, **options):
+def run_epochs(backend, training=DEFAULT_TRAINING, **options):
     model, layout = MODEL_PRESETS["tiny"], SketchLayout(2, 2, 400, 500)
-    training, dataset = TrainingConfig(local_step_count=2), open_dataset(DataConfig(), model.vocabulary_size)
+    dataset = open_dataset(DataConfig(), model.vocabulary_size)
     learner = SketchLearner(model, training, layout, dataset, backend, **options)
     checkpoints, residual = [learner.create_initial_checkpoint()] * 2, None
     for epoch in (1, 2, 3):
@@ -72,10 +74,11 @@ def run_epochs(backend, **options):
     return update.change_hash, update.residual_hash, b"".join(learner.serialize_checkpoint(checkpoints[-1]))
 
 
-def test_torch_tensors_give_the_same_checkpoints():
+@pytest.mark.parametrize("training", TRAINING_CONFIGS)
+def test_torch_tensors_give_the_same_checkpoints(training):
     with OperatorRecorder() as recorder:
-        results = run_epochs(TorchTensorBackend(), recompute_activations=True)
-    assert results == run_epochs(select_backend("numpy"))
+        results = run_epochs(TorchTensorBackend(), training, recompute_activations=True)
+    assert results == run_epochs(select_backend("numpy"), training)
     assert {"mul"} <= recorder.names <= EXACT_ARITHMETIC | VIEWS | COPIES
 
 
@@ -87,5 +90,6 @@ def test_threads_and_packing_give_the_same_checkpoints(monkeypatch):
 
 
 @pytest.mark.skipif(not count_cuda_devices(), reason="no NVIDIA GPU")
-def test_gpu_gives_the_same_checkpoints():
-    assert run_epochs(select_backend("cuda")) == run_epochs(select_backend("numpy"))
+@pytest.mark.parametrize("training", TRAINING_CONFIGS)
+def test_gpu_gives_the_same_checkpoints(training):
+    assert run_epochs(select_backend("cuda"), training) == run_epochs(select_backend("numpy"), training)

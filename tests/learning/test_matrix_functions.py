@@ -17,6 +17,19 @@ def test_orthogonalization_gives_the_polar_factor(scale):
     np.testing.assert_allclose(orthogonalize_matrices(NumpyBackend(), matrix.T, 7, 2, 15).T, left @ right, atol=0.005)
 
 
+@pytest.mark.parametrize("scale", [1e-8, 1, 1e3])
+def test_balancing_equalizes_all_but_the_smallest_rows(scale):
+    matrix = np.random.default_rng(0).choice([-scale, scale], (40, 8))
+    matrix = (matrix * np.array([0, 1e-3, 4, *[1] * 37])[:, None]).astype(np.float32)
+    balanced, transposed = (
+        orthogonalize_matrices(NumpyBackend(), values, 0, 0, 8, balance_rows=True) for values in (matrix, matrix.T)
+    )
+    row_norms = np.linalg.norm(balanced, axis=1)
+    np.testing.assert_allclose(row_norms / row_norms[-1], [0, 0, *[1] * 38], atol=0.05)
+    np.testing.assert_array_equal(transposed.T, balanced)
+    assert np.linalg.norm(balanced) == pytest.approx(1, abs=1e-3)
+
+
 def test_inverse_root_matches_the_eigendecomposition():
     vectors, values = generate_orthonormal(40, 40), np.geomspace(50, 0.5, 40)
     actual = compute_inverse_root(NumpyBackend(), (vectors * values @ vectors.T).astype(np.float32), 4)
@@ -29,3 +42,4 @@ def test_singular_input_gives_finite_results(value):
     matrix = np.full((8, 8), value, np.float32)
     assert np.isfinite(compute_inverse_root(NumpyBackend(), matrix, 4)).all()
     assert np.isfinite(orthogonalize_matrices(NumpyBackend(), matrix, 7, 1, 8)).all()
+    assert np.isfinite(orthogonalize_matrices(NumpyBackend(), matrix, 7, 1, 8, balance_rows=True)).all()

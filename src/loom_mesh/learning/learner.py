@@ -126,9 +126,7 @@ class SketchLearner:
         layout, steps = self._get_layouts(task.epoch).group, self._generate_steps(task)
         bases = select_group_bases(self._get_bases(base, task.epoch), layout, task.group)
         with self._memory_lock:
-            coefficients = train_cores(
-                self._decoder, layout, base.weights, bases, steps, self.training.micro_batch_size or None
-            )
+            coefficients = train_cores(self._decoder, layout, base.weights, bases, steps, self.training)
         return Change(coefficients, _hash_vector(coefficients))
 
     def sketch_change(

@@ -11,9 +11,11 @@ from loom_mesh.learning.core_maps import create_core_maps
 from loom_mesh.learning.hidden_units import reorder_hidden_units
 from loom_mesh.learning.matrix_functions import orthogonalize_matrices
 from loom_mesh.learning.model import Decoder
+from loom_mesh.learning.training_config import TrainingConfig
 
 MOMENTUM = 0.6
 NEWTON_SCHULZ_COUNT = 3
+BALANCED_NEWTON_SCHULZ_COUNT = 2  # With `TrainingConfig.balance_rows`.
 
 
 def train_cores(
@@ -22,7 +24,7 @@ def train_cores(
     base_weights: Mapping[str, FloatArray],
     bases: Bases,
     steps: Iterable[tuple[IntegerArray, float]],
-    micro_batch_size: int | None = None,
+    training: TrainingConfig,
 ) -> FloatArray:
     """Return the coefficient vector after `steps`, each a batch and the RMS of its change to the coefficients."""
     backend, weights = decoder.backend, decoder.upload_weights(base_weights)
@@ -39,12 +41,16 @@ def train_cores(
             core_momentum = core_map.core.select_coefficients(momentum)
             core_momentum += core_map.project_gradient(gradient)
 
+    micro_batch_size, balance_rows = training.micro_batch_size or None, training.balance_rows
+    iteration_count = BALANCED_NEWTON_SCHULZ_COUNT if balance_rows else NEWTON_SCHULZ_COUNT
     for tokens, learning_rate in steps:
         decoder.stream_gradients(
             weights, tokens, accumulate_gradient, micro_batch_size=micro_batch_size, trained_unit_count=unit_count
         )
         for precision, source, target, total in zip(layout.stack_precisions, *stacks, strict=True):
-            target[:] = orthogonalize_matrices(backend, source, NEWTON_SCHULZ_COUNT, 0, OPERAND_BITS)
+            target[:] = orthogonalize_matrices(
+                backend, source, iteration_count, 0, OPERAND_BITS, balance_rows=balance_rows
+            )
             target *= -learning_rate * precision * math.sqrt(max(source.shape[1:]))
             total += target
             source *= MOMENTUM

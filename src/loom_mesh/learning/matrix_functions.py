@@ -17,6 +17,7 @@ _GROWTH = (3.4445, -4.775, 2.0315)
 _FINAL = (1.875, -1.25, 0.375)
 _RIDGE = 3e-4  # Relative to the Frobenius norm. It exceeds the rounding errors, so no eigenvalue is negative.
 _MIN_NORM = 1e-12
+_ROW_DAMPING = 0.05  # Relative to the mean squared norm of the rows.
 _NORM_SCALE = 2.0**30  # Keeps the squares of small gradients above the smallest quantization step of a product.
 
 
@@ -34,11 +35,26 @@ def compute_norms(backend: Backend, matrices: Tensor) -> FloatArray:
     return (np.sqrt(sum_axis(row_sums, -2)) / np.float32(_NORM_SCALE)).clip(_MIN_NORM)
 
 
-def orthogonalize_matrices(backend: Backend, values: Tensor, growth_count: int, final_count: int, bits: int) -> Tensor:
-    """Move the singular values of a matrix or a stack close to 1, if above about `3.4**-growth_count` of the norm."""
+def compute_row_divisors(backend: Backend, matrices: Tensor) -> FloatArray:
+    """Return divisors [..., row, 1] that give all but the smallest rows similar norms, and each matrix a norm of 1."""
+    squares = sum_scaled_squares(backend, matrices) / np.float32(_NORM_SCALE * _NORM_SCALE)
+    damped = (squares + sum_axis(squares, -2) * np.float32(_ROW_DAMPING / squares.shape[-2])).clip(
+        _MIN_NORM * _MIN_NORM
+    )
+    return np.asarray(np.sqrt(damped * sum_axis(squares / damped, -2)).clip(_MIN_NORM))
+
+
+def orthogonalize_matrices(
+    backend: Backend, values: Tensor, growth_count: int, final_count: int, bits: int, *, balance_rows: bool = False
+) -> Tensor:
+    """Move the singular values of a matrix or a stack close to 1, if above about `3.4**-growth_count` of the norm.
+
+    `balance_rows` first equalizes the norms of the rows, or of the columns if there are more of those.
+    """
     if values.shape[-2] < values.shape[-1]:
-        return orthogonalize_matrices(backend, values.mT, growth_count, final_count, bits).mT
-    values = values * backend.upload_array(np.float32(1) / compute_norms(backend, values))
+        return orthogonalize_matrices(backend, values.mT, growth_count, final_count, bits, balance_rows=balance_rows).mT
+    divisors = compute_row_divisors(backend, values) if balance_rows else compute_norms(backend, values)
+    values = values * backend.upload_array(np.float32(1) / divisors)
     schedule = [_GROWTH] * growth_count + [_FINAL] * final_count
     if isinstance(backend, FusedOperations) and bits == OPERAND_BITS:
         result = backend.iterate_newton_schulz(values, schedule)

@@ -35,6 +35,9 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # activations stay in a CPU's cache, and a step of 32 sequences is about 15% faster. It is off because default steps
     # are smaller, and a GPU needs large batches. See journal/learning-one-group.md.
     micro_batch_size: int = 0
+    # Equalize the norms of the momentum's rows before Muon orthogonalizes it. One group then needs about 10% less time.
+    # It is off so that stored runs keep their bits; turn it on for new runs. See journal/learning-one-group.md.
+    balance_rows: bool = False
 
     def __post_init__(self) -> None:
         check_ranges(self, _INCLUSIVE_RANGES)
