@@ -49,6 +49,7 @@ COLUMN_WIDTHS = {
     "curve": 0,
 }
 CURVE_POINT_COUNT = 8
+TRAFFIC_FRACTION_LIMIT = 0.02
 
 
 def flatten_table(table, prefix=""):
@@ -92,7 +93,10 @@ def summarize_report(report):
     """Return the measured columns. A missed target gives a lower bound, and a broken promise gives no time."""
     ((target_loss, target_seconds),) = report["time_to_target_seconds"].items()
     failures = [promise for promise, is_kept in report["promises"].items() if not is_kept]
-    failures += ["renewal"] * bool(report.get("renewed_epoch_count")) + ["exit"] * bool(report["unexpected_exits"])
+    if report["max_literal_traffic_fraction"] >= TRAFFIC_FRACTION_LIMIT:  # P5 permits this during a pause.
+        failures.append("traffic")
+    if report["unexpected_exits"]:
+        failures.append("exit")
     losses = report["validation_losses"]
     if not losses:
         return {"promises": ",".join(failures) or "failed"}

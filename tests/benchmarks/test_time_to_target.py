@@ -8,7 +8,6 @@ CASES = time_to_target.load_cases(time_to_target.SETTINGS_PATH)
 REPORT = {
     "time_to_target_seconds": {"1.688": 20.5},
     "promises": {"P1": True, "P5": True},
-    "renewed_epoch_count": 0,
     "unexpected_exits": [],
     "validation_losses": [1.9, 1.688, 1.6],
     "epoch_durations_seconds": [10.5, 10.0, 10.4],
@@ -48,7 +47,7 @@ def test_missed_target_gives_a_lower_bound():
     ("fields", "expected"),
     [
         ({"promises": {"P1": True, "P5": False}}, "P5"),
-        ({"renewed_epoch_count": 1}, "renewal"),
+        ({"max_literal_traffic_fraction": 0.02}, "traffic"),
         ({"unexpected_exits": ["node3"]}, "exit"),
     ],
 )
