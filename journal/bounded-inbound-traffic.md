@@ -31,6 +31,9 @@ votes of views 0 to 2, instead of five.
 Not built: acknowledgements, because a hostile aggregator would acknowledge and then censor; and disjoint roles for
 heartbeats, credit and attestations, because those arrive early, so the upload limit already makes room for them.
 
+With tasks of 180 s, a restarted root timed out alone and sent 11.7 kB of requests in one epoch. An aggregator that is far
+from its share and gains nothing now asks only two members until one answers: 5.0 kB.
+
 Outbound-only voters still push their retries, because a request may not pass their NAT.
 
 ## Registrations

@@ -117,3 +117,12 @@ def test_only_aggregators_get_replies_and_only_a_few():
         mesh.aggregations[5].handle_request(sender, ContributionRequest(TOPIC, 0, 5, 0))
     assert set(mesh.vote_counts.values()) == {MAX_REQUESTS_PER_SENDER}
     assert all(mesh.tree.is_aggregator(receiver, 1, 0) for _, receiver in mesh.vote_counts)
+
+
+def test_root_that_votes_alone_only_probes():
+    mesh = VoteMesh(64)
+    mesh.cast_votes(mesh.tree.list_aggregators(1, 0, 0)[:1])
+    mesh.scheduler.advance_time(60)
+    mesh.received_bytes.clear()
+    mesh.scheduler.advance_time(200)
+    assert 0 < mesh.received_bytes.total() < 5000

@@ -28,6 +28,7 @@ NEAR_SHARE = 0.7  # Below this fraction of its share, a range reports only on re
 DELAY_GROWTH = 1.6  # Per report.
 MAX_REPORT_COUNT = 6  # Towards a certificate. Later signatures wait for a request.
 MAX_REQUESTS_PER_SENDER = 2  # Per level and attempt.
+PROBE_REQUEST_COUNT = 2
 # A retry may fill the window to the first share of the cap, or use a quarter of its room below the second.
 RETRY_CAP_SHARE = 0.66
 REPAIR_CAP_SHARE = 0.8
@@ -75,6 +76,8 @@ class Aggregation:
         self._own_vote: Contribution | None = None
         self._vote_requesters: list[int] = []
         self._attempt = 0
+        self._collected_counts: dict[tuple[int, int], int] = {}  # The signers of each range at its last retry.
+        self._probed_ranges: set[tuple[int, int]] = set()
         # Both concern the current attempt.
         self._request_counts: Counter[tuple[int, int]] = Counter()
         self._collected_ranges: set[tuple[int, int]] = set()
@@ -141,6 +144,9 @@ class Aggregation:
         pool.children[index] = mask, signature
         self._pools.setdefault(parent, {})[digest] = pool
         self._handle_improvement(*parent, digest)
+        if parent in self._probed_ranges:
+            self._collected_ranges.discard(parent)
+            self._collect_range(*parent)
 
     def count_votes(self) -> int:
         return max((pool.count_signers() for pools in self._pools.values() for pool in pools.values()), default=0)
@@ -294,7 +300,14 @@ class Aggregation:
         cap_bytes, used_bytes = context.plan.traffic_cap_bytes, context.transport.get_window_bytes()
         free_bytes = max(0, RETRY_CAP_SHARE * cap_bytes - used_bytes, (REPAIR_CAP_SHARE * cap_bytes - used_bytes) / 4)
         request_bytes = SHORT_MESSAGE_BYTES + SIGNED_MESSAGE_BYTES + len(tree.get_range(level - 1, 0)) // 8
-        for node_id, request in context.random.sample(requests, min(len(requests), int(free_bytes / request_bytes))):
+        request_count, signer_count = min(len(requests), int(free_bytes / request_bytes)), pool.count_signers()
+        self._probed_ranges.discard((level, index))
+        if self._collected_counts.get((level, index)) == signer_count < self._compute_share(level, index) / 2:
+            # Most members are unreachable or have no cause to vote. The others are asked once a probe is answered.
+            request_count = min(request_count, PROBE_REQUEST_COUNT)
+            self._probed_ranges.add((level, index))
+        self._collected_counts[level, index] = signer_count
+        for node_id, request in context.random.sample(requests, request_count):
             if node_id == context.node_id:
                 self.handle_request(node_id, request)
             else:
