@@ -2,7 +2,7 @@
 
 A name is a key of `DEFAULTS`, a field of `TrainingConfig`, a constant of a learning module such as `DAMPING`, or
 `role.field` for an entry of `WEIGHT_ROLES`. A boolean is false if its value is empty.
-Example: `measure.py data=synthetic epochs=64 residual_decay=0`.
+Example: `measure.py data=synthetic epoch_count=64 residual_decay=0`.
 """
 
 import multiprocessing
@@ -33,24 +33,24 @@ DEFAULTS = {
     "data": "code",  # "synthetic", or "code" for the source files under $CORPUS_DIRECTORY.
     "data_seed": 1,
     "model": "1m",
-    "groups": 4,
-    "depth": 2,
+    "group_count": 4,
+    "pipeline_depth": 2,
     "sketch_bytes": 11000,  # Of all slices together.
     "delta_bytes": 13000,
     "direct_bytes": 0,  # If positive, the size of a sketch in a direct exchange.
-    "nodes": 0,  # If positive, the planner sets the byte limits and the merge rounds for this many nodes.
+    "node_count": 0,  # If positive, the planner sets the byte limits and the merge rounds for this many nodes.
     "traffic_fraction": 0.02,
     "max_fan_in": 4,
-    "epochs": 32,
-    "evaluations": 4,
+    "epoch_count": 32,
+    "evaluation_count": 4,
     "targets": "",  # A table of benchmarks/targets.toml: also print the first epoch at or below each target.
-    "era": 32,
+    "era_epochs": 32,
     "loss_rate": 0.0,  # Probability that a slice of a sketch is lost.
     "empty_rate": 0.0,  # Probability that a whole delta is empty.
     "attack": "",  # See forgery.py.
     "average": "robust",  # "mean" is the plain mean, without any clipping.
     "stop_loss": 0.0,  # End the run at the first evaluation at or below this loss.
-    "processes": 4,
+    "process_count": 4,
 }
 TARGETS_PATH = Path(__file__).parents[2] / "benchmarks" / "targets.toml"
 _forked_function = None
@@ -79,29 +79,35 @@ def apply_overrides(terms):
 
 def create_layout(config, model):
     """Return the layout and the fan-in of each merge round."""
-    groups = config.groups
-    if config.nodes:
+    group_count = config.group_count
+    if config.node_count:
         # Without hostile nodes the planner accepts groups of any size.
         mesh = MeshConfig(
-            group_count=groups,
-            pipeline_depth=config.depth,
+            group_count=group_count,
+            pipeline_depth=config.pipeline_depth,
             traffic_fraction=config.traffic_fraction,
             max_hostile_fraction=0,
         )
         run = RunConfig(model=model, mesh=mesh)
-        plan = create_plan(run, config.nodes)
+        plan = create_plan(run, config.node_count)
         return create_sketch_layout(run, plan), plan.fan_ins
     if config.direct_bytes:
-        return SketchLayout(groups, config.depth, config.direct_bytes, config.direct_bytes, is_direct=True), ()
+        return SketchLayout(
+            group_count, config.pipeline_depth, config.direct_bytes, config.direct_bytes, is_direct=True
+        ), ()
     return SketchLayout(
-        groups, config.depth, config.sketch_bytes // groups, config.delta_bytes // groups
-    ), factor_group_count(groups, config.max_fan_in)
+        group_count, config.pipeline_depth, config.sketch_bytes // group_count, config.delta_bytes // group_count
+    ), factor_group_count(group_count, config.max_fan_in)
 
 
 def main():
     start_time = time.monotonic()
     config, training = apply_overrides(sys.argv[1:])
-    model, groups, generator = MODEL_PRESETS[config.model], config.groups, np.random.default_rng(training.seed)
+    model, group_count, generator = (
+        MODEL_PRESETS[config.model],
+        config.group_count,
+        np.random.default_rng(training.seed),
+    )
     data = DataConfig(seed=config.data_seed)
     if config.data == "code":
         data = DataConfig(source="directory", location=os.environ["CORPUS_DIRECTORY"])
@@ -123,7 +129,7 @@ def main():
         _forked_function = function
         if checkpoints:
             learner._get_next_subspace(checkpoints[0])  # The workers inherit the cached bases.
-        with multiprocessing.get_context("fork").Pool(min(groups, config.processes)) as pool:
+        with multiprocessing.get_context("fork").Pool(min(group_count, config.process_count)) as pool:
             return pool.map(call_forked_function, arguments)
 
     losses, target_epochs = [], {}
@@ -131,15 +137,15 @@ def main():
     for epoch, checkpoint in run_epochs(
         learner,
         layout,
-        config.epochs,
+        config.epoch_count,
         seed=training.seed,
-        era_epoch_count=config.era,
+        era_epoch_count=config.era_epochs,
         fan_ins=fan_ins,
         transform_sketches=transform_sketches,
-        map_groups=map_groups if config.processes > 1 else map,
+        map_groups=map_groups if config.process_count > 1 else map,
     ):
-        checkpoints = [*checkpoints, checkpoint][-config.depth :]
-        is_reported = epoch % (config.epochs // config.evaluations) == 0
+        checkpoints = [*checkpoints, checkpoint][-config.pipeline_depth :]
+        is_reported = epoch % max(1, config.epoch_count // config.evaluation_count) == 0
         loss = learner.compute_validation_loss(checkpoint.weights) if is_reported or targets else None
         target_epochs = {target: epoch for target in targets if loss <= target} | target_epochs
         if targets:

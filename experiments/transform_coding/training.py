@@ -87,9 +87,9 @@ class Coefficients:
         if settings.disjoint:  # Each group trains its own hidden units.
             masks = transform.split_vector(self.is_free)
             for mask in (masks["gate_up"].mT, masks["down"]):
-                mask[:] = np.arange(mask.shape[2]) * settings.groups // mask.shape[2] == group
+                mask[:] = np.arange(mask.shape[2]) * settings.group_count // mask.shape[2] == group
         self.freeze_order = np.random.default_rng(list(seed)).random(len(start), np.float32)
-        if settings.aware == "freeze_curvature":
+        if settings.qat_method == "freeze_curvature":
             self.freeze_order = np.argsort(np.argsort(transform.sensitivity)) / len(start)
 
     def apply_hysteresis(self, progress):
@@ -99,16 +99,16 @@ class Coefficients:
         transform, settings = self.transform, self.settings
         arguments = (self.apply_hysteresis(progress), settings, self.step, 1 if self.step else 8)
         self.quantized, levels, self.step = transform.quantize_vector(*arguments)
-        strength = ramp * settings.aware_strength
-        if settings.aware == "straight_through":
-            pull = settings.pull * progress * settings.aware_interval / settings.steps
-            self.latent += (self.quantized - self.latent) * pull
-            if settings.soft:
-                self.quantized = self.quantize_softly(levels, settings.soft * (1.001 - progress))
+        strength = ramp * settings.qat_strength
+        if settings.qat_method == "straight_through":
+            proximal_rate = settings.proximal_weight * progress * settings.qat_interval / settings.step_count
+            self.latent += (self.quantized - self.latent) * proximal_rate
+            if settings.soft_quantizer:
+                self.quantized = self.quantize_softly(levels, settings.soft_quantizer * (1.001 - progress))
             self.offset = (self.quantized - self.latent) * strength
-        elif settings.aware == "prune":
+        elif settings.qat_method == "prune":
             self.offset = self.latent * (levels == 0) * -strength
-        elif settings.aware == "proximal":
+        elif settings.qat_method == "proximal":
             self.latent += (self.quantized - self.latent) * strength
         else:
             self.is_free &= self.freeze_order >= ramp * 0.9
@@ -133,22 +133,22 @@ def train_coefficients(base, coefficients, gains, dataset, seed):
     transform, settings = coefficients.transform, coefficients.settings
     stacks, optimizer = base, Optimizer(transform, settings)
     early_sum = early_count = 0
-    for index in range(settings.steps):
-        progress = (index + 1) / settings.steps
-        tokens = dataset.sample_batch(b"%d/" % index + seed, settings.batch, MODEL.sequence_length)
+    for index in range(settings.step_count):
+        progress = (index + 1) / settings.step_count
+        tokens = dataset.sample_batch(b"%d/" % index + seed, settings.batch_size, MODEL.sequence_length)
         gradients = stack_weights(DECODER.compute_gradients(create_views(stacks), tokens)[1])
         direction = optimizer.compute_direction(transform.project_gradient(gradients), coefficients.is_free, index)
-        remaining = (1 - index / settings.steps) / settings.cooldown
+        remaining = (1 - index / settings.step_count) / settings.cooldown
         factor = min(1, settings.final_rate + (1 - settings.final_rate) * remaining)
-        coefficients.latent *= 1 - settings.shrink * factor / settings.steps
+        coefficients.latent *= 1 - settings.shrink * factor / settings.step_count
         coefficients.latent -= direction * (settings.rate * factor)
-        ramp = min(1, (progress - settings.aware_start) / (settings.aware_end - settings.aware_start))
-        if settings.aware != "none" and ramp > 0 and index % settings.aware_interval == 0:
+        ramp = min(1, (progress - settings.qat_start) / (settings.qat_end - settings.qat_start))
+        if settings.qat_method != "none" and ramp > 0 and index % settings.qat_interval == 0:
             coefficients.apply_quantizer(progress, ramp)
         if settings.extrapolation and 0.1 < progress <= 0.3:
             early_sum, early_count = early_sum + coefficients.latent, early_count + 1
-        first_end = (settings.first_phase or 1 / settings.phases) * settings.steps
-        if index in np.linspace(first_end, settings.steps, settings.phases)[:-1].astype(int):
+        first_end = (settings.first_phase or 1 / settings.phases) * settings.step_count
+        if index in np.linspace(first_end, settings.step_count, settings.phases)[:-1].astype(int):
             coefficients.finish_phase()
         vector = coefficients.latent + coefficients.offset + coefficients.sent
         stacks = add_stacks(base, transform.synthesize_change(vector, multiply_matrices))

@@ -63,7 +63,9 @@ def decompose_covariances(covariances, settings):
     if is_diagonal or settings.power_iterations:
         order = np.argsort(-np.diagonal(covariances, 0, 1, 2))[:, :rank]
         if is_diagonal and settings.disjoint:
-            order = np.concatenate([order[:, group :: settings.groups] for group in range(settings.groups)], 1)
+            order = np.concatenate(
+                [order[:, group :: settings.group_count] for group in range(settings.group_count)], 1
+            )
         vectors = np.eye(dimension, dtype=np.float32)[order].mT
         for _ in range(0 if is_diagonal else settings.power_iterations):
             vectors = np.linalg.qr(covariances @ vectors + 0.01 * vectors)[0]
@@ -134,7 +136,7 @@ class Transform:
     def quantize_vector(self, vector, settings, step=None, iteration_count=12):
         if settings.channel:
             return self.apply_test_channel(vector, settings)
-        byte_limit = settings.kilobytes * 1000 * (1 if settings.split == "none" else settings.groups)
+        byte_limit = settings.kilobytes * 1000 * (1 if settings.split == "none" else settings.group_count)
         arguments = (byte_limit / settings.phases, settings.rate_weight, settings.rounding, step, iteration_count)
         values, levels, step = quantize_to_limit(vector * self.sensitivity, self.blocks, *arguments)
         return values * settings.gain / self.sensitivity, levels, step
