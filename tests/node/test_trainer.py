@@ -55,7 +55,8 @@ def test_sequential_task_precedes_the_proposal_and_restarts_only_on_another_delt
     start_times = list_event_times(simulation, "task_started", 4)
     assert min(start_times) < min(list_event_times(simulation, "proposed", 3))
     assert all(simulation.monitor.chain[3].entry.manifest) == (view_count < 2)
-    assert len(start_times) == start_count * config.node_count
+    # A node without recent evidence that its base is current starts only once that base is final.
+    assert start_count - 1 / 3 < len(start_times) / config.node_count <= start_count
     assert len(list_event_times(simulation, "task_finished", 4)) == config.node_count
     assert (simulation.monitor.records.violations, simulation.monitor.latest_state.banned) == ([], ())
 

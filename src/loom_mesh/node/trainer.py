@@ -99,7 +99,7 @@ class Trainer:
             return
         base_epoch = max(0, step.epoch - context.config.pipeline_depth)
         is_replay = step.epoch <= context.state.epoch
-        if not self._is_base_current(context.state.epoch if is_replay else min(base_epoch, context.state.epoch)):
+        if not self._is_base_current(context.state.epoch if is_replay else base_epoch):
             return
         if not is_replay:
             context.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
