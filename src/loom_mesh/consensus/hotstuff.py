@@ -32,6 +32,7 @@ VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 # Timeouts of view 0, as shares of the epoch latency.
 PROPOSAL_TIMEOUT = 0.18
 COMMIT_TIMEOUT = 0.35
+TIMEOUT_SPREAD = 1.25  # With long tasks, a node that waits for the delta times out this much later than others.
 TIMEOUT_GROWTH = 1.3
 # Lower bounds, in transmissions of a plain signer bitmap. In a large registry, a phase takes 25 to 45 of them.
 PROPOSAL_BITMAP_COUNT = 24
@@ -256,6 +257,7 @@ class Consensus:
         bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
         timeout = max(timeout, (COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT) * bitmap_seconds)
         self._context.transport.set_renewal(False)
+        self._timers.cancel("renewal")
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
 
@@ -312,5 +314,7 @@ class Consensus:
         """A timeout only asks for the next view. It cannot conflict with another vote, so it needs no log entry."""
         if self._is_current(view):
             # A reachable quorum answers with a certificate. Without one, finalization is paused.
-            self._context.transport.set_renewal(True)
+            timing, transport = self._context.timing, self._context.transport
+            delay = TIMEOUT_SPREAD * (timing.latency_seconds - timing.transfer_latency_seconds)
+            self._timers.schedule("renewal", delay, lambda: transport.set_renewal(True))
             self._get_aggregation(Kind.TIMEOUT, view).cast_vote(b"")

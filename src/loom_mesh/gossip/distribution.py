@@ -45,6 +45,7 @@ MAX_REFUSALS_PER_PEER = 4  # Per epoch. Further unsolicited requests that cannot
 MIN_SOURCE_SPEED = 0.4  # Share of the typical uplink below which a source is replaced, and a node makes no offers.
 DISTRUST_EPOCHS = 32
 MAX_QUICK_REQUESTS = 6
+MAX_RETRY_HOPS = 24
 HOLDER_SAMPLE_SIZE = 12
 
 
@@ -197,7 +198,7 @@ class Distributor:
                 if download and download.source == sender:
                     download.source = None
                     self._timers.cancel(item)
-                    self._schedule_request(item, 0 if download.offers else min(24, 1.5**download.request_count - 1))
+                    self._retry_request(item)
             case Part() | SignedBody() if download:
                 is_from_source = download.source == sender
                 if is_from_source:
@@ -311,6 +312,15 @@ class Distributor:
 
     def _schedule_request(self, item: ItemId, hop_count: float) -> None:
         delay = hop_count * self._context.timing.transfer_hop_seconds
+        self._timers.schedule(item, delay, functools.partial(self._request_item, item))
+
+    def _retry_request(self, item: ItemId) -> None:
+        """Unsolicited requests back off, so that their number per epoch does not grow with the epoch's duration."""
+        download, timing = self._downloads[item], self._context.timing
+        interval = min(
+            MAX_RETRY_HOPS * timing.hop_seconds, (1.5**download.request_count - 1) * timing.transfer_hop_seconds
+        )
+        delay = 0 if download.offers else max(0, download.start_time + interval - self._context.clock.time())
         self._timers.schedule(item, delay, functools.partial(self._request_item, item))
 
     def _request_item(self, item: ItemId) -> None:
