@@ -86,9 +86,9 @@ def test_close_cancels_every_timer(network):
 
 def test_window_renews_only_a_full_interval_after_renewal_is_enabled(network):
     endpoint = network.add_host().endpoint
-    endpoint.set_renewal(False)
+    endpoint.set_renewal(None)
     network.advance_time(600)
-    endpoint.set_renewal(True)
+    endpoint.set_renewal(60)
     network.advance_time(59)
     assert endpoint.get_window_index() == 0
     network.advance_time(2)

@@ -110,7 +110,7 @@ class Consensus:
 
     def close(self) -> None:
         self._timers.close()
-        self._context.transport.set_renewal(True)
+        self._enable_renewal()
         for aggregation in self._aggregations.values():
             aggregation.close()
 
@@ -256,10 +256,14 @@ class Consensus:
         timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
         timeout = max(timeout, (COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT) * bitmap_seconds)
-        self._context.transport.set_renewal(False)
-        self._timers.cancel("renewal")
+        self._context.transport.set_renewal(None)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
+
+    def _enable_renewal(self) -> None:
+        context, timing = self._context, self._context.timing
+        spread_seconds = TIMEOUT_SPREAD * (timing.latency_seconds - timing.transfer_latency_seconds)
+        context.transport.set_renewal(context.plan.nominal_epoch_seconds + spread_seconds)
 
     def _is_current(self, view: int) -> bool:
         return view == self.log.view and not self._timers.is_closed
@@ -314,7 +318,5 @@ class Consensus:
         """A timeout only asks for the next view. It cannot conflict with another vote, so it needs no log entry."""
         if self._is_current(view):
             # A reachable quorum answers with a certificate. Without one, finalization is paused.
-            timing, transport = self._context.timing, self._context.transport
-            delay = TIMEOUT_SPREAD * (timing.latency_seconds - timing.transfer_latency_seconds)
-            self._timers.schedule("renewal", delay, lambda: transport.set_renewal(True))
+            self._enable_renewal()
             self._get_aggregation(Kind.TIMEOUT, view).cast_vote(b"")

@@ -392,6 +392,6 @@ class Distributor:
             if is_repeat:  # A request that overtook the cancellation would be cancelled too.
                 self._schedule_request(item, 1)
             else:
-                self._request_item(item)
+                self._retry_request(item)
         else:
             self._schedule_check(item)

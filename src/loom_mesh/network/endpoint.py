@@ -5,6 +5,7 @@ thread-safe. docs/transport.md gives the rules and their limits.
 """
 
 import hmac
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Hashable, Sequence
 
@@ -98,8 +99,8 @@ class Endpoint:
         self._meter.start_window()
         self._pacer.send_due_datagrams()
 
-    def set_renewal(self, is_enabled: bool) -> None:
-        self._meter.set_renewal(is_enabled)
+    def set_renewal(self, window_seconds: float | None) -> None:
+        self._meter.set_renewal(window_seconds or math.inf)
         self._pacer.send_due_datagrams()
 
     def get_window_index(self) -> int:

@@ -58,8 +58,8 @@ class Transport(Protocol):
     def start_window(self) -> None:
         """Start a new accounting window. Sending stops while `get_window_bytes()` is at the window limit."""
 
-    def set_renewal(self, is_enabled: bool) -> None:
-        """While enabled, as it is at first, a new window starts every `TransportLimits.window_seconds`."""
+    def set_renewal(self, window_seconds: float | None) -> None:
+        """From now on, a window ends by itself after `window_seconds`, or never if that is None."""
 
     def get_window_index(self) -> int: ...
 

@@ -14,7 +14,7 @@ class TransportLimits:
     datagram_bytes: int  # Largest IP packet sent.
     max_message_bytes: int  # Largest payload sent or accepted.
     window_limit_bytes: int  # Sent plus received.
-    window_seconds: float  # While renewal is enabled, a window ends after this long.
+    window_seconds: float  # A window ends by itself after this long, until `Transport.set_renewal` changes that.
     peer_quota_bytes: int  # Unrequested bytes accepted from one peer in one window.
 
     link_overhead_bytes: int = 14  # Paced but not metered: a shaper also counts each packet's Ethernet header.

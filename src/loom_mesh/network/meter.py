@@ -1,6 +1,5 @@
 """Traffic accounting: the window that caps a node's bytes, and the quotas that keep peers from exhausting it."""
 
-import math
 from enum import Enum, auto
 
 from loom_mesh.network.interface import Clock, Priority
@@ -59,8 +58,7 @@ class Meter:
     def start_window(self) -> None:
         self._window = Window(self._window.index + 1, self._clock.time() + self._window_seconds, self._limits)
 
-    def set_renewal(self, is_enabled: bool) -> None:
-        window_seconds = self._limits.window_seconds if is_enabled else math.inf
+    def set_renewal(self, window_seconds: float) -> None:
         if window_seconds != self._window_seconds:
             self.get_window().end_time = self._clock.time() + window_seconds
             self._window_seconds = window_seconds

@@ -399,7 +399,8 @@ class NodeCore:
         flood = session.flood if session else None
         self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self, flood)
         if self.ledger.is_caught_up:
-            context.transport.set_renewal(session is None)
+            if session:
+                context.transport.set_renewal(None)
             self._trainer.start_next_task()
             # By then the newest body has usually arrived, and shows which earlier submissions need no repeat.
             self._timers.schedule("submit", SUBMISSION_DELAY * context.timing.latency_seconds, self._submit_operations)
