@@ -23,7 +23,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Share of the largest payload that fits the cap. The rest lets nodes cover for slow, silent and joining ones.
     # 1 needs fewer epochs, but suits only large groups on even links. See journal/direct-exchange.md.
     payload_share: Annotated[float, Meta(ge=0.7, le=1)] = 0.75
-    # By default the largest count that is safe, available and affordable.
+    # By default the largest count that is safe and available, and that the traffic cap makes worthwhile.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
     # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.
     max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 4

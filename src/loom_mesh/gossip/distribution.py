@@ -66,6 +66,7 @@ class _Download:
     offer_counts: Counter[int] = field(default_factory=Counter)
     holders: Sequence[int] = ()  # Nodes to ask at random once offers are overdue.
     request_count: int = 0
+    unsolicited_count: int = 0
     recent_sources: deque[int] = field(default_factory=lambda: deque(maxlen=HOLDER_SAMPLE_SIZE))
     source: int | None = None
     start_time: float = 0
@@ -318,7 +319,7 @@ class Distributor:
         """Unsolicited requests back off, so that their number per epoch does not grow with the epoch's duration."""
         download, timing = self._downloads[item], self._context.timing
         interval = min(
-            MAX_RETRY_HOPS * timing.hop_seconds, (1.5**download.request_count - 1) * timing.transfer_hop_seconds
+            MAX_RETRY_HOPS * timing.hop_seconds, (1.5**download.unsolicited_count - 1) * timing.transfer_hop_seconds
         )
         delay = 0 if download.offers else max(0, download.start_time + interval - self._context.clock.time())
         self._timers.schedule(item, delay, functools.partial(self._request_item, item))
@@ -336,11 +337,12 @@ class Distributor:
             download.offers.remove(source)
         else:
             source = self._select_holder(download)
+            download.unsolicited_count = min(16, download.unsolicited_count + 1)
         download.recent_sources.append(source)
         transport_key = context.get_peer(source).transport_key
         download.source, download.last_progress = source, 0
         download.start_progress = context.transport.get_inbound_progress(transport_key)
-        download.request_count = min(16, download.request_count + 1)
+        download.request_count += 1
         context.transport.expect_bytes(transport_key, download.size)
         context.send_message([source], Request(item))
         # On a slow uplink, the request would otherwise time out in this node's own queue.
@@ -380,7 +382,7 @@ class Distributor:
         is_cheap = 2 * progress < download.size
         is_overdue = elapsed > context.timing.transfer_latency_seconds * (0.25 if is_cheap else 0.5)
         # A holder that was asked at random and has neither declined nor sent a byte is probably offline.
-        is_overdue |= bool(download.holders) and not progress and download.request_count <= MAX_QUICK_REQUESTS
+        is_overdue |= bool(download.holders) and not progress and download.unsolicited_count <= MAX_QUICK_REQUESTS
         is_slow = (is_stalled or progress < expected) and elapsed > context.round_trips.get_min_timeout()
         if is_slow and (is_overdue or (download.offers and is_cheap)):
             self._distrusted[download.source] = item.epoch

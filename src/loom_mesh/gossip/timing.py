@@ -77,6 +77,11 @@ class LatencyEstimator:
         if len(self._samples) < MIN_SAMPLE_COUNT or is_chain_incomplete:
             self.expected_seconds = max(self.expected_seconds, 2.5 * seconds)
 
+    def adopt_estimate(self, seconds: float) -> None:
+        """A node that starts in a mesh with long tasks would otherwise retry many times in each of its first epochs."""
+        if len(self._samples) < MIN_SAMPLE_COUNT:
+            self.expected_seconds = max(self.expected_seconds, seconds)
+
     def record_latency(self, seconds: float) -> None:
         # The epochs in flight during a pause measure the pause, so one sample can at most triple the estimate.
         self._samples.append(min(seconds, 3 * self.latency_seconds, self._max_seconds))

@@ -113,6 +113,7 @@ class PollReply(Record, frozen=True, tag=10):
     nonce: Index
     latest_epoch: Index
     age_milliseconds: Index | None  # Upper bound on the time since `latest_epoch` was finalized, if one is known.
+    latency_seconds: Index = 0  # The estimate of the sender, if long tasks determine it.
 
 
 class BlobRequest(Record, frozen=True, tag=11):

@@ -46,6 +46,7 @@ class Poller:
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
         self._claimants: deque[bytes] = deque(maxlen=CLAIM_COUNT)  # The latest distinct peers that replied.
+        self._latencies: dict[bytes, int] = {}  # Of the latest distinct peers.
         self._confirmations: dict[bytes, Observation] = {}
         self._is_first_start = self._has_vote_log = False
         self.finalization_time = self._poll_time = context.clock.time()
@@ -64,6 +65,8 @@ class Poller:
         has_reached_claims = not self._ledger.is_caught_up and context.state.epoch >= self._ledger.reported_epoch
         if has_reached_claims or self._needs_observation():
             self._poll_peers(CONFIRMATION_COUNT + 1)
+            # The peers may not have finalized yet, and after a stall the next tick is far away.
+            self._timers.schedule("tick", TICK_INTERVAL * context.timing.latency_seconds, self._handle_tick)
 
     def has_majority_claim(self) -> bool:
         """Return whether enough peers have replied that no single one decides the ledger's `reported_epoch`."""
@@ -96,7 +99,14 @@ class Poller:
             if self._is_first_start and not (ledger.is_caught_up or ledger.certified_epoch):
                 age_seconds = 0  # Nodes start at different times, so checkpoint 0 has no age.
             self._confirmations[peer.transport_key] = Observation(reply.latest_epoch, send_time - age_seconds)
+            self._record_latency(peer, reply.latency_seconds)
             self._count_confirmations()
+
+    def _record_latency(self, peer: Peer, seconds: int) -> None:
+        """The lowest estimate counts, so one honest peer among three suffices."""
+        insert_bounded(self._latencies, peer.transport_key, seconds, CONFIRMATION_COUNT)
+        if len(self._latencies) == CONFIRMATION_COUNT:
+            self._context.timing.adopt_estimate(min(self._latencies.values()))
 
     def _get_confirmation_count(self) -> int:
         state = self._ledger.state

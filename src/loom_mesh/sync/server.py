@@ -54,7 +54,11 @@ class SyncServer:
             with contextlib.suppress(ChainError):
                 self._send_short_reply(peer, self._archive.read_entry(latest_epoch).certificate)
         age = 1000 * self._recency.estimate_age(latest_epoch)
-        self._send_short_reply(peer, PollReply(poll.nonce, latest_epoch, math.ceil(age) if age < 2**30 else None))
+        timing = self._context.timing
+        latency = int(timing.latency_seconds) if timing.is_compute_bound else 0
+        self._send_short_reply(
+            peer, PollReply(poll.nonce, latest_epoch, math.ceil(age) if age < 2**30 else None, latency)
+        )
 
     def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
         key = request.key
