@@ -5,6 +5,7 @@ Arguments are lines of TOML, as for the simulator, and override the defaults bel
 
 import argparse
 import statistics
+import sys
 import tomllib
 from collections import Counter
 
@@ -81,7 +82,8 @@ def main():
         records.window_bytes.clear()
     for violation in records.violations[:10]:
         print(violation)
+    return 1 if records.violations else 0  # A stall is a violation too.
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -8,7 +8,6 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.messages import PollReply, decode_message
-from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.sync.history import list_replica_nodes
 from loom_mesh.sync.ledger import UntrustedChainError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -157,13 +156,11 @@ def test_nodes_that_request_old_slices_without_end_cannot_block_a_joiner():
     assert simulation.run_until(lambda: joiner.index not in simulation.list_lagging_hosts(20))
 
 
-def test_repeated_replies_of_one_peer_are_no_majority():
+def test_repeated_replies_of_one_peer_are_no_majority(restart_with_empty_disk):
     simulation = Simulation(create_small_config())
     simulation.run_to_epoch(3)
     joiner = simulation.admit_host()
-    simulation.stop_process(joiner)
-    joiner.disk.restore_backup(MemoryStore())
-    simulation.start_process(joiner)
+    restart_with_empty_disk(simulation, joiner)
     poller = joiner.process.core._poller
     peer = joiner.settings.bootstrap_peers[0]
     for nonce in range(3):
@@ -172,15 +169,12 @@ def test_repeated_replies_of_one_peer_are_no_majority():
     assert not poller.has_majority_claim()
 
 
-def test_one_false_poll_reply_does_not_replace_the_lost_vote_log_of_a_joiner():
+def test_one_false_poll_reply_does_not_replace_the_lost_vote_log_of_a_joiner(restart_with_empty_disk):
     simulation = Simulation(create_small_config(node_count=5))
     joiner = simulation.admit_host()
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
-    simulation.stop_process(joiner)
-    simulation.advance_time(3)  # Replies to the old process's polls would be ignored, false or not.
-    joiner.disk.restore_backup(MemoryStore())
-    simulation.monitor.record_disk_loss(joiner)
-    simulation.start_process(joiner)
+    # Replies to the old process's polls would be ignored, false or not.
+    restart_with_empty_disk(simulation, joiner, downtime_seconds=3)
     core, false_epochs = joiner.process.core, [1]
     handle_message = core.handle_message
 
@@ -208,13 +202,11 @@ def test_random_faults_with_lost_disks(seed):
     assert run_seed("recovery", seed).violations == []
 
 
-def test_confirmations_of_epoch_zero_do_not_confirm_epoch_one():
+def test_confirmations_of_epoch_zero_do_not_confirm_epoch_one(restart_with_empty_disk):
     simulation = Simulation(create_small_config())
     simulation.run_to_epoch(6)
     host = simulation.hosts[0]
-    simulation.stop_process(host)
-    host.disk.restore_backup(MemoryStore())
-    simulation.start_process(host)
+    restart_with_empty_disk(simulation, host)
     core = host.process.core
     for node_id in range(1, 5):
         if node_id == 4:

@@ -8,30 +8,25 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-def test_many_nodes_with_empty_disks_do_not_confirm_epoch_zero_to_each_other():
-    nodes = tuple(range(15))
-    faults = (Fault(20, "partition", nodes), Fault(21, "crash", nodes, 1, "empty"))
-    simulation = Simulation(create_small_config(node_count=46, faults=faults))
-    simulation.advance_time(60)
-    assert not any(simulation.hosts[index].process.core.ledger.is_caught_up for index in nodes)
-    assert simulation.monitor.records.violations == []
-
-
 @pytest.mark.parametrize("has_initial_log", [True, False])
-def test_founders_train_in_the_first_epoch(has_initial_log):
+def test_founders_train_in_the_first_epoch(has_initial_log, restart_with_empty_disk):
     simulation = Simulation(create_small_config(node_count=46))
     for host in () if has_initial_log else simulation.hosts:
-        simulation.stop_process(host)
-        host.disk.restore_backup(MemoryStore())
-        simulation.start_process(host)
+        restart_with_empty_disk(simulation, host)
     assert simulation.run_to_epoch(1) and all(simulation.monitor.chain[1].entry.manifest)
 
 
-def test_nodes_with_empty_disks_do_not_confirm_epoch_zero_to_each_other():
-    nodes = (0, 1, 2, 3)
-    faults = (Fault(150, "partition", nodes, 200), Fault(160, "crash", nodes, 5, "empty"))
-    simulation = Simulation(create_small_config(node_count=13, faults=faults))
-    simulation.advance_time(340)
+@pytest.mark.parametrize(
+    ("node_count", "partition_time", "crash_time", "downtime_seconds", "end_time"),
+    [(13, 150, 160, 5, 340), (46, 20, 21, 1, 60)],
+)
+def test_nodes_with_empty_disks_do_not_confirm_epoch_zero_to_each_other(
+    node_count, partition_time, crash_time, downtime_seconds, end_time
+):
+    nodes = tuple(range(node_count // 3))
+    faults = (Fault(partition_time, "partition", nodes), Fault(crash_time, "crash", nodes, downtime_seconds, "empty"))
+    simulation = Simulation(create_small_config(node_count=node_count, faults=faults))
+    simulation.advance_time(end_time)
     assert not any(simulation.hosts[index].process.core.ledger.is_caught_up for index in nodes)
     assert simulation.monitor.records.violations == []
 

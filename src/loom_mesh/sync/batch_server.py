@@ -157,6 +157,9 @@ class BatchServer:
         is_far_behind = self._ledger.reported_epoch > context.state.epoch + MAX_URGENT_LAG_EPOCHS
         if is_far_behind or (is_behind and not self._budget.is_idle()):
             return 0  # A node that is behind needs its traffic to catch up.
+        is_voter = self._ledger.state.find_node_id(requester.peer.transport_key) in self._ledger.state.registry
+        if self._budget.is_idle() and not is_voter and context.state.epoch != context.config.final_epoch:
+            return 0  # The pause may be only a slow epoch, so its renewals serve only nodes that can end it.
         round_bytes = transport.uplink_bytes_per_second * get_round_seconds(context)
         max_bytes = get_batch_bytes(context.plan)
         spare_bytes = self._budget.get_spare_bytes(
