@@ -45,4 +45,4 @@ With links capped in both directions, one node waited 100 to 280 s for its input
 from three senders on one downlink. A stall then recurred with uplink caps alone and no dropped packet. A source that once
 failed to deliver is distrusted for 32 epochs, and its offers wait 12 hops for a better one. A hop is 1/64 of the epoch
 latency, so 12 hops are 120 s when computing dominates. That predicted the end of the next stall within 2 s. Only a group
-of one node has no other source, so the rule was left unchanged. Whether capped downlinks cause further stalls is open.
+of one node has no other source, so the rule was left unchanged at first. gpu-long-tasks.md has the causes and fixes.
