@@ -97,6 +97,19 @@ def check_durability(record):
         holder_count = sum(old_parts[epoch].values())
         if any(checkpoint["part_digests"]) and holder_count <= (len(registry) - 1) // 3:
             yield f"{epoch=} has {holder_count=} at the end, of {len(registry)} registered nodes"
+    if not record.select_answers("weights"):
+        yield "no node served any weights"
+    for request in record.select_requests("weights"):
+        node, epoch, code = request["node"], request["epoch"], request["code"]
+        reported_epochs = [
+            item["finalized_epoch"] for item in record.statuses[node] if item["received"] < request["sent"]
+        ]
+        if (
+            code in (404, 503)
+            and epoch <= max(reported_epochs, default=0)
+            and not record.has_lost_disk(node, 0, request["received"])
+        ):
+            yield f"{node=} with an intact disk answered {code=} for the weights of {epoch=}"
     for node, statuses in record.statuses.items():
         for earlier, later in itertools.pairwise(statuses):
             epochs = earlier["finalized_epoch"], later["finalized_epoch"]

@@ -109,6 +109,11 @@ def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     assert report["replayed_update_count"] > 0 and report["mean_sent_bytes_per_epoch"] > 0
 
 
+def test_node_directories_hold_no_state_of_the_killed_processes(history, scenario_path):
+    names = {path.name for path in (scenario_path.parent / "run" / "nodes").rglob("*")}
+    assert "index.sqlite3" in names and not names & {"runtime.json", "index.sqlite3-wal"}
+
+
 def test_earlier_run_is_not_overwritten(history, scenario_path):
     with pytest.raises(FileExistsError, match="earlier run"):
         record_history(scenario_path, scenario_path.parent / "run")

@@ -32,7 +32,7 @@ def test_committed_scenario_is_valid(path):
         (["--set", "churn.rate_per_huor=1"], "did you mean 'rate_per_hour'"),
         (["--set", "network.mode=kernel"], "quote strings"),
         (["--set", "mesh.final_epoch=3"], "duration_epochs"),
-        (["--set", 'hostile={share=0.2, behaviors=["forg"]}'], "unknown names ['forg']"),
+        (["--set", 'hostile.behaviors=["forg"]'], "unknown names ['forg']"),
         (["--set", 'faults=[{kind="kill", at_epoch=1, node_count=9}]'], "node_count=9 exceeds node_count=8"),
         (["--machine-index", "1"], "machine_index=1"),
     ],

@@ -84,7 +84,7 @@ def _validate_options(scenario: Scenario, options: LaunchOptions, node_directory
     if finished_paths := [path for path in paths if path.suffix == ".gz"]:
         raise FileExistsError(f"{finished_paths[0]} belongs to an earlier run that finished; choose another directory")
     if paths and not options.resume:
-        raise FileExistsError(f"{paths[0]} belongs to an earlier run; choose another directory, or resume that run")
+        raise FileExistsError(f"{paths[0]} belongs to an earlier run; choose another directory, or pass --resume")
 
 
 class Launcher:
@@ -154,8 +154,8 @@ class Launcher:
         self._history.append_observation(started)
         self.log_event(
             f"starting {len(network.links)} nodes: {genesis.config.model.parameter_count:,} parameters, "
-            f"{genesis.plan.group_count} groups, {genesis.plan.uplink_bytes_per_second / 125:.1f} kbit/s uplinks, "
-            f"{network.traffic_source} counters"
+            f"{genesis.plan.group_count} group{'s' * (genesis.plan.group_count > 1)}, "
+            f"{genesis.plan.uplink_bytes_per_second / 125:.1f} kbit/s uplinks, {network.traffic_source} counters"
         )
 
     def _restore_state(self, observations: list[AnyObservation], faults: FaultInjector) -> None:

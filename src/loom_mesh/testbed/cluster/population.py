@@ -37,7 +37,7 @@ class Population:
     def __init__(self, scenario: Scenario) -> None:
         self.scenario = scenario
         node_count, hostile = scenario.node_count, scenario.hostile
-        if scenario.hostile_node_count and (unknown := sorted(set(hostile.behaviors) - set(BEHAVIOR_NAMES))):
+        if unknown := sorted(set(hostile.behaviors) - set(BEHAVIOR_NAMES)):
             raise ValueError(f"hostile.behaviors has unknown names {unknown}; expected {', '.join(BEHAVIOR_NAMES)}")
         hostile_slots = self.sample_slots(scenario.hostile_node_count, "hostile")
         self._hostile_ranks = {slot: rank for rank, slot in enumerate(hostile_slots)}

@@ -163,6 +163,11 @@ class Supervisor:
 
     def close(self) -> None:
         self.kill_nodes(self.nodes.values(), "run_ended")
+        for node in self.nodes.values():
+            directory = self.get_directory(node)
+            directory.runtime_info_path.unlink(missing_ok=True)
+            if directory.store_path.exists() and not node.has_corrupt_disk:
+                directory.open_store().close()  # Moves the write-ahead log of the killed node into its database.
 
     def _read_log_tail(self, node: Node) -> str:
         path = self.get_directory(node).path / LOG_FILE_NAME

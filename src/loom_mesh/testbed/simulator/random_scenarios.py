@@ -72,8 +72,10 @@ def draw_recovery_scenario(seed: int) -> SimulationConfig:
         Fault(generator.uniform(0, 0.7 * HEALING_SECONDS), "crash", (index,), generator.uniform(0, 40), disk)
         for index, disk in zip(generator.sample(range(node_count), 2), LOST_DISK_STATES, strict=True)
     )
+    config = draw_consensus_scenario(seed)
     return replace(
-        draw_consensus_scenario(seed),
+        config,
+        run=RunConfig(mesh=replace(config.run.mesh, group_count=3 if node_count == 30 else 2)),
         node_count=node_count,
         cpu_sigma=0.5,
         uplink_sigma=0.5,
