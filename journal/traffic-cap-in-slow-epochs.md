@@ -29,8 +29,23 @@ The second row shows that spreading the load is not enough: all nodes then reach
 chance, since a change of the code redraws the whole run. [catch-up.md](catch-up.md) has the remedy for the third cause, and
 [consensus-at-scale.md](consensus-at-scale.md) the cost of failed views.
 
+## Further causes
+
+The strict check then exposed these, all simulated.
+
+| Setting | Cause | Remedy |
+|---|---|---|
+| One group, uneven links; up to 94 kB | Requests timed out in the node's own queue, and cancelled parts still arrived | Timeouts start when the request leaves. Cancelled bytes stay in the budget |
+| Tasks of 180 s; 25 violations in three seeds | Retries and the renewal followed the links' time scale, not the epoch's | Both follow the latency: 7 violations |
+| The same | A restarted node assumed 24 s of latency where it was 450 s | It adopts the lowest estimate of three peers: none |
+
+The hardest setting has 16 nodes, attack, churn, log-normal links and processors, and a quarter outbound-only. It often runs
+near a bare quorum. Of 48 seeds with 80 epochs, three broke P5 before the last two remedies and several in catch-up, and none after, but one lost its
+quorum to churn. With heartbeats in every epoch while nodes are absent, none did either. One seed is weak evidence.
+
 ## Rejected
 
+- **An empty block in view 1 if its leader's window is full.** The same three of 48 seeds failed.
 - **No renewal at all.** Retries during a real pause would exhaust the allowance, and the mesh could not resume (P6).
 - **A smaller payload alone.** That was the earlier remedy. It made violations rarer but left all three causes.
 

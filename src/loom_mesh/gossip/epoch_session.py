@@ -22,6 +22,7 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.network.messages import Contribution, Keepalive, Proposal
 
 HEARTBEAT_INTERVAL_EPOCHS = 2
+MAX_USUAL_ABSENT_SHARE = 0.05  # Above this, every epoch has heartbeats, so that evictions come sooner.
 MAX_ATTENDANCE_AGE_EPOCHS = 7
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
 
@@ -45,7 +46,8 @@ class EpochSession:
         # Near a bare quorum, evictions are urgent, and heartbeats lost at dead aggregators would prevent them.
         self._is_attendance_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
         self.is_degraded = self._is_attendance_overdue or context.state.has_many_absent_nodes
-        if self.is_degraded or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
+        has_absences = len(context.state.missed_heartbeats) > MAX_USUAL_ABSENT_SHARE * len(assignment.registry)
+        if self.is_degraded or has_absences or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
             self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
         if not context.is_reachable(node_id) and node_id in assignment.registry:
             sources = self.exchange.matching.list_sources(node_id, self.exchange.group)
