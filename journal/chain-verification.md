@@ -42,7 +42,11 @@ The useful cores are about the training time of an epoch divided by its sequenti
 | Tasks that fill the link time (260k tokens) | 24 to 25 cores busy with one group. The chain has only two tasks per core, and they start one per delta applied |
 | Sketches in their own processes | Three groups, 16k tokens, alternating runs: 29.0 s (28.2 to 30.4) became 25.4 s (24.9 to 26.4) |
 | Idle OpenBLAS threads stop spinning sooner | `loom keygen` used 3.7 s of CPU in 0.35 s, and every worker starts such threads. With a short spin it uses 0.4 s (loaded machine) |
+| Start all workers at once, and end them without interpreter teardown | Alternating runs on an overloaded machine. Two epochs with three workers: 11.1 s (10.2 to 12.2) became 8.3 s (7.5 to 9.0). 64 epochs of three groups: no measurable change, 35.0 s (33.9 to 37.9) against 34.1 s (32.7 to 39.5) |
 | Sketches on threads of the main process | None, on a loaded machine: contention for the GIL raised the time to apply 64 deltas from 8.8 s to 16.3 s |
+
+In a profile of those 64 epochs, deriving the bases took 70% of the sequential time, decoding the delta 12%, applying it
+7%, hashing the weights 4% and checking certificates at most 3%.
 
 Two options for short tasks were not built. Computing the dense bases in other processes would remove at most half of the
 sequential time, and would send the activations through pipes. Starting at stored snapshots helps only near the tip.

@@ -30,6 +30,9 @@ so the latest weights were unavailable meanwhile.
 | Replay in the background after a request | Rejected: one short request would cause hours of work |
 | Answer 429 after 20 s, keep the replay's position, and limit its share of the time | Chosen. Every epoch stays fetchable by repeating the request. Beyond the first 30 s, a replay takes four times as long |
 
+A real node without peers or the deltas of epochs 1 to 60 served the weights of epoch 22 to `curl --retry` in 94 s. After
+the burst it used 27% of a core, and during the burst it sent its latest weights in 0.07 s.
+
 ## The ticket file
 
 The transport needs a peer's key as well as its address, and a joiner needs the genesis. Fetching them from an address
