@@ -60,6 +60,11 @@ change has few large entries, so top-k captures less of it.
 
 With DiLoCo it got one setting of the rates, won on one target of six, and missed the two hardest by 0.02 and 0.001.
 
+The mesh later gained row balancing ([learning-one-group.md](learning-one-group.md)), so the baselines' Muon got it too
+(`muon_balance_rows`, without retuning). SparseLoCo's 1.565 and 1.209 became 1.607 and 1.184, still behind AdamW. One node
+with 12% fewer tokens reached two of the six targets: synthetic 4M in 70 s instead of 79, and 16M in 274 s instead of 311.
+Micro-batches change nothing here, because the time model already charges every batch size the cost per sequence of a small one.
+
 ## Other speeds and node counts
 - We first restated the runs for a slower core without retuning, which flattered the mesh. Early SparseLoCo is bound by
   its link: on a core 6.5 times slower it needs 81 s instead of 47, about what retiming gave for one 1.7 times slower.

@@ -20,7 +20,9 @@ def apply_muon(backend, settings, learning_rate, weights, gradient, momentum, la
         if role := ROLES.get(name.rpartition(".")[2]):
             _apply_nesterov(views[1][name].ravel(), views[2][name].ravel(), np.float32(settings.muon_momentum))
             stack = views[1][name].reshape(role[0], -1, weight.shape[1])
-            step = orthogonalize_matrices(backend, stack, NEWTON_SCHULZ_COUNT, 0, OPERAND_BITS)
+            step = orthogonalize_matrices(
+                backend, stack, NEWTON_SCHULZ_COUNT, 0, OPERAND_BITS, balance_rows=settings.muon_balance_rows
+            )
             step *= learning_rate * settings.muon_rate_factor * role[1] * math.sqrt(max(stack.shape[1:]))
             weight -= step.reshape(weight.shape)
 

@@ -36,6 +36,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     # Above 0, the matrices of the layers take Muon steps whose RMS is this multiple of the learning rate.
     muon_rate_factor: float = 0.0
     muon_momentum: float = 0.9
+    muon_balance_rows: bool = False  # As the mesh's `balance_rows`. Off in older stored runs (journal/baselines.md).
 
     # The exchange. For CHOCO-SGD, `outer_learning_rate` is the consensus step size.
     outer_learning_rate: float = 1.0

@@ -50,7 +50,7 @@ def test_relays_must_forward_every_sparse_message(method, expected_ratio):
 @pytest.mark.skipif(sys.platform == "win32", reason="the peers are forked")
 def test_sweep_trains_and_lowers_the_loss(capfd, monkeypatch, pytestconfig):
     monkeypatch.chdir(pytestconfig.rootpath)
-    changes = "method=sparseloco; method=sparseloco muon_rate_factor=0.5; method=choco"
+    changes = "method=sparseloco; method=sparseloco muon_rate_factor=0.5 muon_balance_rows=true; method=choco"
     grid = f"dataset=synthetic_tune peer_count=2 round_count=2 token_count=8192 density=0.3; {changes}"
     assert run_sweep(list(expand_grid(grid)), core_count=2) == 0
     records = msgspec.json.Decoder(Record).decode_lines(capfd.readouterr().out)
