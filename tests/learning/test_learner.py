@@ -228,7 +228,7 @@ def test_direct_residual_depends_only_on_the_outcome_of_the_own_sketch(depth):
     assert all_merged.change_hash == own_lost.change_hash
 
 
-def test_checkpoint_compresses_to_under_half_of_its_size():
+def test_checkpoint_compresses_to_under_40_percent_of_its_size():
     learner = create_learner(is_direct=True, local_step_count=16)
     data = encode_checkpoint(learner, run_chain(learner, 3)[0][-1])
     assert len(bz2.compress(data)) < 0.4 * len(data)

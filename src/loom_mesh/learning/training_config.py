@@ -35,8 +35,9 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # activations stay in a CPU's cache, and a step of 32 sequences is about 15% faster. It is off because default steps
     # are smaller, and a GPU needs large batches. See journal/learning-one-group.md.
     micro_batch_size: int = 0
-    # Equalize the norms of the momentum's rows before Muon orthogonalizes it. One group then needs about 10% less time.
-    # It is off so that stored runs keep their bits; turn it on for new runs. See journal/learning-one-group.md.
+    # Equalize the norms of the momentum's rows before Muon orthogonalizes it. One group then trains the 1M model
+    # 5 to 10% faster in runs of up to 14 epochs. It is off because the 10M model's loss was 0.01 higher; turn it on for
+    # small models. See journal/learning-one-group.md.
     balance_rows: bool = False
 
     def __post_init__(self) -> None:
