@@ -22,7 +22,7 @@ from loom_mesh.sync.batches import BATCH_FRAMING_BYTES, get_batch_bytes, get_rou
 from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.sync.ledger import MAX_URGENT_LAG_EPOCHS, Ledger
-from loom_mesh.sync.requesters import Requester, RequesterQueue
+from loom_mesh.sync.requesters import MAX_GUARANTEED_SHARE, Requester, RequesterQueue
 
 MAX_UNANSWERED_OFFERS = 2
 MIN_BATCH_SHARE = 0.4
@@ -162,9 +162,11 @@ class BatchServer:
             return 0  # The pause may be only a slow epoch, so its renewals serve only nodes that can end it.
         round_bytes = transport.uplink_bytes_per_second * get_round_seconds(context)
         max_bytes = get_batch_bytes(context.plan)
-        spare_bytes = self._budget.get_spare_bytes(
-            self._queue.get_guaranteed_share(requester), self._queue.is_catching_up(requester)
-        )
+        min_share = self._queue.get_guaranteed_share(requester)
+        is_needed = is_voter and requester.subscription.is_urgent and self._budget.is_stalled()
+        if is_needed and not self._queue.count_turns(requester.peer.transport_key):
+            min_share = MAX_GUARANTEED_SHARE
+        spare_bytes = self._budget.get_spare_bytes(min_share, self._queue.is_catching_up(requester))
         queued_bytes = transport.get_queued_bytes(Priority.PREFETCH)
         byte_count = int(
             min(max_bytes, spare_bytes, max(MIN_BATCH_SHARE * max_bytes, MAX_BATCH_DURATION * round_bytes))

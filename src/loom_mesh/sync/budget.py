@@ -12,6 +12,7 @@ from loom_mesh.sync.batches import get_batch_bytes
 
 WINDOW_COUNT = 4
 OVERDUE_EPOCH_COUNT = 1.2
+STALLED_EPOCH_COUNT = 1.5
 # A slow epoch can cause renewals too, so they add spare traffic only after this many, and this many epoch durations.
 PAUSE_RENEWAL_COUNT = 2
 PAUSE_EPOCH_COUNT = 5
@@ -62,9 +63,13 @@ class SpareBudget:
         self._context.transport.start_window()
         self._transport_window_index = self._context.transport.get_window_index()
 
-    def count_elapsed_epochs(self) -> float:
+    def _count_elapsed_epochs(self) -> float:
         """Return the usual epoch durations since the last finalization."""
         return (self._context.clock.time() - self._epoch_start_time) / self._context.timing.epoch_seconds
+
+    def is_stalled(self) -> bool:
+        """Return whether the epoch may be waiting for a voter that is behind."""
+        return self._count_elapsed_epochs() > STALLED_EPOCH_COUNT
 
     def count_renewals(self) -> int:
         self.renew_window()
@@ -79,8 +84,8 @@ class SpareBudget:
         if self._context.transport.get_window_index() != self._transport_window_index:
             self._renewal_count += 1
             self._total_renewal_count += 1
-            is_stalled = self.count_elapsed_epochs() >= PAUSE_EPOCH_COUNT
-            self._open_window(is_idle=is_stalled and self._renewal_count >= PAUSE_RENEWAL_COUNT)
+            is_paused = self._count_elapsed_epochs() >= PAUSE_EPOCH_COUNT
+            self._open_window(is_idle=is_paused and self._renewal_count >= PAUSE_RENEWAL_COUNT)
 
     def charge_bytes(self, payload_bytes: int) -> None:
         self.charged_bytes += compute_wire_bytes(payload_bytes, self._context.plan.datagram_bytes)
@@ -108,7 +113,7 @@ class SpareBudget:
         return (self.get_spare_bytes() >= batch_bytes + margin_bytes or is_due) and self.fits_batch(2 * batch_bytes)
 
     def fits_batch(self, payload_bytes: int) -> bool:
-        is_overdue = self.count_elapsed_epochs() > OVERDUE_EPOCH_COUNT
+        is_overdue = self._count_elapsed_epochs() > OVERDUE_EPOCH_COUNT
         return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
 
     def fits_download(self, payload_bytes: int) -> bool:

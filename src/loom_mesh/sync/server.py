@@ -18,7 +18,6 @@ from loom_mesh.sync.fetcher import get_urgent_timeout
 from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 
-STALLED_EPOCH_COUNT = 1.5
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
 DATA_SHARE = 0.06  # More if the window has spare traffic.
 SHORT_REPLY_SHARE = 0.1
@@ -70,9 +69,7 @@ class SyncServer:
         node_id = state.find_node_id(peer.transport_key)
         # A stalled epoch may be waiting for this voter, so it gets one blob whatever the budget.
         is_needed = (
-            node_id in state.registry
-            and peer.transport_key not in self._served_keys
-            and self._budget.count_elapsed_epochs() > STALLED_EPOCH_COUNT
+            node_id in state.registry and peer.transport_key not in self._served_keys and self._budget.is_stalled()
         )
         has_capacity = is_needed or self._has_capacity(peer)
         may_read = node_id is not None and (has_capacity or self._can_reply(peer))
