@@ -34,11 +34,12 @@ def test_datagram_arrives_with_its_source_address(host):
         assert runner.run(exchange_datagram(sender, receiver)) == (b"data", sender.local_address)
 
 
-def test_busy_port_is_named_and_unusable_destinations_count_as_loss():
+def test_busy_port_is_named_and_unusable_destinations_count_as_loss(caplog):
+    caplog.set_level("DEBUG", "loom_mesh.network.udp")
     with closing(UdpSocket(("127.0.0.1", 0))) as udp_socket:
         port = udp_socket.local_address[1]
         with pytest.raises(OSError, match=f"cannot listen on UDP address 127.0.0.1:{port}"):
             UdpSocket(udp_socket.local_address)
         for address in [("localhost", port), ("::1", port), ("127.0.0.1", 70_000), ("\0", port)]:
             udp_socket.send_datagram(b"data", address)
-        assert udp_socket.send_error_count == 4
+        assert [record.levelname for record in caplog.records] == ["WARNING", "DEBUG", "DEBUG", "DEBUG"]

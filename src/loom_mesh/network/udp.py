@@ -57,7 +57,7 @@ class UdpSocket:
     def __init__(self, listen_address: Address) -> None:
         host, port = listen_address
         host = resolve_address(listen_address)[0] if host else "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
-        self.send_error_count = 0
+        self._error_log_level = logging.WARNING  # Only for the first failed send.
         self._is_ipv6 = ":" in host
         self._loop: asyncio.AbstractEventLoop | None = None
         self._socket = socket.socket(socket.AF_INET6 if self._is_ipv6 else socket.AF_INET, socket.SOCK_DGRAM)
@@ -88,8 +88,8 @@ class UdpSocket:
             socket.inet_pton(self._socket.family, host)  # A name that a peer supplied must not cause a DNS query.
             self._socket.sendto(data, (host, port))
         except (OSError, OverflowError, ValueError) as error:
-            self.send_error_count += 1
-            logger.debug("cannot send %d bytes to %r: %s", len(data), address, error)
+            logger.log(self._error_log_level, "cannot send %d bytes to %r: %s", len(data), address, error)
+            self._error_log_level = logging.DEBUG
 
     def close(self) -> None:
         if self._loop is not None:
