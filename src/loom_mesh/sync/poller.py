@@ -20,12 +20,14 @@ from loom_mesh.sync.recency import Observation, Recency
 
 CONFIRMATION_COUNT = 3
 # Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry to confirm it.
-MAX_FOUNDER_CONFIRMATION_COUNT = 12  # For a node whose vote log proves that it has not lost its disk.
+# The same holds after a pause or a partition, when the three fastest replies may all be lies.
+MAX_CONFIRMATION_COUNT = 12  # Unless the node may have lost its disk.
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
 # Shares of the epoch latency.
 TICK_INTERVAL = 0.125
 OVERDUE_POLL_INTERVAL = 0.25
+CUT_OFF_DELAY = 1.25
 OVERDUE_EPOCH_COUNT = 1.5
 BEHIND_POLL_HOPS = 8
 
@@ -49,6 +51,7 @@ class Poller:
         self._latencies: dict[bytes, int] = {}  # Of the latest distinct peers.
         self._confirmations: dict[bytes, Observation] = {}
         self._is_first_start = self._has_vote_log = False
+        self._was_cut_off = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self.finalization_time = self._poll_time = context.clock.time()
 
     def start(self, is_first_start: bool, has_vote_log: bool) -> None:
@@ -59,12 +62,13 @@ class Poller:
 
     def handle_finalization(self) -> None:
         context = self._context
+        self._was_cut_off = self._is_cut_off()
         self.finalization_time = context.clock.time()
         self._timers.cancel("behind")
         # By the next tick, a fast mesh would be ahead again.
         has_reached_claims = not self._ledger.is_caught_up and context.state.epoch >= self._ledger.reported_epoch
         if has_reached_claims or self._needs_observation():
-            self._poll_peers(CONFIRMATION_COUNT + 1)
+            self._poll_peers(self._get_poll_count() if self._was_cut_off else CONFIRMATION_COUNT + 1)
             # The peers may not have finalized yet, and after a stall the next tick is far away.
             self._timers.schedule("tick", TICK_INTERVAL * context.timing.latency_seconds, self._handle_tick)
 
@@ -108,12 +112,21 @@ class Poller:
         if len(self._latencies) == CONFIRMATION_COUNT:
             self._context.timing.adopt_estimate(min(self._latencies.values()))
 
+    def _is_cut_off(self) -> bool:
+        context = self._context
+        is_stalled = context.clock.time() - self.finalization_time > CUT_OFF_DELAY * context.timing.expected_seconds
+        return self._ledger.is_caught_up and (self._was_cut_off or is_stalled)
+
     def _get_confirmation_count(self) -> int:
         state = self._ledger.state
-        if state.epoch or self._ledger.is_caught_up:
+        is_founder = not (state.epoch or self._ledger.is_caught_up)
+        if not (is_founder or self._is_cut_off()):
             return CONFIRMATION_COUNT
         count = max(CONFIRMATION_COUNT, (len(state.registry) + 2) // 3)
-        return min(count, MAX_FOUNDER_CONFIRMATION_COUNT) if self._has_vote_log else count
+        return count if is_founder and not self._has_vote_log else min(count, MAX_CONFIRMATION_COUNT)
+
+    def _get_poll_count(self) -> int:
+        return min(self._get_confirmation_count(), MAX_CONFIRMATION_COUNT) * 4 // 3
 
     def _count_confirmations(self) -> None:
         context, ledger, state = self._context, self._ledger, self._ledger.state
@@ -127,10 +140,10 @@ class Poller:
         self._confirmations = dict(recent[:needed])
         if len(recent) < needed or not ledger.has_trusted_epoch():
             return
-        # The third most recent observation counts, so one honest peer among three suffices.
-        self._recency.add_observation(
-            recent[min(needed, CONFIRMATION_COUNT) - 1][1] if needed else Observation(state.epoch, context.clock.time())
-        )
+        # The oldest of these observations counts, so one honest peer among them suffices.
+        rank = needed if self._is_cut_off() else min(needed, CONFIRMATION_COUNT)
+        self._recency.add_observation(recent[rank - 1][1] if needed else Observation(state.epoch, context.clock.time()))
+        self._was_cut_off &= not self._recency.is_base_current(state.epoch)
         if not ledger.is_caught_up:
             ledger.is_caught_up = True
             context.record_event("caught_up", epoch=state.epoch)
@@ -162,8 +175,7 @@ class Poller:
             if now - self._poll_time >= get_round_seconds(context) / 2:
                 self._poll_peers(1)
         elif not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
-            count = min(self._get_confirmation_count(), MAX_FOUNDER_CONFIRMATION_COUNT) * 4 // 3
-            self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else count)
+            self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else self._get_poll_count())
         elif state.epoch != context.config.final_epoch and (
             (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
             or max(self._claims, default=0) > ledger.certified_epoch
