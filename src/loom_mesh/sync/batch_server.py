@@ -27,6 +27,7 @@ from loom_mesh.sync.requesters import MAX_GUARANTEED_SHARE, Requester, Requester
 MAX_UNANSWERED_OFFERS = 2
 MIN_BATCH_SHARE = 0.4
 MAX_PREEMPTING_UPLINK_SHARE = 0.3
+STARVED_PREEMPTING_UPLINK_SHARE = 0.5
 NODES_PER_DOWNLOAD = 6
 OFFER_BYTES = 10
 # In rounds.
@@ -67,12 +68,16 @@ class BatchServer:
             BATCH_FRAMING_BYTES + sum(map(len, filter(None, blobs))),
             self._may_preempt(requester),
         )
+        priority = Priority.PREFETCH
         if is_preempting:
+            priority, share = Priority.BULK, MAX_PREEMPTING_UPLINK_SHARE
+            if self._is_starved(requester):
+                priority, share = Priority.CONTROL, STARVED_PREEMPTING_UPLINK_SHARE
             seconds = reply_bytes / context.transport.uplink_bytes_per_second
-            self._next_preemption_time = context.clock.time() + seconds / MAX_PREEMPTING_UPLINK_SHARE
+            self._next_preemption_time = context.clock.time() + seconds / share
         self._charge_bytes(requester, reply_bytes, is_preempting)
         reply = BatchReply(request.nonce, tuple(blobs), self._select_contact() if request.needs_peer else None)
-        context.send_to_peer(peer, reply, Priority.BULK if is_preempting else Priority.PREFETCH)
+        context.send_to_peer(peer, reply, priority)
 
     def list_requested_snapshots(self) -> list[int]:
         """Return the epochs of the snapshots that are being downloaded, in the order of service."""
@@ -121,6 +126,11 @@ class BatchServer:
             return False
         guaranteed_bytes = self._queue.get_guaranteed_share(requester) * self._context.plan.traffic_cap_bytes
         return self._budget.charged_bytes + MIN_BATCH_SHARE * get_batch_bytes(self._context.plan) <= guaranteed_bytes
+
+    def _is_starved(self, requester: Requester) -> bool:
+        """Votes alone can fill the uplinks of a small mesh. A download then ends only if its batches delay them."""
+        is_small_mesh = len(self._context.state.registry) < NODES_PER_DOWNLOAD
+        return is_small_mesh and self._queue.get_guaranteed_share(requester) >= MAX_GUARANTEED_SHARE
 
     def _charge_bytes(self, requester: Requester, byte_count: int, is_preempting: bool = False) -> None:
         self._budget.charge_bytes(byte_count)

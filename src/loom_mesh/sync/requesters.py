@@ -21,6 +21,7 @@ from loom_mesh.sync.batches import (
 MAX_SUBSCRIBER_COUNT = 256
 MAX_UNKNOWN_SUBSCRIBER_COUNT = 8
 TURN_DELTA_COUNT = 32  # A turn covers a compressed checkpoint, the ledger and this many deltas.
+SILENT_RELAY_COUNT = 2  # A turn allows for this many relays that serve nothing, which matters in a small mesh.
 FORGIVENESS_WINDOWS = 256  # Per turn.
 MAX_TURN_COUNT = 3
 # A node that stays registered can lack only a few deltas. It gets this many, or one batch per server.
@@ -121,7 +122,7 @@ class RequesterQueue:
             return
         plan, state = self._context.plan, self._context.state
         delta_bytes = plan.group_count * plan.delta_slice_bytes
-        server_count = min(MAX_SERVER_COUNT, len(state.assignments[-1].relays))
+        server_count = min(MAX_SERVER_COUNT, max(1, len(state.assignments[-1].relays) - SILENT_RELAY_COUNT))
         if uses_allowance:
             share = byte_count / max(get_batch_bytes(plan) / 2, CURRENT_DELTA_COUNT * delta_bytes / server_count)
             self._used_allowances[transport_key] = min(2, self._used_allowances.get(transport_key, 0) + share)
