@@ -130,6 +130,49 @@ guarantee, we chose replicas, because the chain's digests verify a replica but n
 The ledger still grows for every newcomer. Starting from a state snapshot would need a state root in the block, and
 entries cannot be recomputed, so they would need repair too. We estimated a gain of 3 to 5 times, and did not build it.
 
+## Nodes that never became live
+
+With real processes, one of ten empty disks had returned after 7 minutes. I expected a shortage of supply. A timeline per
+node showed that most bytes went to nodes that had already finished: they had used up their urgent allowance, needed 12
+refusals and 30 s to fall back to batches, and so stayed two to five epochs behind for ever.
+
+| Change, cumulative | Ten of 31 lose their disks at epoch 4: last return | At epoch 40 | 16 nodes with churn: catch-ups in 330 epochs |
+|---|---|---|---|
+| Before | 1,561 s | Two not back after 2,500 s | |
+| Subscribe after two refusals; spare batches use no allowance; one order for all (measured together) | 396 s | 901 s | |
+| Nodes far behind answer no polls; the early window below | | 731 s | 6 |
+| An empty disk no longer pre-empts a half-finished snapshot; entries precede blobs | 406 s | 761 s | 11 |
+| Batches fill 78% of the cap, not 72%. Not adopted: vote retries need that room | 391 s | 706 s | 12 |
+
+The real run now has six back after 7 minutes and all after 9.5. The 4.5 minutes of `099b3cc`, with its smaller deltas,
+remain out of reach: the 21 servers supply about 50 kB/s. By calculation, waiting nodes that served each other would halve
+the last return and leave the mean unchanged, so I did not build that.
+
+Entries first exposed consensus seed 551. Votes filled the uplinks of four nodes, and two servers supplied 1.0 kB/s to a
+chain that grew by 0.9. A larger share of the uplink changed nothing, because batches ranked below votes. After about 50
+epochs of waiting they now rank equally in a mesh below six nodes, and the seed recovers by epoch 97.
+
+## A node's own download under a strict cap
+
+A node on a slow uplink repeated requests that were still in its own queue, and received 96 kB for a 42 kB delta.
+`sync/allowance.py` now counts bytes from their request. A node that holds a commit certificate but has a full window
+starts its next window early, where it had waited 42 s for a renewal.
+
+Starting that window at once, and despite open requests, took recovery seed 160 from 95 to 82 kB, still above the cap. It
+also caused four violations in a one-group run, which I did not diagnose, so it was not adopted. That seed is over the cap
+before its commit certificate arrives.
+
+## Joining from a chain state
+
+I considered a state root in the block or the ticket, with old entries back-filled, and rejected it. Entries cannot be
+recomputed, and P1 needs f + 1 copies of each, so at least a third of the newcomers must download the ledger anyway.
+Back-filling makes that a race: at 3 to 6 kB of repair traffic per epoch, 10,000 entries of the 1M model take longer than a
+node stays. The mesh would keep running while it lost blocks.
+
+At 1.3B the ledger stays below 40% of the snapshot for 30,000 epochs, but verification takes
+[25 minutes or more](../docs/catch-up.md#long-chains). With 270,000 accounts an entry took 1,723 ms, because each join
+scanned all accounts; an incremental index made it 340 ms. Two threads gained nothing on the signatures.
+
 ## Evidence that a base is current
 
 The arrival time of a commit certificate was the first evidence. Deferred and delayed certificates then let nodes train

@@ -10,6 +10,27 @@ All figures are simulated, with 31 nodes and a usual epoch of 15 s unless stated
 | Exactly a quorum: mean and slowest of 11 epochs (6 / 10 seeds) | 78 s, 805 s | 31 s, 103 s |
 | The same with 100 nodes (5 seeds) | 110 s, 338 s | 46 s, 160 s |
 
+## Resuming within three epochs
+
+Real machines had needed 3.2 epoch durations after a power loss on all. I did not reproduce that with several groups, but
+one group, whose epochs take 3.7 s, showed three causes. Its waits followed the latency floor for transfers although
+nothing was transferred. A node that was not yet confirmed waited a whole further latency. And the epoch that spanned the
+restart became a latency sample.
+
+Cells give the median and the worst time from a reachable quorum to the first block, in epoch durations, on ten seeds (14
+in the first cell). Restarts are spread over 6 to 100 s.
+
+| Fault | Before | Waits follow the expected epoch | Also half the wait, and no sample |
+|---|---|---|---|
+| Restart, three groups | 1.45, 2.00 | | 1.06, 1.63 |
+| Restart, one group | 3.10, 4.32 | 2.47, 3.29 | 2.29, 3.03 |
+| One-way partition, one group | 1.29, 3.75 | 1.27, 2.78 | |
+
+Two of ten further one-group restarts took 4.2 and 4.4, each with two failed views while many nodes were still down.
+One-way partitions with three groups took at most 1.4 on 24 seeds. With 16 real processes on one machine, three kills of
+all nodes took 1.4 to 1.7 before and 1.0 to 1.2 after, and two one-way partitions 0.7 to 0.9 and 0.3. Other changes lie
+between those two runs. The first block after a restart is usually empty.
+
 ## A bare quorum
 
 I expected lost votes to be the cause. A record of each node's state at every view change showed that in most failed
