@@ -46,6 +46,10 @@ quorum to churn. With heartbeats in every epoch while nodes are absent, none did
 ## Rejected
 
 - **An empty block in view 1 if its leader's window is full.** The same three of 48 seeds failed.
+- **An empty block in view 2 after one failed block.** In a real run, a silent and then an equivocating leader thus cost an
+  epoch's work. Two valid blocks must now fail.
+- **Restarting the renewal timer at every certificate.** Nodes with a full window then stayed silent while views changed
+  without them. Recovery seed 5007 resumed 228 s after its faults had ended, and 39 s once the silence was bounded.
 - **No renewal at all.** Retries during a real pause would exhaust the allowance, and the mesh could not resume (P6).
 - **A smaller payload alone.** That was the earlier remedy. It made violations rarer but left all three causes.
 

@@ -93,3 +93,15 @@ def test_window_renews_only_a_full_interval_after_renewal_is_enabled(network):
     assert endpoint.get_window_index() == 0
     network.advance_time(2)
     assert endpoint.get_window_index() == 1
+
+
+def test_full_window_blocks_votes_for_one_interval_although_renewal_is_disabled(network):
+    network.get_delays = lambda packet: []
+    endpoint, peer = network.add_host(uplink_bytes_per_second=1e6).endpoint, network.add_host().peer
+    endpoint.set_renewal(None)
+    for _ in range(200):
+        endpoint.send_message(peer, bytes(447), Priority.CONTROL)
+    network.advance_time(59)
+    assert endpoint.get_queued_bytes(Priority.CONTROL) > 0
+    network.advance_time(2)
+    assert (endpoint.get_queued_bytes(Priority.CONTROL), endpoint.get_window_index()) == (0, 1)

@@ -38,9 +38,9 @@ TIMEOUT_GROWTH = 1.3
 PROPOSAL_BITMAP_COUNT = 24
 COMMIT_BITMAP_COUNT = 72
 MAX_TIMEOUT_EXPONENT = 16
-# New blocks have no slices from these views on, so that unavailable data cannot block an epoch or exhaust its traffic.
+# New blocks have no slices from this view on, so that unavailable data cannot block an epoch or exhaust its traffic.
 FIRST_EMPTY_VIEW = 4
-FIRST_EMPTY_VIEW_AFTER_VALID_BLOCK = 2
+MAX_FAILED_BLOCK_COUNT = 2  # The same holds after this many valid blocks have failed.
 
 
 class VoteLog(Record, frozen=True):
@@ -102,6 +102,7 @@ class Consensus:
         self._proposals: dict[int, Proposal] = {}
         self._is_ready = False
         self._equivocated_view = -1
+        self._prepared_views: set[int] = set()
         self._flood = flood or Flood(context, (), ())
         self._flood.add_members(self._parent.registry)
         self.quorum = compute_quorum(len(self._parent.registry))
@@ -281,9 +282,8 @@ class Consensus:
             if self.log.lock:
                 self._blocks.fetch_certified_block(self.log.lock, send)
             else:
-                has_valid_block_failed = self._equivocated_view < self.log.prepared_view == view - 1
-                first_empty_view = FIRST_EMPTY_VIEW_AFTER_VALID_BLOCK if has_valid_block_failed else FIRST_EMPTY_VIEW
-                self._blocks.build_block(view, view >= first_empty_view, send)
+                is_empty = view >= FIRST_EMPTY_VIEW or len(self._prepared_views) >= MAX_FAILED_BLOCK_COUNT
+                self._blocks.build_block(view, is_empty, send)
 
     def _send_proposal(self, view: int, block: Block | None) -> None:
         is_first = block and self._is_current(view) and self.log.proposed_view < view
@@ -307,6 +307,7 @@ class Consensus:
             and (log.prepared_view < view or (log.prepared_view, log.prepared_digest) == (view, digest))
             and self._sync_log(replace(log, prepared_view=view, prepared_digest=digest))
         ):
+            self._prepared_views.add(view)
             self._get_aggregation(Kind.PREPARE, view).cast_vote(digest)
 
     def _vote_commit(self, view: int, block: Block | None) -> None:

@@ -59,7 +59,7 @@ class Transport(Protocol):
         """Start a new accounting window. Sending stops while `get_window_bytes()` is at the window limit."""
 
     def set_renewal(self, window_seconds: float | None) -> None:
-        """From now on, a window ends by itself after `window_seconds`, or never if that is None."""
+        """A window ends by itself after `window_seconds`, or if that is None, only once it has stayed full."""
 
     def get_window_index(self) -> int: ...
 

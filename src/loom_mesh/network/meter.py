@@ -1,5 +1,6 @@
 """Traffic accounting: the window that caps a node's bytes, and the quotas that keep peers from exhausting it."""
 
+import math
 from enum import Enum, auto
 
 from loom_mesh.network.interface import Clock, Priority
@@ -34,7 +35,7 @@ class Window:
             return Allowance(max(share * limits.window_limit_bytes, limits.datagram_bytes))
 
         self.index = index
-        self.end_time = end_time
+        self.end_time, self.unblock_time = end_time, math.inf
         self.used_bytes = 0
         self.bulk_bytes = 0  # Those of `used_bytes` that were requested, or sent below CONTROL.
         self.reserved_bytes = 0
@@ -48,7 +49,7 @@ class Meter:
     def __init__(self, clock: Clock, limits: TransportLimits) -> None:
         self._clock = clock
         self._limits = limits
-        self._window_seconds = limits.window_seconds
+        self._window_seconds = self._max_blocked_seconds = limits.window_seconds
         self._window = Window(0, clock.time() + self._window_seconds, limits)
         shares = {Priority.CONTROL: 1.0, Priority.BACKGROUND: limits.background_stop_share}
         self._send_limits = [
@@ -60,8 +61,11 @@ class Meter:
 
     def set_renewal(self, window_seconds: float) -> None:
         if window_seconds != self._window_seconds:
-            self.get_window().end_time = self._clock.time() + window_seconds
+            window = self.get_window()
+            window.end_time = min(window.unblock_time, self._clock.time() + window_seconds)
             self._window_seconds = window_seconds
+        if window_seconds < math.inf:
+            self._max_blocked_seconds = window_seconds
 
     def get_window(self) -> Window:
         if self._clock.time() >= self._window.end_time:
@@ -72,6 +76,9 @@ class Meter:
         """Meter a datagram if the window has room for it at `priority`."""
         window = self.get_window()
         if window.used_bytes + byte_count > self._send_limits[priority]:
+            if priority == Priority.CONTROL:  # The quorum may need this node, even if views keep changing without it.
+                window.unblock_time = min(window.unblock_time, self._clock.time() + self._max_blocked_seconds)
+                window.end_time = min(window.end_time, window.unblock_time)
             return False
         if priority == Priority.BACKGROUND and not window.background.try_spend(byte_count):
             return False
