@@ -227,6 +227,8 @@ class Distributor:
         upload_share = _get_overdue_share(context.plan) if self._count_elapsed_epochs() else BULK_CAP_SHARE
         share = get_download_share(context.plan) if item in self._downloads else upload_share
         if item.epoch > next_epoch and item.stage != BODY_STAGE:  # A large body needs two epochs to spread.
+            if used + FRAMING * (size + reserved) > share * context.plan.traffic_cap_bytes:
+                return False  # A window that started early also holds bytes from before the last finalization.
             # The window renews during a pause, but only what that epoch needs may use the new allowance.
             used += context.count_traffic_bytes() - self._epoch_start_bytes - transport.get_window_bytes()
             share = PREFETCH_CONTROL_SHARE + PREFETCH_PAYLOAD_SHARE * context.config.payload_share
