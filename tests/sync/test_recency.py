@@ -2,6 +2,7 @@
 
 import pytest
 
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -36,3 +37,13 @@ def test_node_behind_a_slow_path_does_not_train_on_late_certificates():
     simulation.advance_time(200)
     assert simulation.hosts[0].process.core.tip.state.epoch < simulation.monitor.latest_state.epoch - 2
     assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize(("action", "seed"), [("pause", 5), ("pause", 7), ("partition", 5)])
+def test_false_replies_of_f_peers_do_not_confirm_an_old_tip_after_an_outage(action, seed):
+    adversary = AdversaryConfig(("misreport_epoch",), seed)
+    simulation = Simulation(create_small_config(seed=seed, node_count=16, hostile_fraction=5 / 16, adversary=adversary))
+    honest_nodes = tuple(host.index for host in simulation.hosts if not host.adversary)
+    simulation.faults.schedule_fault(Fault(16, action, honest_nodes[:4], 25))
+    simulation.advance_time(60)
+    assert simulation.monitor.latest_state.epoch > 4 and simulation.monitor.records.violations == []
