@@ -142,11 +142,18 @@ class Poller:
             return
         # The oldest of these observations counts, so one honest peer among them suffices.
         rank = needed if self._is_cut_off() else min(needed, CONFIRMATION_COUNT)
-        self._recency.add_observation(recent[rank - 1][1] if needed else Observation(state.epoch, context.clock.time()))
-        self._was_cut_off &= not self._recency.is_base_current(state.epoch)
+        if self._has_vote_log and state.epoch and not ledger.is_caught_up and rank >= CONFIRMATION_COUNT:
+            self._was_cut_off = True  # After a restart, three peers suffice to vote, but not to train.
+        else:
+            self._recency.add_observation(
+                recent[rank - 1][1] if needed else Observation(state.epoch, context.clock.time())
+            )
+            self._was_cut_off &= not self._recency.is_base_current(state.epoch)
         if not ledger.is_caught_up:
             ledger.is_caught_up = True
             context.record_event("caught_up", epoch=state.epoch)
+            if self._was_cut_off:
+                self._poll_peers(self._get_poll_count())
         self._host.handle_confirmation()
 
     def _needs_observation(self) -> bool:
