@@ -31,6 +31,7 @@ def main():
             legend_lines[f"{schedule}, {row['condition']}"] = line
     for panel in panels.values():
         panel.set_xlim(left=0)
+        panel.set_visible(len(panel.lines) > 1)  # The first line is the target.
     figure.supxlabel("Seconds")
     figure.supylabel("Validation loss")
     figure.legend(legend_lines.values(), legend_lines.keys(), loc="outside upper center", ncols=4)

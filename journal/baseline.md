@@ -22,3 +22,13 @@ registry shrank to about 50.
 Commit `bd77a0c` reaches that target in 463 s in the same scenario with half the cores and the same task size (one run,
 seed 1): at least 6.6 times as fast. Commit `71eb91c` takes 304 s, at least 10 times as fast.
 These runs did not alternate, and the baseline was not run on synthetic data.
+
+## Alternating runs
+
+The tag later alternated with commit `ee9825d` on 32 nodes with a virtual core each;
+[docs/performance.md](../docs/performance.md#against-the-first-working-commit) has the result. It got two groups and 56
+local steps instead of 32, so that its task (13 to 15 s) filled an exchange. Its rates were not retuned.
+
+Its runs were sized to last four times as long as ours had taken on Zen 5. The machines turned out to be Zen 3, where
+our tasks take three times as long. The lower bounds therefore show factors of only 2.97 and 2.7, although the tag was
+still 0.5 and 0.8 above the target losses. Measure the machine before fixing a run length.
