@@ -40,7 +40,7 @@ Outbound-only voters still push their retries, because a request may not pass th
 
 Every waiting joiner sent a `Join` and a ticket proof to the next leader. A lottery needs the number of joiners, which
 nobody knows, and feedback from full blocks comes three epochs after a burst. A tree of relays with a quota per edge
-needs no count. The leader of 10,000 nodes now receives about 15 kB of submissions of all kinds. With 64 joiners waiting
+needs no count. The leader of 10,000 nodes received at most 24 kB of submissions of all kinds. With 64 joiners waiting
 on 64 nodes, a block admits about two, as before. The entry relays still receive two `Join`s per joiner, spread evenly.
 
 Hostile nodes can exhaust the quotas with valid `Presence` operations. The chain bounds the number of honest authors of
@@ -63,3 +63,20 @@ they can have spread.
 A certificate's bitmap grows with `n`, and a flood takes about 20 transmissions of it in sequence. Prepare and commit
 take 7.5 s and 5.7 s at 4,000 nodes, and 13.1 s and 9.1 s at 10,000, of which aggregation is only 3.5 s and 2.7 s. A slow
 prepare has a random bitmap that does not compress, and takes 17.8 s. The body shares the uplinks with both.
+
+## Whole runs
+
+30 epochs under attack and churn, one seed each.
+
+| Nodes | Commit | Settings | Median epoch | Violations | Worst window |
+|---|---|---|---|---|---|
+| 10,000 | `8a6bf15` | 4 groups, default payload, 2 s tasks | 30.4 s | 0 | 78.6 kB |
+| 4,000 | `1877374` | 2 groups, `payload_share = 1` | 17.4 s | 1 | 85.6 kB |
+| 4,000 | `1ef589d` | The same | 17.6 s | 0 | 72.0 kB |
+
+The run with 215 kB and a median of 42.7 s had the largest payload and 7 s tasks, and I did not repeat those settings.
+At 10,000 nodes, about 60 joiners were waiting at a time from epoch 20 on, and a block with a body admitted 14 to 20. Two
+large bodies can fall in one window, which leaves little margin.
+
+The violation at 4,000 nodes was a joiner whose window had started before its finalization. The prefetch limit counted
+only the bytes after it.
