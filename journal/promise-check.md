@@ -29,7 +29,7 @@ Direct exchange made the deltas larger, and so made this short resync slower.
 | The latency estimate and the view timeouts compounded at an exact quorum | Fixed |
 | A fifth of slow nodes lengthened the median epoch by 17% | 11% |
 | `drain_servers` made ten epochs take 50 to 68 s, with 127 kB per node | Mean 20 s, at most 93 kB |
-| Serving newcomers stretches epochs until the allowance renews, so the checkers accept more than 2% per epoch | Open; reported as `renewed_epoch_count`. In `resources.toml`, 79 of 252 epochs at `e5f020a` and 11 of 500 with the smaller default payload |
+| Serving newcomers stretches epochs until the allowance renews, so the checkers accept more than 2% per epoch | See [the strict check](#the-strict-check). In `resources.toml`, 79 of 252 epochs at `e5f020a` and 11 of 500 with the smaller default payload |
 | 9 of 40 simulated clean leaves never reached the chain | 3 of 40; such a node is evicted |
 | A syncing node served old credits and an old `latest` | Status 503 |
 | Recovery seed 5081 exceeded the cap by 8% at `b589437` | Passes since `e5f020a`; not diagnosed |
@@ -63,3 +63,49 @@ The median node's private memory had risen by 5 MiB in the last 190 of 500 epoch
 Nothing leaks. A node's private memory rises in a few steps of up to 36 MiB, and the free heap rises with it. The large
 step comes with the node's sixth thread, presumably its first audit beside a task. More nodes have taken that step in
 each later epoch, so the median rises while the maximum stays.
+
+## The strict check
+
+A second model, which wrote neither the product nor the checker above, repeated the check. No separate machines were
+available, so its real processes ran on one machine. Several runs shared the cores, so their times are upper bounds.
+
+### P5
+
+Both checkers had granted `ceil(seconds / nominal_epoch_seconds)` caps to any window, although the design renews the
+allowance only in a pause. They now share one definition, which derives pauses from the injected faults.
+
+| Decision | Reason |
+|---|---|
+| Round the paused time down | Otherwise a pause of 0.1 s earns a whole cap |
+| Count it per epoch of the mesh | An isolated node would otherwise get both renewals and catch-up allowances for the same time |
+| Count link bytes in the simulator, also up to a stop | A node's own meter omits datagrams that it cannot authenticate |
+| Ignore "not live" from a node that is current | A node that started its window early could have averaged two epochs |
+| Ignore "live" from a node more than two epochs behind | The first version charged 17 epochs of a node with a full disk to one. That was the checker's error |
+
+A resync is still bounded only by its mean per epoch.
+
+### Review of the earlier changes
+
+| Change | Verdict |
+|---|---|
+| P1 for old deltas | Too weak. Nodes that held only the block counted as servers if three sampled restorations succeeded, and so did unregistered nodes. Every epoch is now downloaded from f+1 registered nodes. Only the test suite has needed a restoration for that; in the `churn` run, 44 nodes still stored every delta |
+| The P4 test with a task exactly three epochs behind | Stricter: it sits on the boundary, and only the rule on finalization times can catch it |
+| `slow-auditors.toml` with the default task | Stricter, because slow tasks are now late. It has 30 epochs under the fault instead of 50. Nothing asserts the 15% bound on real processes; it is read from the report |
+| The memory test on the largest node | Its assertion is unchanged. It would miss a slow leak on only a smaller node |
+
+### Findings
+
+Simulated unless stated.
+
+| Finding | Outcome |
+|---|---|
+| Seven attacks on transfers and serving broke P5 12 to 302 times in 24 epochs, at the largest payload | None at the default payload after the fixes; not repeated at the largest |
+| With 180 s tasks, ordinary epochs renewed the allowance: up to 147 kB | 74 kB on another seed, which later stalled for 1,500 s; not diagnosed |
+| A lagging node of a one-group mesh used 124 kB | 73 kB on another seed |
+| Consensus seed 551: two nodes stopped syncing for good | Fixed |
+| Consensus seed 1509 broke P4. With 5 of 16 nodes lying and 4 suspended, so did 6 of 16 seeds | 0 of 16 with `f + 1` confirmations. After a crash, 1 of 16 still failed, and 0 after a second fix |
+| Real `faults`: 92.8% credited. All 125 lost tasks came from the kill of all nodes: 93 had receipts only in memory, and 32 were never merged | 98.1% and 96.3% with stored receipts |
+| Real `quorum`: 97.9% and 91.3% credited, all through unmerged epochs around the outages | Open; the target is 95% |
+| Five campaign seeds exceed the cap in epochs of about 1 to 2 minutes | Open |
+| Real `churn`: three of the first nodes to start used up to 2.08% in epoch 1. A quorum was running after 0.65 nominal epochs, and the epoch took 1.5 | Open. The run was ended before its replay |
+| Real `churn` with 16 nodes at five times its rate halted at epoch 54 | Expected: over a third of the registry was gone for good |
