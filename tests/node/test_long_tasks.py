@@ -7,7 +7,7 @@ from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.network.messages import Cancellation, Request
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.report import create_report
-from loom_mesh.testbed.simulator.simulation import run_simulation
+from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 TASK_SECONDS = 180
 EPOCH_COUNT = 4
@@ -51,3 +51,10 @@ def test_lost_request_to_the_only_source_delays_an_epoch_by_far_less_than_a_task
     assert len(dropped) >= 4 * EPOCH_COUNT
     assert report.merged_fraction == 1
     assert sum(report.epoch_durations_seconds) < (EPOCH_COUNT + 0.5) * TASK_SECONDS
+
+
+def test_long_first_epoch_renews_no_traffic_allowance():
+    simulation = Simulation(SimulationConfig(training_seconds=100))
+    simulation.advance_time(2 * simulation.genesis.plan.nominal_epoch_seconds)
+    assert simulation.monitor.latest_state.epoch == 0
+    assert {host.process.endpoint.get_window_index() for host in simulation.hosts} == {0}

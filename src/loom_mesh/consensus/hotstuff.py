@@ -121,6 +121,11 @@ class Consensus:
     def count_votes(self) -> int:
         return max((aggregation.count_votes() for aggregation in self._aggregations.values()), default=0)
 
+    def await_delta(self) -> None:
+        """This node is caught up, and `start_proposing` will be called. The time until then is no pause."""
+        if not (self._timers.is_closed or self._has_view_timer()):
+            self._context.transport.set_renewal(None)
+
     def start_proposing(self) -> None:
         """The delta is complete or overdue: the leader proposes, and the others start their view timers."""
         if not self._is_ready:
@@ -247,9 +252,12 @@ class Consensus:
         self._restart_view_timer()
         self.resume_voting()
 
+    def _has_view_timer(self) -> bool:
+        return bool(self._is_ready or self.log.view or self.log.lock)
+
     def _restart_view_timer(self) -> None:
         view = self.log.view
-        if self._timers.is_closed or not (self._is_ready or view or self.log.lock):
+        if self._timers.is_closed or not self._has_view_timer():
             return  # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         # A later view leaves time for the retries that a bare quorum needs.
         is_voting = self.has_proposal() or self.log.lock_view == view

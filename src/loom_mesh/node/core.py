@@ -253,7 +253,12 @@ class NodeCore:
         self._enable_signing()
         if self._consensus and not could_sign and not self._is_finalizing:
             self._consensus.resume_voting()
+        self._join_epoch()
+
+    def _join_epoch(self) -> None:
         if self._consensus:
+            if self.tip.state.epoch + 1 in self._sessions:
+                self._consensus.await_delta()
             self._trainer.start_next_task()
 
     def apply_stored_entries(self) -> None:
@@ -399,9 +404,7 @@ class NodeCore:
         flood = session.flood if session else None
         self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self, flood)
         if self.ledger.is_caught_up:
-            if session:
-                context.transport.set_renewal(None)
-            self._trainer.start_next_task()
+            self._join_epoch()
             # By then the newest body has usually arrived, and shows which earlier submissions need no repeat.
             self._timers.schedule("submit", SUBMISSION_DELAY * context.timing.latency_seconds, self._submit_operations)
         self._timers.schedule("early", 0, self._route_early_messages)
