@@ -20,7 +20,7 @@ PACKET_OVERHEAD = 1500 / 1472  # IPv4 and UDP headers on full packets.
 # prints them. "idle" is the rate for which the oldest stored runs were scheduled. Muon was not timed in PyTorch.
 STEP_TIMES = {"idle": (0.003, 0.003, 0.006), "busy": (0.002, 0.0031, 0.01), "pytorch": (0.005, 0.0214, math.inf)}
 # The two machines of docs/performance.md, with all 32 virtual cores busy. No stored run was tuned for them.
-STEP_TIMES |= {"zen5": (0.0008, 0.0049, 0.01), "zen3": (0.008, 0.0144, 0.029)}
+STEP_TIMES |= {"zen5": (0.0008, 0.0049, 0.006), "zen3": (0.008, 0.0144, 0.029)}
 HIVEMIND_TRAFFIC_PATH = Path(__file__).parent / "results" / "hivemind_traffic.csv"
 
 
