@@ -54,3 +54,8 @@ quorum to churn. With heartbeats in every epoch while nodes are absent, none did
 - **A smaller payload alone.** That was the earlier remedy. It made violations rarer but left all three causes.
 
 The renewal remains as the last resort for liveness. If a mesh ever needs it outside a pause, the checker now fails the run.
+
+## Open
+
+`scenarios/churn.toml` exceeds the cap in epoch 1. I blamed the renewal, which stayed enabled in a node's first epoch. That
+defect was real and is fixed, but a run of four epochs then still reached 2.13%, with 42 kB sent and 42 kB received.
