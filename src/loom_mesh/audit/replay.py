@@ -2,8 +2,8 @@
 
 import dataclasses
 import functools
-from collections.abc import Callable, Iterator, Sequence
-from typing import Generic, NamedTuple, TypeVar
+from collections.abc import Callable, Iterator
+from typing import Generic, TypeVar
 
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
 from loom_mesh.chain.genesis import Genesis
@@ -14,14 +14,8 @@ from loom_mesh.storage.archive import Archive
 Result = TypeVar("Result")  # An update, or the future of one.
 
 
-class EpochTasks(NamedTuple):
-    base_epoch: int
-    groups: Sequence[int]
-
-
-def get_epoch_tasks(genesis: Genesis, epoch: int) -> EpochTasks:
-    """Return the groups that train in `epoch`, and their base. The base never decreases from one epoch to the next."""
-    return EpochTasks(max(0, epoch - genesis.config.mesh.pipeline_depth), range(genesis.plan.group_count))
+def get_base_epoch(genesis: Genesis, epoch: int) -> int:
+    return max(0, epoch - genesis.config.mesh.pipeline_depth)
 
 
 class Replayer(Generic[Result]):
@@ -36,15 +30,14 @@ class Replayer(Generic[Result]):
         self._previous: dict[int, Result] = {}
 
     def iterate_updates(self, epoch: int, only_group: int | None = None) -> Iterator[tuple[int, Result]]:
-        """Yield each group that trains in `epoch` with its update.
+        """Yield each group with its update of `epoch`.
 
         The sketches and residuals are the chain's only if the preceding calls covered all earlier epochs of the era.
         """
-        base_epoch, groups = get_epoch_tasks(self._genesis, epoch)
-        state, checkpoint = self._read_tip(base_epoch)
+        state, checkpoint = self._read_tip(get_base_epoch(self._genesis, epoch))
         if state.get_assignment(epoch).era.start_epoch == epoch:
             self._previous = {}
-        for group in groups:
+        for group in range(self._genesis.plan.group_count):
             if only_group in (None, group):
                 task = create_task(state, epoch, group)
                 self._previous[group] = self._compute_update(checkpoint, task, self._previous.get(group))
@@ -74,7 +67,7 @@ def compute_next_update(
 def replay_case(archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]) -> bool:
     """Return whether the update of `case` is valid. Raises ChainError if the archive lacks a base checkpoint."""
     genesis = archive.rules.genesis
-    cursor = TipCursor(archive, learner, get_epoch_tasks(genesis, case.era_start_epoch).base_epoch)
+    cursor = TipCursor(archive, learner, get_base_epoch(genesis, case.era_start_epoch))
     replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
     for epoch in range(case.era_start_epoch, case.epoch + 1):
         updates = dict(replayer.iterate_updates(epoch, case.group))

@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Callable, Iterator, Mapping
 
 from loom_mesh.audit.merges import recompute_parts
-from loom_mesh.audit.replay import Replayer, TipCursor, compute_next_update, get_epoch_tasks
+from loom_mesh.audit.replay import Replayer, TipCursor, compute_next_update, get_base_epoch
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner, Update
@@ -22,7 +22,7 @@ def restore_deltas(archive: Archive, learner: Learner, is_cancelled: Callable[[]
         if archive.list_missing_parts(entry):
             era_start_epoch = archive.read_state(epoch).recent[-1].assignment.era.start_epoch
             for task_epoch in range(max(era_start_epoch, replayed_epoch + 1), epoch + 1):
-                while cursor.tip.state.epoch < get_epoch_tasks(genesis, task_epoch).base_epoch:
+                while cursor.tip.state.epoch < get_base_epoch(genesis, task_epoch):
                     cursor.read_tip(cursor.tip.state.epoch + 1)
                     yield epoch - 1
                 updates = {}

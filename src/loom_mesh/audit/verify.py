@@ -20,7 +20,7 @@ from loom_mesh.audit.ledger import (
     load_verified_tip,
 )
 from loom_mesh.audit.merges import list_merged_groups, recompute_parts
-from loom_mesh.audit.replay import Replayer, get_epoch_tasks
+from loom_mesh.audit.replay import Replayer, get_base_epoch
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment
@@ -109,7 +109,7 @@ def replay_update(
         raise ValueError(f"{epoch=} has no credited update of {group=}; it has those of groups {committed_groups}")
     epochs = range(merged.assignment.era.start_epoch if include_sketch else epoch, epoch + 1)
     learner = create_learner()
-    base_epoch = get_epoch_tasks(source.rules.genesis, epochs[0]).base_epoch
+    base_epoch = get_base_epoch(source.rules.genesis, epochs[0])
     tip = load_verified_tip(source, learner, base_epoch, track_progress)
     with open_update_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_update:
         pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, submit_update, group), worker_count)

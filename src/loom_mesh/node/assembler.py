@@ -112,8 +112,10 @@ class BlockAssembler:
 
     def predict_block(self, on_predicted: Callable[[AssembledBlock], None]) -> None:
         """Once the delta is complete, compute the checkpoint that an honest leader will propose, in a blank block."""
+        if not self._may_predict or self._target:
+            return
         self._collect_session_data()
-        if not (self._may_predict and all(self._entries)) or self._target:
+        if not all(self._entries):
             return
         self._may_predict, manifest = False, tuple(self._entries)
 
