@@ -45,16 +45,21 @@ class Replayer(Generic[Result]):
 
 
 class TipCursor:
-    """Reads the tips of an archive in ascending order, with one checkpoint in memory."""
+    """Reads old tips of an archive. It keeps the last one, so ascending reads apply each delta once."""
 
-    def __init__(self, archive: Archive, learner: Learner, first_epoch: int) -> None:
+    def __init__(self, archive: Archive, learner: Learner) -> None:
         self._archive, self._learner = archive, learner
-        self.tip = archive.read_nearest_snapshot(learner, first_epoch)
+        self._tip: Tip | None = None
 
     def read_tip(self, epoch: int) -> Tip:
-        while self.tip.state.epoch < epoch:
-            self.tip = self._archive.advance_tip(self._learner, self.tip)
-        return self.tip
+        if self._tip is None or self._tip.state.epoch > epoch:
+            self._tip = self._archive.read_nearest_snapshot(self._learner, epoch)
+        while self._tip.state.epoch < epoch:
+            self._tip = self._archive.advance_tip(self._learner, self._tip)
+        return self._tip
+
+    def release_tip(self) -> None:
+        self._tip = None
 
 
 def compute_next_update(
@@ -66,8 +71,7 @@ def compute_next_update(
 
 def replay_case(archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]) -> bool:
     """Return whether the update of `case` is valid. Raises ChainError if the archive lacks a base checkpoint."""
-    genesis = archive.rules.genesis
-    cursor = TipCursor(archive, learner, get_base_epoch(genesis, case.era_start_epoch))
+    genesis, cursor = archive.rules.genesis, TipCursor(archive, learner)
     replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
     for epoch in range(case.era_start_epoch, case.epoch + 1):
         updates = dict(replayer.iterate_updates(epoch, case.group))

@@ -15,15 +15,17 @@ from loom_mesh.storage.interface import StorageError
 
 def restore_deltas(archive: Archive, learner: Learner, is_cancelled: Callable[[], bool]) -> Iterator[int]:
     """After each task or delta, yield the epoch up to which all deltas are stored. Raises ChainError at the end."""
-    genesis, cursor, replayed_epoch = archive.rules.genesis, TipCursor(archive, learner, 0), 0
+    genesis, cursor, replayed_epoch = archive.rules.genesis, TipCursor(archive, learner), 0
+    cursor_epoch = 0
     replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
     for epoch in itertools.count(1):
         entry = archive.read_entry(epoch)
         if archive.list_missing_parts(entry):
             era_start_epoch = archive.read_state(epoch).recent[-1].assignment.era.start_epoch
             for task_epoch in range(max(era_start_epoch, replayed_epoch + 1), epoch + 1):
-                while cursor.tip.state.epoch < get_base_epoch(genesis, task_epoch):
-                    cursor.read_tip(cursor.tip.state.epoch + 1)
+                while cursor_epoch < get_base_epoch(genesis, task_epoch):
+                    cursor_epoch += 1
+                    cursor.read_tip(cursor_epoch)
                     yield epoch - 1
                 updates = {}
                 for group, update in replayer.iterate_updates(task_epoch):

@@ -4,13 +4,13 @@ A task may start on a predicted or proposed checkpoint, so that training overlap
 nor signed until that checkpoint is final, and it is discarded if the finalized block assigns another task.
 """
 
-import itertools
 import math
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
@@ -50,10 +50,10 @@ class Trainer:
         on_update: Callable[[int, int, Update], None],
     ) -> None:
         """`on_update` receives the epoch, group and update of each task that was started before its finalization."""
-        self._context, self._environment, self._archive = context, environment, archive
+        self._context, self._environment = context, environment
         self._is_base_current, self._on_update = is_base_current, on_update
         self._tips: dict[int, Tip] = {}
-        self._history: tuple[int, Iterator[Tip]] | None = None  # Yields old tips from the given epoch on.
+        self._old_tips = TipCursor(archive, environment.learner)
         self._finished_epoch = 0
         self._residual: Residual | None = None
         self._current: _Computation | None = None
@@ -109,15 +109,15 @@ class Trainer:
             step, tip if tip is self._tentative_tip else None, is_replay, context.clock.time()
         )
         if tip:
-            self._history = None
+            self._old_tips.release_tip()
 
         def run_job() -> Update | None:
             try:
-                base = tip or self._read_old_tip(base_epoch)
+                base = tip or self._old_tips.read_tip(base_epoch)
                 task = create_task(base.state, step.epoch, step.group, computation.cancellation.is_set)
                 return self._environment.learner.compute_update(base.checkpoint, task, residual)
             except (TaskCancelledError, ChainError):
-                self._history = None
+                self._old_tips.release_tip()
                 return None
 
         def handle_result(update: Update | None) -> None:
@@ -195,10 +195,3 @@ class Trainer:
             if epoch == assignment.epoch or is_worthwhile:
                 return _Step(era.start_epoch, epoch, group)
         return None
-
-    def _read_old_tip(self, epoch: int) -> Tip:
-        if self._history is None or self._history[0] > epoch:
-            self._history = epoch, self._archive.iterate_tips(self._environment.learner, epoch)
-        next_epoch, tips = self._history
-        self._history = epoch + 1, tips
-        return next(itertools.islice(tips, epoch - next_epoch, None))

@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -110,14 +110,6 @@ class Archive:
             while True:
                 tip = self.advance_tip(learner, tip)
         return tip
-
-    def iterate_tips(self, learner: Learner, first_epoch: int) -> Iterator[Tip]:
-        """Yield the tips from `first_epoch` on. Reading past the end of the chain raises ChainError."""
-        tip = self.read_nearest_snapshot(learner, first_epoch)
-        while True:
-            if tip.state.epoch >= first_epoch:
-                yield tip
-            tip = self.advance_tip(learner, tip)
 
     def get_served_snapshot_epoch(self, epoch: int) -> int:
         """Return the latest epoch up to `epoch` of which all nodes write a snapshot."""
