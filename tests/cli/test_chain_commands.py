@@ -51,6 +51,7 @@ def test_verify_names_the_epoch_of_a_changed_delta(run_loom, stored_chain, sourc
         monkeypatch.setattr(stored_chain.archive.store, "read_blob", lambda key: read_blob(key).replace(part, changed))
     result = run_loom("verify --device numpy", source)
     assert (result.exit_status, "error: epoch 5: " in result.stderr) == (1, True)
+    assert ("verify its URL" in result.stderr) == isinstance(source, Path)
 
 
 def test_verify_names_the_epoch_of_a_changed_snapshot(run_loom, stored_chain):

@@ -3,7 +3,8 @@
 import argparse
 import time
 
-from loom_mesh.audit.verify import check_snapshots, verify_chain
+from loom_mesh.audit.ledger import ChainSource
+from loom_mesh.audit.verify import Failure, check_snapshots, verify_chain
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count
@@ -24,7 +25,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         if last_epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to verify")
         if isinstance(source, Archive):
-            _check_storage(source, last_epoch)
+            check_snapshots(source, last_epoch)
         worker_count = arguments.workers or select_worker_count(
             genesis, arguments.device, last_epoch * genesis.plan.group_count
         )
@@ -36,8 +37,8 @@ def run_command(arguments: argparse.Namespace) -> int:
                 worker_count=worker_count,
                 on_epoch=lambda _: progress_bar.update(),
             )
-    if result.failures:
-        raise ChainError(result.failures[0].epoch, "; ".join(failure.reason for failure in result.failures))
+        if result.failures:
+            raise _create_error(source, result.failures)
     print_fields(
         [
             ("Run id", genesis.run_id.hex()),
@@ -50,9 +51,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _check_storage(archive: Archive, last_epoch: int) -> None:
-    for epoch in range(1, last_epoch + 1):
-        if digests := archive.list_missing_parts(archive.read_entry(epoch)):
-            advice = "if this node synced from a later snapshot, verify its URL or another node's directory"
-            raise ChainError(epoch, f"the delta part {digests[0].hex()} is missing or corrupt; {advice}")
-    check_snapshots(archive, last_epoch)
+def _create_error(source: ChainSource, failures: list[Failure]) -> ChainError:
+    epoch, reasons = failures[0].epoch, [failure.reason for failure in failures]
+    if isinstance(source, Archive) and source.list_missing_parts(source.read_entry(epoch)):
+        reasons.append("if this node synced from a later snapshot, verify its URL or another node's directory")
+    return ChainError(epoch, "; ".join(reasons))
