@@ -57,7 +57,7 @@ def test_body_of_several_parts_is_finalized_in_view_0(monkeypatch):
     for host in simulation.hosts:
         context = host.process.core.context
         presence = context.sign_operation(Presence(host.index, 1, host.settings.advertised_address, False, b""))
-        simulation.hosts[state.next_leader].process.core._pool.add_operation(context.key.transport_key, presence)
+        simulation.hosts[state.next_leader].process.core._bodies.pool.add_operation(context.key.transport_key, presence)
     assert simulation.run_to_epoch(state.epoch + 3)
     entry = simulation.monitor.chain[state.epoch + 3].entry
     assert len(msgspec.msgpack.encode(entry.body)) > 2 * PART_CAP_SHARE * simulation.genesis.plan.traffic_cap_bytes

@@ -76,6 +76,10 @@ class StateEditor:
             case Forgery():
                 return self._apply_forgery(operation)
 
+    def rank_attendance(self, epoch: int) -> tuple[bool, int]:
+        """Sort key. A fuller version of the counted attendance comes first, then the newest: only one counts misses."""
+        return epoch > self._attendance_epoch, -epoch
+
     def build_state(self) -> ChainState:
         """Remove banned, leaving and absent nodes at the bounded rate, and return the edited state."""
         absent = sorted(node_id for node_id, count in self._missed.items() if count >= MAX_MISSED_HEARTBEATS)

@@ -7,7 +7,7 @@ import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import build_admission_message
-from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS
+from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, StateEditor
 from loom_mesh.chain.records import Attendance, Body, Join, Operation, Presence, Receipt
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -39,17 +39,18 @@ def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
     )
 
 
-def _sort_by_urgency(state: ChainState, operations: Iterable[Operation]) -> list[Operation]:
+def _sort_by_urgency(state: ChainState, editor: StateEditor, operations: Iterable[Operation]) -> list[Operation]:
     """The fullest attendance and receipts come first, then the operations that the chain needs, then the others."""
-    summaries: dict[tuple[int, int], list[Attendance | Receipt]] = {}
+    summaries: dict[tuple[int, int, int], list[Attendance | Receipt]] = {}
     needed: list[Operation] = []
     redundant: list[Operation] = []
     is_eviction_overdue = max(state.missed_heartbeats.values(), default=0) > MAX_MISSED_HEARTBEATS
     for operation in operations:
         match operation:
-            case Attendance() | Receipt():
-                group = operation.group if isinstance(operation, Receipt) else -1
-                summaries.setdefault((operation.epoch, group), []).append(operation)
+            case Attendance():
+                summaries.setdefault((0, *editor.rank_attendance(operation.epoch)), []).append(operation)
+            case Receipt():
+                summaries.setdefault((1, operation.epoch, operation.group), []).append(operation)
             case Presence(is_leaving=True) if is_eviction_overdue:
                 pass  # Departures are removed first, so nodes that keep leaving and returning would block evictions.
             case _ if is_redundant_presence(state, operation):
@@ -96,7 +97,7 @@ class OperationPool:
         editor = self._rules.create_editor(state, pending)
         free_bytes = self._rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
         body = []
-        for operation in _sort_by_urgency(state, self._list_operations()):
+        for operation in _sort_by_urgency(state, editor, self._list_operations()):
             size = len(msgspec.msgpack.encode(operation))
             if size <= free_bytes and editor.apply_operation(operation):
                 body.append(operation)

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.planner import JOIN_BYTES, Plan
-from loom_mesh.chain.records import Body, Join, Presence
+from loom_mesh.chain.records import Join, Presence
 from loom_mesh.chain.state import ChainState
+from loom_mesh.consensus.body_pipeline import BodyPipeline
 from loom_mesh.consensus.operation_pool import is_redundant_presence
 from loom_mesh.gossip.context import NodeContext
 
@@ -22,14 +23,14 @@ MAX_DEPARTURE_COUNT = 8
 PRESENCE_BYTES = 75
 
 
-def find_relay_parent(plan: Plan, state: ChainState, node_id: int | None) -> int | None:
-    """Return the node to which `node_id` forwards registrations, or None if it is no relay."""
+def _list_parents(plan: Plan, state: ChainState, node_id: int | None, collectors: list[int]) -> list[int]:
+    """Return the nodes to which `node_id` forwards registrations: none if it is no relay."""
     relays = state.assignments[-1].relays
     if node_id not in relays:
-        return None
+        return []
     top_count = max(FAN_IN, plan.body_bytes // (MAX_FORWARDED_COUNT * (JOIN_BYTES + PRESENCE_BYTES)))
     position = relays.index(node_id)
-    return state.next_leader if position < top_count else relays[(position - top_count) // FAN_IN]
+    return collectors if position < top_count else [relays[(position - top_count) // FAN_IN]]
 
 
 def _get_subject(operation: Join | Presence) -> object:
@@ -40,10 +41,10 @@ class RegistrationRelay:
     def __init__(
         self,
         context: NodeContext,
-        list_pending: Callable[[], Body],
-        send_operation: Callable[[ChainState, int, Join | Presence], None],
+        bodies: BodyPipeline,
+        send_operation: Callable[[ChainState, list[int], Join | Presence], None],
     ) -> None:
-        self._context, self._list_pending, self._send_operation = context, list_pending, send_operation
+        self._context, self._bodies, self._send_operation = context, bodies, send_operation
         self._editor: tuple[int, StateEditor] | None = None  # With the tip's epoch.
         self._forwarded_counts: Counter[type] = Counter()
         self._departures: list[Presence] = []  # Their authors are gone, and cannot repeat them.
@@ -54,16 +55,17 @@ class RegistrationRelay:
             return
         if is_from_author and isinstance(operation, Presence) and operation.is_leaving:
             self._departures = [*self._departures, operation][-MAX_DEPARTURE_COUNT:]
-        pending = (other for other in self._list_pending() if isinstance(other, Join | Presence))
+        pending = (other for other in self._bodies.list_pending_operations() if isinstance(other, Join | Presence))
         if _get_subject(operation) in map(_get_subject, pending):
             return
-        parent = find_relay_parent(context.plan, state, context.node_id)
-        if context.node_id == state.next_leader:
+        collectors = self._bodies.list_collectors(state)
+        parents = _list_parents(context.plan, state, context.node_id, collectors)
+        if context.node_id == collectors[0]:
             if operation in self._departures:  # Any other operation is already in the pool.
-                self._send_operation(state, state.next_leader, operation)
-        elif parent is not None and self._forwarded_counts[type(operation)] < MAX_FORWARDED_COUNT:
+                self._send_operation(state, collectors, operation)
+        elif parents and self._forwarded_counts[type(operation)] < MAX_FORWARDED_COUNT:
             self._forwarded_counts[type(operation)] += 1
-            self._send_operation(state, parent, operation)
+            self._send_operation(state, parents, operation)
 
     def repeat_departures(self) -> None:
         """Call in each epoch. A departure is repeated until the chain holds it or it expires."""

@@ -208,7 +208,8 @@ class Aggregation:
         is_dense = level == 1 and self._tree.is_expendable(level)
         margin = DENSE_MARGIN if is_dense else MARGIN_PER_LEVEL * (self._tree.root_level - level)
         target, growth = share + margin * (size - share), DELAY_GROWTH ** min(pool.flush_count, MAX_REPORT_COUNT)
-        max_seconds = min(8 * growth, 16) * self._context.timing.hop_seconds
+        timing, is_heartbeat = self._context.timing, self._topic.kind == Kind.HEARTBEAT  # Those wait for no job.
+        max_seconds = min(8 * growth, 16) * (timing.transfer_hop_seconds if is_heartbeat else timing.hop_seconds)
         if count == size or (self._on_certificate and pool.sent_count < target <= count):
             return 0
         if not self._on_certificate:

@@ -17,13 +17,14 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.exchange import Exchange, ExchangeHost
 from loom_mesh.gossip.parts import build_attestation, build_result
-from loom_mesh.gossip.timing import Timers
+from loom_mesh.gossip.timing import LONG_EPOCH_SECONDS, Timers
 from loom_mesh.learning.interface import Update
 from loom_mesh.network.messages import Contribution, Keepalive, Proposal
 
 HEARTBEAT_INTERVAL_EPOCHS = 2
 MAX_USUAL_ABSENT_SHARE = 0.05  # Above this, every epoch has heartbeats, so that evictions come sooner.
 MAX_ATTENDANCE_AGE_EPOCHS = 7
+MAX_ESTIMATE_RATIO = 1.5  # Between two nodes' estimates of the epoch duration.
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
 
 
@@ -47,8 +48,10 @@ class EpochSession:
         self._is_attendance_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
         self.is_degraded = self._is_attendance_overdue or context.state.has_many_absent_nodes
         has_absences = len(context.state.missed_heartbeats) > MAX_USUAL_ABSENT_SHARE * len(assignment.registry)
-        if self.is_degraded or has_absences or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0:
-            self._start_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
+        self._needs_heartbeat = self.is_degraded or has_absences or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0
+        self._create_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
+        if not context.timing.has_long_epochs:
+            self.send_heartbeat()
         if not context.is_reachable(node_id) and node_id in assignment.registry:
             sources = self.exchange.matching.list_sources(node_id, self.exchange.group)
             self._send_keepalives([*self.flood.graph.leaf_sources, *self.exchange.flood.graph.leaf_sources, *sources])
@@ -69,6 +72,11 @@ class EpochSession:
         self.body_transfer.close()
         self.flood.stop_requests()
 
+    def send_heartbeat(self) -> None:
+        """Sends at most one. In long epochs it follows the commit, so that the next block holds recent heartbeats."""
+        if self._needs_heartbeat or self._context.timing.has_long_epochs:
+            self._aggregations[Kind.HEARTBEAT].cast_vote(b"")
+
     def submit_update(self, group: int, update: Update) -> None:
         exchange = self.exchange
         exchange.submit_result(
@@ -77,7 +85,7 @@ class EpochSession:
         # A claim is a signature over the hash of the weight change, which is never sent: copying earns nothing.
         self._change_hash = update.change_hash
         topic = Topic(Kind.CREDIT, self.assignment.epoch, 0, group)
-        self._start_aggregation(topic, exchange.members, exchange.group_relays, update.change_hash)
+        self._create_aggregation(topic, exchange.members, exchange.group_relays, update.change_hash).cast_vote(b"")
         for (sender, _), claim in self._early_claims.items():
             self.handle_contribution(sender, claim)
 
@@ -100,11 +108,14 @@ class EpochSession:
     def list_operations(self) -> list[Operation]:
         """Return what this node has collected for the chain."""
         operations: list[Operation] = list(self.exchange.evidence.values())
+        epoch_seconds = self._context.timing.epoch_seconds
         for kind, aggregation in self._aggregations.items():
             if (aggregate := aggregation.build_root_aggregate(b"")) is None:
                 continue
             if kind == Kind.HEARTBEAT:
-                operations.append(Attendance(self.assignment.epoch, aggregate))
+                # Near the threshold, only some nodes send a heartbeat in every epoch.
+                if self._needs_heartbeat or epoch_seconds > MAX_ESTIMATE_RATIO * LONG_EPOCH_SECONDS:
+                    operations.append(Attendance(self.assignment.epoch, aggregate))
             else:
                 receipt = Receipt(self.assignment.epoch, self.exchange.group or 0, aggregate.signers, b"")
                 message = build_operation_message(self._context.run_id, receipt)
@@ -125,15 +136,15 @@ class EpochSession:
             self.early_proposal = Proposal(0, proposal.block, proposal.signature, None)
             self.flood.forward_message(self.early_proposal, is_origin)
 
-    def _start_aggregation(
+    def _create_aggregation(
         self, topic: Topic, committee: tuple[int, ...], relays: Sequence[int], secret: bytes = b""
-    ) -> None:
+    ) -> Aggregation:
         tree = AggregationTree(len(committee), relays, topic)
         # Nodes that a recent attendance lacks are no aggregators, so retries would only take uplink from catch-up.
         has_retries = self._is_attendance_overdue and topic.kind == Kind.HEARTBEAT
         aggregation = Aggregation(self._context, topic, committee, tree, len(committee), None, secret, has_retries)
         self._aggregations[topic.kind] = aggregation
-        aggregation.cast_vote(b"")
+        return aggregation
 
     def _send_keepalives(self, node_ids: list[int]) -> None:
         self._context.send_message(filter(self._context.is_reachable, node_ids), Keepalive())

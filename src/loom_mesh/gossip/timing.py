@@ -14,6 +14,7 @@ MIN_SAMPLE_COUNT = 3
 MIN_LATENCY_SECONDS = 0.5
 MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts only transmission time.
 MIN_TRANSFER_CEILING_SECONDS = 32  # On fast links, it leaves room for propagation and for busy event loops.
+LONG_EPOCH_SECONDS = 60  # The planned churn removes 0.5% of the nodes in such an epoch.
 HOPS_PER_LATENCY = 64  # With up to 64 nodes.
 HOPS_PER_DOUBLING = 6
 INCOMPLETE_GROWTH = 1.2
@@ -69,6 +70,11 @@ class LatencyEstimator:
     @property
     def is_compute_bound(self) -> bool:
         return self.latency_seconds > self.transfer_latency_seconds
+
+    @property
+    def has_long_epochs(self) -> bool:
+        """Membership changes must then take few epochs. Nodes need not agree on it."""
+        return self.epoch_seconds > LONG_EPOCH_SECONDS
 
     def record_training(self, seconds: float, is_chain_incomplete: bool = False) -> None:
         """Without recent samples, this node's own training time bounds the estimate from below."""

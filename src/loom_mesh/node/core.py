@@ -14,7 +14,6 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import (
     Block,
     BlockContent,
-    Body,
     Certificate,
     Equivocation,
     Kind,
@@ -22,8 +21,8 @@ from loom_mesh.chain.records import (
     Receipt,
     Topic,
 )
+from loom_mesh.consensus.body_pipeline import BodyPipeline
 from loom_mesh.consensus.hotstuff import Consensus, VoteLog
-from loom_mesh.consensus.operation_pool import OperationPool
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
@@ -57,7 +56,6 @@ from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Recency
 from loom_mesh.sync.service import SyncService
 
 RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late credit claims are still collected.
-SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
 
 
 class NodeCore:
@@ -90,12 +88,12 @@ class NodeCore:
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
         self._poller = Poller(context, self.ledger, self._recency, self)
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
-        self._pool = OperationPool(rules)
-        self._submitter = Submitter(context, settings, self.archive, self._pool, self._list_pending_operations)
+        self._sessions: dict[int, EpochSession] = {}
+        self._bodies = BodyPipeline(context, self._sessions)
+        self._submitter = Submitter(context, settings, self.archive, self._bodies)
         self._trainer = Trainer(context, environment, self.archive, self._is_base_current, self._submit_update)
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
-        self._sessions: dict[int, EpochSession] = {}
         self._router = EpochRouter(context, self._sessions, self._distributor, self)
         self._consensus: Consensus | None = None
         self._assembler: BlockAssembler | None = None
@@ -189,6 +187,8 @@ class NodeCore:
             self._assembler.predict_block(self._train_on_block)
             self._assembler.continue_assembly()
         if consensus and session and session.exchange.is_delta_ready:
+            if not consensus.has_proposal():
+                self._bodies.publish_late_body(session)
             consensus.start_proposing()
 
     # ConsensusHost
@@ -224,6 +224,7 @@ class NodeCore:
                 session.relay_early_proposal(proposal, is_origin=True)
 
         if session.assignment.leader == self.context.node_id:
+            self._bodies.publish_late_body(session)
             self._assembler.build_successor(consensus.log.lock.digest, session, send_proposal)
 
     def handle_commit(self, certificate: Certificate) -> None:
@@ -311,6 +312,8 @@ class NodeCore:
         if self._assembler and not self._is_finalizing:
             self._is_finalizing = True
             self._sync.handle_commit()
+            if session := self._sessions.get(certificate.topic.epoch):
+                session.send_heartbeat()
             finalize = functools.partial(self._finalize_block, self._assembler, certificate, is_live)
             self._assembler.fetch_certified_block(certificate, finalize)
 
@@ -405,17 +408,12 @@ class NodeCore:
         self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self, flood)
         if self.ledger.is_caught_up:
             self._join_epoch()
-            # By then the newest body has usually arrived, and shows which earlier submissions need no repeat.
-            self._timers.schedule("submit", SUBMISSION_DELAY * context.timing.latency_seconds, self._submit_operations)
+            self._timers.schedule("submit", self._bodies.get_submission_delay(), self._submit_operations)
         self._timers.schedule("early", 0, self._route_early_messages)
 
     def _route_early_messages(self) -> None:
         self._router.replay_early_messages()
         self.handle_delta_progress(self.tip.state.epoch + 1)
-
-    def _list_pending_operations(self) -> Body:
-        sessions = [session for epoch, session in self._sessions.items() if epoch > self.tip.state.epoch]
-        return tuple(operation for session in sessions for operation in session.body)
 
     def _open_sessions(self) -> None:
         context, state, node_id = self.context, self.tip.state, self.context.node_id
@@ -424,12 +422,8 @@ class NodeCore:
             if node_id is None or epoch in self._sessions or epoch > (context.config.final_epoch or epoch):
                 continue
             session = self._sessions[epoch] = EpochSession(context, node_id, assignment, self._distributor, self)
-            if assignment.leader == node_id and (
-                body := self._pool.select_body(state, self._list_pending_operations())
-            ):
-                session.body_transfer.publish_body(body)
-        if state.next_leader != node_id or state.assignments[-1].leader == node_id:
-            self._pool.clear()
+            self._bodies.publish_early_body(session)
+        self._bodies.clear_unused_pool()
 
     def _submit_operations(self) -> None:
         previous = self._sessions.get(self.tip.state.epoch - 1)

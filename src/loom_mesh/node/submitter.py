@@ -2,11 +2,11 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, RECENT_EPOCH_COUNT
 from loom_mesh.chain.records import (
-    Body,
+    Attendance,
     Equivocation,
     FalseResult,
     Forgery,
@@ -17,7 +17,7 @@ from loom_mesh.chain.records import (
     Receipt,
 )
 from loom_mesh.chain.state import ChainState
-from loom_mesh.consensus.operation_pool import OperationPool
+from loom_mesh.consensus.body_pipeline import BodyPipeline
 from loom_mesh.consensus.registration_relay import RegistrationRelay
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
@@ -33,17 +33,9 @@ RECEIPTS_KEY = "receipts"
 
 
 class Submitter:
-    def __init__(
-        self,
-        context: NodeContext,
-        settings: NodeSettings,
-        archive: Archive,
-        pool: OperationPool,
-        list_pending: Callable[[], Body],
-    ) -> None:
-        """`list_pending` returns the operations of the bodies that are published but not final."""
-        self._context, self._settings, self._pool, self._list_pending = context, settings, pool, list_pending
-        self._relay = RegistrationRelay(context, list_pending, self._send_operation)
+    def __init__(self, context: NodeContext, settings: NodeSettings, archive: Archive, bodies: BodyPipeline) -> None:
+        self._context, self._settings, self._bodies, self._pool = context, settings, bodies, bodies.pool
+        self._relay = RegistrationRelay(context, bodies, self._send_operation)
         # These are repeated with each leader until the chain holds them, because a leader may omit them.
         self._equivocations: dict[int, Equivocation] = {}
         self._archive, self._receipts = archive, archive.read_value(RECEIPTS_KEY, dict[int, Receipt]) or {}
@@ -115,9 +107,11 @@ class Submitter:
         operations = [item for item in operations if draw * holder_counts.get(type(item), 1) < EXPECTED_SENDER_COUNT]
         if operations:
             kinds = set(map(type, operations))
-            editor = context.rules.create_editor(state, [item for item in self._list_pending() if type(item) in kinds])
+            pending = [item for item in self._bodies.list_pending_operations() if type(item) in kinds]
+            editor = context.rules.create_editor(state, pending)
+            operations.sort(key=lambda item: editor.rank_attendance(item.epoch) if isinstance(item, Attendance) else ())
             for operation in filter(editor.apply_operation, operations):
-                self._send_operation(state, state.next_leader, operation)
+                self._send_operation(state, self._bodies.list_collectors(state), operation)
 
     def _store_receipts(self, receipts: dict[int, Receipt]) -> None:
         """A receipt is final three blocks after its epoch, so a restart of all nodes would lose that much credit."""
@@ -130,13 +124,14 @@ class Submitter:
         """`author_count` bounds the nodes with the same cause to write. Hostile nodes can exhaust only the relays."""
         generator, relays = self._context.random, state.assignments[-1].relays
         is_direct = generator.random() < EXPECTED_SENDER_COUNT / author_count
-        receivers = [state.next_leader] * is_direct + generator.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
-        for receiver in dict.fromkeys(receivers):
-            self._send_operation(state, receiver, operation)
+        entry_relays = generator.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
+        self._send_operation(state, self._bodies.list_collectors(state) * is_direct + entry_relays, operation)
 
-    def _send_operation(self, state: ChainState, receiver: int, operation: Operation) -> None:
-        context, account = self._context, state.accounts[receiver]
-        if receiver == context.node_id:
-            self._pool.add_operation(context.key.transport_key, operation)
-        else:
-            context.send_to_peer(Peer(account.identity.transport_key, account.address), Submission(operation))
+    def _send_operation(self, state: ChainState, receivers: list[int], operation: Operation) -> None:
+        context = self._context
+        for receiver in dict.fromkeys(receivers):
+            if receiver == context.node_id:
+                self._pool.add_operation(context.key.transport_key, operation)
+            else:
+                account = state.accounts[receiver]
+                context.send_to_peer(Peer(account.identity.transport_key, account.address), Submission(operation))

@@ -1,0 +1,119 @@
+"""Simulates churn with long epochs, and prints how long the quorum lasts and the terms of the eviction delay.
+
+Arguments are lines of TOML, as for the simulator, and override the defaults below.
+"""
+
+import argparse
+import functools
+import itertools
+import math
+import statistics
+import sys
+import tomllib
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+
+import msgspec
+
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+DEFAULTS = {
+    "node_count": 32,
+    "training_seconds": 240,
+    "apply_seconds": 20,
+    "cpu_sigma": 0.2,
+    "churn_per_hour": 0.3,
+    "hostile_fraction": 0.1,
+    "adversary": {"behaviors": ["withhold"]},
+    "stall_seconds": 7200,
+}
+
+
+def find_node_id(state, host):
+    return state.find_node_id(host.settings.key.transport_key)
+
+
+def measure_delays(simulation):
+    """Return samples of seconds by name, for the honest hosts that stopped permanently or joined."""
+    chain, samples = list(simulation.monitor.chain.values()), defaultdict(list)
+    events = simulation.monitor.records.events
+    stop_times = {event.host_index: event.time for event in events if event.name == "stopped"}
+    start_times = {event.host_index: event.time for event in reversed(events) if event.name == "started"}
+    for index, start_time in start_times.items():
+        host = simulation.hosts[index]
+        node_id = find_node_id(simulation.monitor.latest_state, host)
+        registered = [position for position, item in enumerate(chain) if node_id in item.state.registry]
+        if registered and start_time:
+            samples["start to registration"].append(chain[registered[0]].time - start_time)
+        if host.is_running or not registered or registered[-1] + 1 == len(chain):
+            continue
+        removal = chain[registered[-1] + 1]
+        later = [item for item in chain if item.time > stop_times[index]]
+        miss = next((item for item in later if node_id in item.state.missed_heartbeats), None)
+        if any(getattr(item, "is_leaving", False) and item.node_id == node_id for item in removal.entry.body):
+            samples["leave to removal"].append(removal.time - stop_times[index])
+        elif miss:
+            samples["crash to first miss"].append(miss.time - stop_times[index])
+            samples["first miss to eviction"].append(removal.time - miss.time)
+            samples["crash to eviction"].append(removal.time - stop_times[index])
+    return samples
+
+
+def count_false_evictions(simulation):
+    """Count the removals of honest hosts that had never stopped."""
+    events = simulation.monitor.records.events
+    stop_times = {event.host_index: event.time for event in reversed(events) if event.name == "stopped"}
+    hosts = {find_node_id(simulation.monitor.latest_state, host): host for host in simulation.hosts}
+    chain = list(simulation.monitor.chain.values())
+    return sum(
+        not hosts[node_id].adversary and item.time < stop_times.get(hosts[node_id].index, math.inf)
+        for parent, item in itertools.pairwise(chain)
+        for node_id in set(parent.state.registry) - set(item.state.registry)
+    )
+
+
+def run_seed(settings, hours, seed):
+    simulation = Simulation(msgspec.convert(settings | {"seed": seed}, SimulationConfig))
+    monitor, is_live = simulation.monitor, True
+    while is_live and simulation.scheduler.now < 3600 * hours:
+        is_live = simulation.run_to_epoch(monitor.latest_state.epoch + 1)
+    state = monitor.latest_state
+    seconds, samples = monitor.chain[state.epoch].time, measure_delays(simulation)
+    running = [host for host in simulation.hosts if host.is_running and not host.adversary]
+    voter_count = sum(find_node_id(state, host) in state.registry for host in running)
+    print(
+        f"seed {seed}: {'live' if is_live else 'STALLED'} after {seconds / 3600:.1f} h and {state.epoch} epochs, "
+        f"{sum(bool(item.state.incomplete_streak) for item in monitor.chain.values())} incomplete; "
+        f"{len(state.registry)} registered, {voter_count} of them honest and running, "
+        f"quorum {compute_quorum(len(state.registry))}; {count_false_evictions(simulation)} false evictions; "
+        f"{statistics.mean(monitor.records.window_bytes):.0f} bytes per node and epoch; "
+        f"{sum(item.invariant != 'liveness' for item in monitor.records.violations)} other violations",
+        flush=True,
+    )
+    samples["epoch"] = [seconds / state.epoch] * state.epoch
+    return is_live, samples
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("settings", nargs="*", metavar="KEY=VALUE")
+    parser.add_argument("--hours", type=float, default=6)
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--seed-count", type=int, default=4)
+    parser.add_argument("--process-count", type=int, default=1)
+    arguments = parser.parse_intermixed_args()
+    run = functools.partial(run_seed, DEFAULTS | tomllib.loads("\n".join(arguments.settings)), arguments.hours)
+    with ProcessPoolExecutor(arguments.process_count) as executor:
+        results = list(executor.map(run, range(arguments.first_seed, arguments.first_seed + arguments.seed_count)))
+    stall_count = sum(not is_live for is_live, _ in results)
+    print(f"{stall_count} stalls in {sum(sum(samples['epoch']) for _, samples in results) / 3600:.0f} h")
+    for name in sorted({name for _, samples in results for name in samples}):
+        values = [value for _, samples in results for value in samples[name]]
+        print(f"{name}: mean {statistics.mean(values):.0f} s, longest {max(values):.0f} s, {len(values)} samples")
+    return 1 if stall_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
