@@ -58,6 +58,7 @@ def run_attack(name, seed, options):
         churn_per_hour=options.churn_per_hour,
     )
     simulation = run_simulation(config)
+    simulation.monitor.record_end()
     tips = (host.process.core.tip for host in simulation.hosts if host.process and not host.adversary)
     tip = max(tips, key=lambda tip: tip.state.epoch)
     hostile_keys = [host.settings.key.transport_key for host in simulation.hosts if host.adversary]

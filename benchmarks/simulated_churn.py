@@ -80,6 +80,7 @@ def main():
         )
         records.events.clear()
         records.window_bytes.clear()
+    simulation.monitor.record_end()
     for violation in records.violations[:10]:
         print(violation)
     return 1 if records.violations else 0  # A stall is a violation too.

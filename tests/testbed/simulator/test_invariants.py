@@ -9,6 +9,7 @@ from loom_mesh.network.messages import Contribution
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.shards import open_simulation
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 
@@ -69,6 +70,13 @@ def test_traffic_above_the_cap_is_reported(simulation):
     simulation.run_to_epoch(6)
     assert list_invariants(simulation) == {"traffic"}
     assert simulation.monitor.records.worst_window.window.node == "node0"
+
+
+def test_traffic_in_a_window_that_is_open_at_the_end_is_reported():
+    with open_simulation(create_small_config(node_count=4)) as simulation:
+        simulation.run_to_epoch(2)
+        simulation.hosts[0].link.sent_bytes += simulation.genesis.plan.traffic_cap_bytes
+    assert list_invariants(simulation) == {"traffic"}
 
 
 def test_worst_window_is_itemized_by_message_type(simulation):

@@ -60,6 +60,7 @@ class BoundedFaultSimulation(Simulation):
         resume_seconds, epoch = self.scheduler.now - HEALING_SECONDS, healing_epoch + EPOCHS_AFTER_HEALING
         if has_resumed and self.run_to_epoch(epoch) and not self.run_until(lambda: not self.list_lagging_hosts(epoch)):
             self.monitor.add_violation("recovery", f"hosts {self.list_lagging_hosts(epoch)} are behind or unregistered")
+        self.monitor.record_end()
         return resume_seconds
 
 

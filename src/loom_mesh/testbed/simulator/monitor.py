@@ -76,11 +76,13 @@ class Monitor:
         self.pauses.record_start(self._scheduler.now, host.name, sys.maxsize, False, self._create_abstention_test(host))
 
     def record_stop(self, host: Host) -> None:
-        now = self._scheduler.now
-        self.pauses.record_stop(now, host.name)
-        if host.name in self._windows:
-            epoch = self._reported_epochs.get(host, 0)
-            self._check_traffic(host, self._windows.record_stop(now, host.name, epoch, host.link.read_counters()))
+        self.pauses.record_stop(self._scheduler.now, host.name)
+        self._close_window(host)
+
+    def record_end(self) -> None:
+        """Check the open traffic windows. That of a node which never caught up can cover most of the run."""
+        for host in self._hosts:
+            self._close_window(host)
 
     def record_event(self, host: Host, name: str, fields: dict[str, Any]) -> None:
         now = self._scheduler.now
@@ -153,6 +155,11 @@ class Monitor:
         adversary = host.adversary
         has_twin = host.is_deviating and sum(other.settings is host.settings for other in self._hosts) > 1
         return lambda epoch: adversary is not None and is_abstaining(adversary, has_twin, epoch)
+
+    def _close_window(self, host: Host) -> None:
+        if host.name in self._windows:
+            now, epoch = self._scheduler.now, self._reported_epochs.get(host, 0)
+            self._check_traffic(host, self._windows.record_stop(now, host.name, epoch, host.link.read_counters()))
 
     def _check_traffic(self, host: Host, window: TrafficWindow | None) -> None:
         if window is None:

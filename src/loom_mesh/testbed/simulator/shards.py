@@ -60,6 +60,7 @@ class MainShard(Shard):
             self.receive_messages(own_messages)
 
     def collect_records(self) -> None:
+        self.monitor.record_end()
         for worker in self.workers:
             worker.recv()  # A worker is one step ahead.
             worker.send(None)
@@ -73,6 +74,7 @@ def _run_worker(config: SimulationConfig, shard_index: int, connection: Connecti
     while True:
         connection.send(shard.run_step())
         if (messages := connection.recv()) is None:
+            shard.monitor.record_end()
             connection.send(shard.monitor.records)
             return
         shard.receive_messages(messages)
@@ -83,7 +85,8 @@ def open_simulation(config: SimulationConfig) -> Iterator[Simulation]:
     """Yield a simulation on `config.shard_count` processes. Its monitor holds the records of all after the block."""
     gc.set_threshold(*GC_THRESHOLDS)
     if config.shard_count == 1:
-        yield Simulation(config)
+        yield (simulation := Simulation(config))
+        simulation.monitor.record_end()
         return
     shard = MainShard(config)
     if config.node_count < MIN_GROUP_MEMBERS_PER_SHARD * config.shard_count * shard.genesis.plan.group_count:
