@@ -27,6 +27,7 @@ class SeedResult(NamedTuple):
     seed: int
     epoch_count: int
     resume_seconds: float  # From healing to the next finalization.
+    max_charged_bytes: float  # The worst traffic per allowance.
     violations: list[Violation]
 
 
@@ -53,15 +54,15 @@ class BoundedFaultSimulation(Simulation):
                     self.network.remove_twin(host.link)
 
     def check_recovery(self) -> float:
-        """Run past the faults, and return the seconds from healing to the next finalization."""
-        self.run_until(lambda: False, HEALING_SECONDS)
-        healing_epoch = self.monitor.latest_state.epoch
-        has_resumed = self.run_to_epoch(healing_epoch + 1)
-        resume_seconds, epoch = self.scheduler.now - HEALING_SECONDS, healing_epoch + EPOCHS_AFTER_HEALING
-        if has_resumed and self.run_to_epoch(epoch) and not self.run_until(lambda: not self.list_lagging_hosts(epoch)):
+        """Run past the faults, and return the seconds from the end of the last one to the next finalization."""
+        healing_time = max(fault.start_seconds + (fault.duration_seconds or 0) for fault in self.config.faults)
+        self.run_until(lambda: False, max(HEALING_SECONDS, healing_time))
+        epoch = self.monitor.latest_state.epoch + EPOCHS_AFTER_HEALING
+        if self.run_to_epoch(epoch) and not self.run_until(lambda: not self.list_lagging_hosts(epoch)):
             self.monitor.add_violation("recovery", f"hosts {self.list_lagging_hosts(epoch)} are behind or unregistered")
         self.monitor.record_end()
-        return resume_seconds
+        later_times = (item.time for item in self.monitor.chain.values() if item.time > healing_time)
+        return min(later_times, default=self.scheduler.now) - healing_time
 
 
 def run_seed(family: str, seed: int, trace_pattern: str | None = None) -> SeedResult:
@@ -72,9 +73,9 @@ def run_seed(family: str, seed: int, trace_pattern: str | None = None) -> SeedRe
         simulation.monitor.add_violation("crash", traceback.format_exc(-4))
     if trace_pattern:
         print(simulation.config, format_trace(simulation, trace_pattern), format_node_states(simulation), sep="\n")
-    return SeedResult(
-        seed, simulation.monitor.latest_state.epoch, resume_seconds, simulation.monitor.records.violations
-    )
+    records = simulation.monitor.records
+    charged_bytes = records.worst_window.window.charged_bytes if records.worst_window else 0.0
+    return SeedResult(seed, simulation.monitor.latest_state.epoch, resume_seconds, charged_bytes, records.violations)
 
 
 def main(arguments: Sequence[str] | None = None) -> int:
@@ -94,11 +95,13 @@ def main(arguments: Sequence[str] | None = None) -> int:
             results.append(result)
             for invariant, time, description in {item.invariant: item for item in result.violations[::-1]}.values():
                 failure_counts[invariant] += 1
-                print(f"seed {result.seed}: {invariant} at {time:.2f} s: {description}", flush=True)
+                worst = f" (worst: {result.max_charged_bytes:.0f} bytes)" if invariant == "traffic" else ""
+                print(f"seed {result.seed}: {invariant}{worst}, first at {time:.2f} s: {description}", flush=True)
     resume_seconds = [result.resume_seconds for result in results]
     print(
         f"{len(results)} seeds, {sum(result.epoch_count for result in results)} epochs; finalization resumed after "
         f"{statistics.median(resume_seconds):.1f} s (median), {max(resume_seconds):.1f} s (worst); "
+        f"worst traffic {max(result.max_charged_bytes for result in results):.0f} bytes; "
         f"failed seeds by invariant: {dict(failure_counts)}"
     )
     return 1 if failure_counts else 0

@@ -1,4 +1,4 @@
-"""Draws small meshes with random fault schedules. Every fault ends by `HEALING_SECONDS`."""
+"""Draws meshes with random fault schedules. Every fault has an end."""
 
 import random
 from collections.abc import Callable, Sequence
@@ -11,7 +11,7 @@ from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import DiskState, Fault, FaultAction, SimulationConfig
 
-HEALING_SECONDS = 150.0
+HEALING_SECONDS = 150.0  # Overlapping faults end by this time.
 SMALL_MESH = MeshConfig(payload_bytes=3000, era_epochs=8, snapshot_interval_epochs=4)
 FAULT_ACTIONS: tuple[FaultAction, ...] = ("partition", "drop_outbound", "delay", "crash", "pause", "join", "leave")
 LOST_DISK_STATES: tuple[DiskState, ...] = ("old", "empty")
@@ -26,6 +26,15 @@ CONSENSUS_BEHAVIORS = (
     "evict_honest",
     "misreport_epoch",
 )
+UNEVEN_HOST_SETTINGS = {"uplink_sigma": 0.5, "cpu_sigma": 0.5, "loss_fraction": 0.01, "outbound_only_fraction": 0.25}
+FULL_SIZE_MESHES = (
+    *[MeshConfig()] * 4,
+    MeshConfig(pipeline_depth=1),
+    MeshConfig(group_count=1),
+    MeshConfig(group_count=1, pipeline_depth=1),
+    MeshConfig(group_count=2, max_direct_group_count=1),
+)
+FULL_SIZE_EPOCH_SECONDS = 14.0
 
 
 def create_small_config(mesh_settings: dict[str, Any] | None = None, **settings: Any) -> SimulationConfig:
@@ -86,7 +95,53 @@ def draw_recovery_scenario(seed: int) -> SimulationConfig:
     )
 
 
+def draw_staggered_scenario(seed: int) -> SimulationConfig:
+    """All nodes of an uneven mesh start, or restart after a crash, at random times. Payloads have the default size."""
+    generator = random.Random(f"staggered {seed}")
+    node_count, spread_seconds = generator.choice((16, 32, 32, 64, 64, 128)), generator.choice((10, 35, 35, 60, 100))
+    start = generator.choice((0.0, generator.uniform(35, 50)))
+    faults = (Fault(start, "crash", (index,), generator.uniform(0, spread_seconds)) for index in range(node_count))
+    return replace(SimulationConfig(seed=seed, node_count=node_count, faults=tuple(faults)), **UNEVEN_HOST_SETTINGS)
+
+
+def draw_mixed_scenario(seed: int, training_seconds: float = 2.0) -> SimulationConfig:
+    """Attacks, churn and consecutive faults of critical sizes, under any schedule. Payloads have the default size."""
+    generator = random.Random(f"mixed {seed}")
+    node_count, hostile_fraction = generator.choice((16, 20, 24, 31, 45, 76)), generator.choice((0.0, 0.1, 0.1))
+    fault_bound, epoch_seconds = (node_count - 1) // 3, max(FULL_SIZE_EPOCH_SECONDS, training_seconds)
+    spare_count = fault_bound - round(hostile_fraction * node_count)
+    faults, start = [], generator.uniform(0, 5) * epoch_seconds
+    for action in generator.choices((*FAULT_ACTIONS, "crash", "full_disk"), k=generator.randint(1, 3)):
+        count = generator.choice((1, spare_count, fault_bound + 1, node_count // 2, node_count))
+        count = {"join": 0, "leave": 1}.get(action, count)
+        disk = generator.choice(LOST_DISK_STATES) if action == "crash" and count == 1 else "intact"
+        duration = generator.choice((0.3, 1, 2.5, 5, 10)) * epoch_seconds
+        faults.append(Fault(start, action, tuple(generator.sample(range(node_count), count)), duration, disk))
+        start += duration + generator.uniform(2, 8) * epoch_seconds
+    config = SimulationConfig(
+        seed=seed,
+        node_count=node_count,
+        run=RunConfig(mesh=generator.choice(FULL_SIZE_MESHES)),
+        training_seconds=training_seconds,
+        apply_seconds=training_seconds / 40,
+        hostile_fraction=hostile_fraction,
+        adversary=AdversaryConfig(tuple(generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))), seed),
+        replenish_hostile=True,
+        churn_per_hour=generator.choice((0.0, 0.3)),
+        faults=tuple(faults),
+    )
+    return replace(config, **UNEVEN_HOST_SETTINGS) if generator.random() < 0.5 else config
+
+
+def draw_long_task_scenario(seed: int) -> SimulationConfig:
+    """A mixed scenario with tasks of 30 to 180 s. It has no churn, which could end the quorum during a long fault."""
+    return replace(draw_mixed_scenario(seed, (30, 60, 180)[seed % 3]), churn_per_hour=0.0, stall_seconds=4000.0)
+
+
 SCENARIO_FAMILIES: dict[str, Callable[[int], SimulationConfig]] = {
     "consensus": draw_consensus_scenario,
     "recovery": draw_recovery_scenario,
+    "staggered": draw_staggered_scenario,
+    "mixed": draw_mixed_scenario,
+    "long_tasks": draw_long_task_scenario,
 }

@@ -1,0 +1,28 @@
+import pytest
+
+from loom_mesh.chain.planner import create_plan
+from loom_mesh.testbed.simulator.campaign import BoundedFaultSimulation
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import SCENARIO_FAMILIES, create_small_config
+
+
+@pytest.mark.parametrize("family", SCENARIO_FAMILIES)
+def test_family_draws_valid_plans_and_faults_that_end(family):
+    for config in map(SCENARIO_FAMILIES[family], range(100)):
+        assert create_plan(config.run, config.node_count).group_count >= 1
+        assert config.faults and all(fault.duration_seconds is not None for fault in config.faults)
+
+
+@pytest.mark.parametrize("duration_seconds", [20, 200])
+def test_resumption_counts_from_the_end_of_the_last_fault(duration_seconds):
+    fault = Fault(0, "crash", (0, 1), duration_seconds)
+    simulation = BoundedFaultSimulation(create_small_config(node_count=4, faults=(fault,)))
+    assert simulation.check_recovery() == simulation.monitor.chain[1].time - duration_seconds
+
+
+def test_node_that_never_catches_up_fails_the_recovery_check():
+    config = create_small_config(node_count=4, stall_seconds=60, faults=(Fault(0, "pause", (0,), 1),))
+    simulation = BoundedFaultSimulation(config)
+    simulation.faults.schedule_fault(Fault(100, "partition", (0,)))
+    simulation.check_recovery()
+    assert {violation.invariant for violation in simulation.monitor.records.violations} == {"recovery"}
