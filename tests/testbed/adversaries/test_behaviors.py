@@ -63,6 +63,16 @@ def test_banned_forgers_are_replaced():
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.parametrize("job_duration_factor", [0.5, 4], ids=["before the attestation", "after the attestation"])
+def test_every_forger_is_banned_for_its_first_result(job_duration_factor):
+    simulation = Simulation(create_small_config(training_seconds=1.0))
+    for host in simulation.hosts[:2]:
+        host.job_duration_factor = job_duration_factor
+        simulation.replace_adversary(host, AdversaryConfig(("forge",)))
+    assert simulation.run_to_epoch(6)
+    assert (simulation.monitor.latest_state.banned, simulation.monitor.records.violations) == ((0, 1), [])
+
+
 def test_forged_sketches_keep_the_norm_and_colluders_agree():
     run = RunConfig(
         model=MODEL_PRESETS["tiny"],

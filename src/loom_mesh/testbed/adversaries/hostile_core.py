@@ -56,6 +56,12 @@ class HostileCore(NodeCore):
         if message is None or all(item.accept_inbound(peer, message) for item in self._list_active_behaviors()):
             super().handle_message(peer, payload)
 
+    def _submit_update(self, epoch: int, group: int, update: Update) -> None:
+        super()._submit_update(epoch, group, update)
+        if session := self._sessions.get(epoch):
+            for behavior in self._list_active_behaviors(epoch):
+                behavior.handle_submitted_update(session, group, update)
+
     def _list_active_behaviors(self, epoch: int | None = None) -> Sequence[Behavior]:
         return self._behaviors if self._adversary_config.is_active(epoch or self.tip.state.epoch + 1) else ()
 
