@@ -434,6 +434,6 @@ class NodeCore:
         self._submitter.submit_operations(operations)
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
-        self._reporter.record_task(epoch)
+        self._reporter.record_task(epoch, update)
         if epoch in self._sessions:
             self._sessions[epoch].submit_update(group, update)

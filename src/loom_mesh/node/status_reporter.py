@@ -1,27 +1,38 @@
 """Explains a node's state: its phase, why finalization stalls, and why work earned no credit."""
 
+from typing import NamedTuple
+
 from loom_mesh.api.status import NodeStatus, Phase
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
 from loom_mesh.chain.state import MergedEpoch
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
+from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.gossip.context import NodeContext
+from loom_mesh.learning.interface import Update
 from loom_mesh.node.environment import NodeSettings
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.sync.ledger import Ledger
 
 STALL_LATENCY_SHARE = 1.5
+SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.
+
+
+class _FinishedTask(NamedTuple):
+    is_in_time: bool  # It was finished before its epoch was finalized.
+    update_key: bytes
 
 
 class StatusReporter:
     def __init__(self, context: NodeContext, settings: NodeSettings, ledger: Ledger, votes: VoteStore) -> None:
         self._context, self._settings, self._ledger, self._votes = context, settings, ledger, votes
-        self._tasks: dict[int, bool] = {}  # By epoch: whether the task was finished before the epoch was finalized.
+        self._tasks: dict[int, _FinishedTask] = {}  # By epoch.
         self._sync_start = context.clock.time(), context.state.epoch
+        self._received_bytes, self._receive_time = 0, context.clock.time()  # Sampled whenever a status is built.
 
-    def record_task(self, epoch: int) -> None:
-        self._tasks[epoch] = epoch > self._context.state.epoch
+    def record_task(self, epoch: int, update: Update) -> None:
+        self._tasks[epoch] = _FinishedTask(epoch > self._context.state.epoch, derive_update_key(update.change_hash))
 
     def handle_finalization(self) -> None:
         tip_epoch = self._context.state.epoch
@@ -41,7 +52,7 @@ class StatusReporter:
         settled = [
             merged
             for merged in state.recent
-            if state.epoch - merged.assignment.epoch > context.config.pipeline_depth + 1
+            if phase != "syncing" and state.epoch - merged.assignment.epoch > context.config.pipeline_depth + 1
         ]
         refusals = {merged.assignment.epoch: self._explain_refusal(merged) for merged in settled}
         return NodeStatus(
@@ -88,6 +99,8 @@ class StatusReporter:
 
     def _explain_stall(self, phase: Phase, consensus: Consensus | None, idle_seconds: float) -> str | None:
         context = self._context
+        if context.transport.received_bytes > self._received_bytes:
+            self._received_bytes, self._receive_time = context.transport.received_bytes, context.clock.time()
         if context.storage_error:
             return f"a write to the data directory failed: {context.storage_error}"
         if phase == "registering" and context.node_id is None and self._settings.ticket is None:
@@ -96,6 +109,8 @@ class StatusReporter:
             return None
         if context.transport.received_bytes == 0:
             return "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked"
+        if context.clock.time() - self._receive_time > SILENT_STALL_SHARE * idle_seconds:
+            return "no peer has answered recently; either this node's network is down, or most peers are unreachable"
         if consensus is None or phase == "syncing":
             epoch = context.state.epoch
             if consensus is None or self._ledger.reported_epoch > epoch:
@@ -113,14 +128,18 @@ class StatusReporter:
         node_id, era, epoch = self._context.node_id, merged.assignment.era, merged.assignment.epoch
         if node_id in self._context.state.banned:
             return "this node is banned"
+        if node_id not in merged.assignment.registry:
+            return "this node was not registered: it had not joined yet, had left, or was evicted for absence"
         if node_id is None or (group := era.find_group(node_id)) is None:
             return "this node registered after the groups were drawn; it gets a group in the next era"
         if decode_mask(merged.credited[group]) >> era.groups[group].index(node_id) & 1:
             return None
-        if merged.commitments[group] is None:
+        if (commitment := merged.commitments[group]) is None:
             return f"the update of group {group} was not merged"
         if epoch not in self._tasks:
             return "this node did not run the task: it was offline, behind, or recomputing its group's residual"
-        if not self._tasks[epoch]:
+        if self._tasks[epoch].update_key != commitment.update_key:
+            return "this node's result differs from its group's; check the hardware with `loom doctor`"
+        if not self._tasks[epoch].is_in_time:
             return "the task was finished after the epoch had been finalized"
         return "no receipt that lists this node has reached the chain yet"

@@ -1,0 +1,36 @@
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def create_simulation(*faults):
+    return Simulation(create_small_config(node_count=7, faults=faults))
+
+
+def wait_for_refusals(simulation, host):
+    assert simulation.run_until(lambda: host.process.core.get_status().credit_refusals)
+    return host.process.core.get_status()
+
+
+def test_stall_reason_tells_an_isolated_node_from_a_missing_quorum():
+    simulation = create_simulation(Fault(20, "partition", (0,)), Fault(20, "crash", (1, 2)))
+    for _ in range(120):
+        simulation.advance_time(1)
+        reasons = [host.process.core.get_status().stall_reason for host in simulation.hosts if host.process]
+    assert "this node's network is down" in reasons[0]
+    assert all("5 nodes must be" in reason for reason in reasons[1:]), reasons
+
+
+def test_wrong_result_is_the_reason_for_missing_credit():
+    simulation = create_simulation()
+    simulation.replace_adversary(simulation.hosts[0], AdversaryConfig(("copy_update",)))
+    assert "result differs" in wait_for_refusals(simulation, simulation.hosts[0]).credit_refusals[1]
+
+
+def test_joiner_explains_missing_credit_only_after_it_has_synced():
+    simulation = create_simulation(Fault(60, "join"))
+    simulation.advance_time(61)
+    status = wait_for_refusals(simulation, simulation.hosts[-1])
+    assert status.is_caught_up
+    assert all("was not registered" in reason for reason in status.credit_refusals.values())
