@@ -54,6 +54,14 @@ def test_verify_names_the_epoch_of_a_changed_delta(run_loom, stored_chain, sourc
     assert ("verify its URL" in result.stderr) == isinstance(source, Path)
 
 
+def test_verify_does_not_take_a_corrupt_database_for_an_empty_one(run_loom, stored_chain):
+    stored_chain.archive.store.close()
+    path = stored_chain.directory.store_path / DATABASE_NAME
+    path.write_bytes(path.read_bytes()[:4096].ljust(path.stat().st_size, b"\xff"))  # The first page holds the schema.
+    result = run_loom("verify --device numpy", stored_chain.directory.path)
+    assert (result.exit_status, "is corrupt; `loom node` replaces it" in result.stderr) == (2, True)
+
+
 def test_verify_names_the_epoch_of_a_changed_snapshot(run_loom, stored_chain):
     (path,) = (stored_chain.directory.store_path / "files").iterdir()
     content = bytearray(path.read_bytes())

@@ -1,3 +1,4 @@
+import errno
 import json
 import re
 import signal
@@ -134,6 +135,26 @@ def test_member_file_is_recreated_from_a_restored_key(run_loom, initialized_run)
     expected = Path("bob/member.json").rename("expected.json").read_bytes()
     run_loom("keygen --name bob --data-directory bob --reuse-key")
     assert Path("bob/member.json").read_bytes() == expected
+
+
+def test_new_identity_does_not_replace_a_missing_key(run_loom, initialized_run):
+    Path("ada/genesis.json").write_bytes(Path("genesis.json").read_bytes())
+    Path("ada/node.key").unlink()
+    result = run_loom("keygen --data-directory ada")
+    assert (result.exit_status, "restore the key" in result.stderr, Path("ada/node.key").exists()) == (2, True, False)
+
+
+def test_damaged_stored_genesis_names_its_repair(run_loom, initialized_run):
+    Path("ada/genesis.json").write_text("{")
+    assert "delete it and pass" in run_loom("node --data-directory ada --genesis genesis.json").stderr
+
+
+def test_full_disk_at_the_start_names_the_file(run_loom, initialized_run, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr("os.fsync", fail_sync)
+    assert "genesis.json: No space left" in run_loom("node --data-directory ada --genesis genesis.json").stderr
 
 
 def test_newer_genesis_is_reported_as_a_version_mismatch(run_loom, initialized_run):

@@ -30,7 +30,10 @@ def read_json(path: Path, value_type: type[Value]) -> Value:
 
 def write_json(path: Path, value: object) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    write_atomic_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    try:
+        write_atomic_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    except OSError as error:  # It names the temporary file, or none if the disk is full.
+        raise OSError(error.errno, error.strerror, str(path)) from None
 
 
 def _parse_file(path: Path, parse_text: Callable[[str], Value], format_name: str) -> Value:

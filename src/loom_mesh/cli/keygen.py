@@ -30,6 +30,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
+    if directory.genesis_path.exists() and not directory.key_path.exists():
+        # A new identity would reset the vote log, which the old key needs if it is restored later.
+        raise FileNotFoundError(
+            f"{directory.path} holds a run, but {directory.key_path.name} is missing; restore the key from a backup, "
+            "or pass another --data-directory for a new identity"
+        )
     secret = read_key_file(directory.key_path) if arguments.reuse_key else secrets.token_bytes(SECRET_BYTES)
     key = NodeKey(secret)
     member = create_member(key, arguments.name or derive_default_name(key), arguments.advertise)

@@ -95,6 +95,8 @@ class ProgressLog:
             advertised = fields["advertised_address"]
             reachability = f"peer address {self._transport_key.hex()}@{advertised}" if advertised else "outbound-only"
             logger.info("listening on UDP %s, %s", fields["listen_address"], reachability)
+            if advertised and str(advertised).rpartition(":")[2] != str(fields["listen_address"]).rpartition(":")[2]:
+                logger.warning("the ports differ: unless a router forwards %s here, fix --advertise", advertised)
             logger.info("dashboard: %s", fields["api_url"] or "disabled")
 
     def poll_status(self, get_status: Callable[[], NodeStatus]) -> None:

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from loom_mesh.chain.genesis import Genesis, Member, Ticket, build_admission_message, is_valid_address
 from loom_mesh.chain.records import Digest, Identity, NodeAddress
-from loom_mesh.cli.files import read_json, write_json
+from loom_mesh.cli.files import Value, read_json, write_json
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.interface import Address, Peer
@@ -97,14 +97,13 @@ def create_node_options(arguments: argparse.Namespace, directory: DataDirectory,
 
 def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> RunFiles | None:
     """Return the run that the options name, else the one in `directory`, else None."""
-    stored_genesis = read_json(directory.genesis_path, Genesis) if directory.genesis_path.exists() else None
+    stored_genesis = _read_stored_file(directory.genesis_path, Genesis)
     if arguments.ticket:
         ticket_file = read_json(arguments.ticket, TicketFile)
         files = RunFiles(ticket_file.genesis, ticket_file.ticket, ticket_file.peers)
     elif genesis := read_json(arguments.genesis, Genesis) if arguments.genesis else stored_genesis:
-        ticket = read_json(directory.ticket_path, Ticket) if directory.ticket_path.exists() else None
-        peers_path = _get_peers_path(directory)
-        files = RunFiles(genesis, ticket, read_json(peers_path, PeerList) if peers_path.exists() else PeerList())
+        ticket = _read_stored_file(directory.ticket_path, Ticket)
+        files = RunFiles(genesis, ticket, _read_stored_file(_get_peers_path(directory), PeerList) or PeerList())
     else:
         return None
     if stored_genesis and stored_genesis.run_id != files.genesis.run_id:
@@ -160,6 +159,13 @@ def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, 
             )
         peers.append(Peer(key or known_keys[address], address))
     return tuple(peer for peer in dict.fromkeys(peers) if is_valid_address(peer.address))
+
+
+def _read_stored_file(path: Path, value_type: type[Value]) -> Value | None:
+    try:
+        return read_json(path, value_type) if path.exists() else None
+    except ValueError as error:
+        raise ValueError(f"{error}. If the file is damaged, delete it and pass --ticket or --genesis again") from None
 
 
 def _get_peers_path(directory: DataDirectory) -> Path:

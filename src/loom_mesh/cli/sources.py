@@ -16,6 +16,7 @@ from loom_mesh.learning.data.file_store import is_url
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.disk import CorruptStoreError
 
 
 @contextlib.contextmanager
@@ -29,7 +30,10 @@ def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
             if not directory.genesis_path.is_file():
                 raise ValueError(f"source={location!r} is neither an http:// URL nor a directory with a genesis.json")
             rules = ChainRules(read_json(directory.genesis_path, Genesis))
-            source = Archive(rules, resources.enter_context(directory.open_store(read_only=True)))
+            store = resources.enter_context(directory.open_store(read_only=True))
+            source = Archive(rules, store)
+            if source.read_latest_epoch() == 0 and store.is_corrupt:
+                raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
         actual_run_id = source.rules.genesis.run_id.hex()
         if run_id is not None and run_id.lower() != actual_run_id:
             raise ChainError(0, f"{location} holds run {actual_run_id}, expected {run_id=}")
