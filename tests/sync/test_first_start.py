@@ -36,7 +36,7 @@ def test_late_first_start_signs_only_with_the_initial_log():
 
     def may_sign_after_start():
         votes = VoteStore(Archive(rules, store), b"key")
-        votes.enable_signing(mesh_epoch=12, is_voter=True, is_after_start=False)
+        votes.enable_signing(is_founding=False)
         return votes.may_sign(13)
 
     assert not may_sign_after_start()

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
 MAX_BITMAP_BYTES = 4096
+RECOVERY_NONCE_BYTES = 8
 
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -16,6 +17,7 @@ OptionalDigest: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Signature: TypeAlias = Annotated[bytes, Meta(min_length=48, max_length=48)]
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
 Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=MAX_BITMAP_BYTES)]
+RecoveryNonce: TypeAlias = Annotated[bytes, Meta(max_length=RECOVERY_NONCE_BYTES)]
 NodeAddress: TypeAlias = tuple[Annotated[str, Meta(max_length=45)], Annotated[int, Meta(gt=0, lt=2**16)]]
 
 
@@ -148,7 +150,22 @@ class Forgery(Record, frozen=True, tag=7):
     attestation: Certificate
 
 
-Operation: TypeAlias = Join | Presence | Attendance | Receipt | Equivocation | FalseResult | Verdict | Forgery
+class RecoveryJoin(Join, frozen=True, tag=8):
+    """From a node without a vote log. Its random `nonce` proves to it that the block is newer than its process."""
+
+    nonce: RecoveryNonce
+
+
+class RecoveryPresence(Presence, frozen=True, tag=9):
+    """See RecoveryJoin."""
+
+    nonce: RecoveryNonce
+
+
+Recovery: TypeAlias = RecoveryJoin | RecoveryPresence
+Operation: TypeAlias = (
+    Join | Presence | Attendance | Receipt | Equivocation | FalseResult | Verdict | Forgery | Recovery
+)
 Body: TypeAlias = tuple[Operation, ...]
 
 

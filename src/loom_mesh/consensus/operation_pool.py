@@ -8,7 +8,7 @@ import msgspec
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import build_admission_message
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, StateEditor
-from loom_mesh.chain.records import Attendance, Body, Join, Operation, Presence, Receipt
+from loom_mesh.chain.records import Attendance, Body, Join, Operation, Presence, Receipt, Recovery
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 
@@ -32,7 +32,7 @@ def _get_presence_epoch(state: ChainState, operation: Operation) -> int:
 def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
     return (
         isinstance(operation, Presence)
-        and not operation.is_leaving
+        and not (operation.is_leaving or isinstance(operation, Recovery))
         and operation.node_id not in state.missed_heartbeats
         and operation.node_id in state.registry
         and operation.address == state.accounts[operation.node_id].address

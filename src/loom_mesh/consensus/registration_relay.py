@@ -46,7 +46,7 @@ class RegistrationRelay:
     ) -> None:
         self._context, self._bodies, self._send_operation = context, bodies, send_operation
         self._editor: tuple[int, StateEditor] | None = None  # With the tip's epoch.
-        self._forwarded_counts: Counter[type] = Counter()
+        self._forwarded_counts: Counter[bool] = Counter()  # By whether the operation is a Join.
         self._departures: list[Presence] = []  # Their authors are gone, and cannot repeat them.
 
     def relay_operation(self, operation: Join | Presence, is_from_author: bool) -> None:
@@ -63,8 +63,8 @@ class RegistrationRelay:
         if context.node_id == collectors[0]:
             if operation in self._departures:  # Any other operation is already in the pool.
                 self._send_operation(state, collectors, operation)
-        elif parents and self._forwarded_counts[type(operation)] < MAX_FORWARDED_COUNT:
-            self._forwarded_counts[type(operation)] += 1
+        elif parents and self._forwarded_counts[isinstance(operation, Join)] < MAX_FORWARDED_COUNT:
+            self._forwarded_counts[isinstance(operation, Join)] += 1
             self._send_operation(state, parents, operation)
 
     def repeat_departures(self) -> None:

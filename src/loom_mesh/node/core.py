@@ -90,7 +90,7 @@ class NodeCore:
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
         self._sessions: dict[int, EpochSession] = {}
         self._bodies = BodyPipeline(context, self._sessions)
-        self._submitter = Submitter(context, settings, self.archive, self._bodies)
+        self._submitter = Submitter(context, settings, self.archive, self._bodies, self._votes)
         self._trainer = Trainer(context, environment, self.archive, self._is_base_current, self._submit_update)
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
@@ -98,7 +98,6 @@ class NodeCore:
         self._consensus: Consensus | None = None
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = False
-        self._start_time = clock.time()
 
     def start(self) -> None:
         self._trainer.add_tip(self.tip)
@@ -275,8 +274,6 @@ class NodeCore:
         self._sync.extend_allowance()
         is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
         if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
-            if not self._is_voter():
-                self._enable_signing()  # Once it is registered, a missing vote log would count as lost.
             self._submitter.submit_registration(state)
         self.apply_stored_entries()
 
@@ -289,9 +286,7 @@ class NodeCore:
         return state.find_node_id(self.context.key.transport_key) in state.registry
 
     def _enable_signing(self) -> None:
-        epoch = self.ledger.certified_epoch
-        is_after_start = self._recency.estimate_time(epoch) > self._start_time
-        self._try_write(lambda: self._votes.enable_signing(epoch, self._is_voter(), is_after_start))
+        self._try_write(lambda: self._votes.enable_signing(self._is_voter() and not self.ledger.certified_epoch))
 
     # Finalization
 

@@ -120,7 +120,7 @@ class StatusReporter:
         if consensus.commit_certificate:
             return f"epoch {epoch} is finalized; waiting for peers to supply its delta"
         if not self._votes.may_sign(epoch):
-            return f"the vote log was lost, so this node abstains until the others finalize epoch {epoch}"
+            return "the vote log was lost, so this node abstains until the others finalize its new registration"
         missing = "quorum" if consensus.has_proposal() else "proposal, and no quorum for the next view,"
         return f"no {missing} in view {view} of epoch {epoch}: {consensus.quorum} nodes must be reachable"
 

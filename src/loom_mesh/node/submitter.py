@@ -15,6 +15,8 @@ from loom_mesh.chain.records import (
     Operation,
     Presence,
     Receipt,
+    RecoveryJoin,
+    RecoveryPresence,
 )
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.body_pipeline import BodyPipeline
@@ -23,6 +25,7 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Submission
 from loom_mesh.node.environment import NodeSettings
+from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 
@@ -33,8 +36,11 @@ RECEIPTS_KEY = "receipts"
 
 
 class Submitter:
-    def __init__(self, context: NodeContext, settings: NodeSettings, archive: Archive, bodies: BodyPipeline) -> None:
+    def __init__(
+        self, context: NodeContext, settings: NodeSettings, archive: Archive, bodies: BodyPipeline, votes: VoteStore
+    ) -> None:
         self._context, self._settings, self._bodies, self._pool = context, settings, bodies, bodies.pool
+        self._votes = votes
         self._relay = RegistrationRelay(context, bodies, self._send_operation)
         # These are repeated with each leader until the chain holds them, because a leader may omit them.
         self._equivocations: dict[int, Equivocation] = {}
@@ -69,22 +75,24 @@ class Submitter:
         node_id = state.find_node_id(context.key.transport_key)
         if self._has_left or state.epoch <= self._registration_epoch or node_id in state.banned:
             return
-        self._registration_epoch = state.epoch
+        self._registration_epoch, nonce = state.epoch, self._votes.get_recovery_nonce(context.random)
         if node_id is None:
             if settings.ticket:
                 identity = Identity(context.key.public_key, context.key.transport_key, settings.name)
-                join = Join(identity, address, settings.ticket.admission, b"")
+                join_fields = identity, address, settings.ticket.admission, b""
+                join = RecoveryJoin(*join_fields, nonce) if nonce else Join(*join_fields)
                 self._send_registration(state, context.sign_operation(join), math.inf)
             return
         if node_id not in state.registry:
             author_count = len(state.accounts) - len({*state.registry, *state.banned})
         elif state.missed_heartbeats.get(node_id, 0) >= MAX_MISSED_HEARTBEATS // 2:
             author_count = sum(count >= MAX_MISSED_HEARTBEATS // 2 for count in state.missed_heartbeats.values())
-        elif state.accounts[node_id].address != address:
+        elif nonce or state.accounts[node_id].address != address:
             author_count = len(state.registry)
         else:
             return
-        presence = Presence(node_id, state.epoch, address, False, b"")
+        fields = node_id, state.epoch, address, False, b""
+        presence = RecoveryPresence(*fields, nonce) if nonce else Presence(*fields)
         self._send_registration(state, context.sign_operation(presence), author_count)
 
     def submit_operations(self, new_operations: Iterable[Operation]) -> None:

@@ -142,8 +142,8 @@ class Poller:
             return
         # The oldest of these observations counts, so one honest peer among them suffices.
         rank = needed if self._is_cut_off() else min(needed, CONFIRMATION_COUNT)
-        if self._has_vote_log and state.epoch and not ledger.is_caught_up and rank >= CONFIRMATION_COUNT:
-            self._was_cut_off = True  # After a restart, three peers suffice to vote, but not to train.
+        if state.epoch and not ledger.is_caught_up and rank >= CONFIRMATION_COUNT:
+            self._was_cut_off = True  # After a start, three peers end the catch-up, but do not suffice to train.
         else:
             self._recency.add_observation(
                 recent[rank - 1][1] if needed else Observation(state.epoch, context.clock.time())

@@ -1,0 +1,74 @@
+"""A node without a vote log meets peers that present an old epoch as the latest one."""
+
+import msgspec
+import pytest
+
+from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.network.messages import PollReply, SyncMessage, decode_message
+from loom_mesh.node.vote_store import LOG_KEY
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def falsify_poll_replies(core, lying_hosts, get_false_epoch):
+    """Deliver only downloads, and the poll replies of `lying_hosts` with the epoch `get_false_epoch()`."""
+    handle_message, lying_keys = core.handle_message, {host.settings.key.transport_key for host in lying_hosts}
+
+    def filter_message(peer, payload):
+        message = decode_message(payload)
+        if isinstance(message, PollReply) and peer.transport_key in lying_keys:
+            handle_message(peer, msgspec.msgpack.encode(PollReply(message.nonce, get_false_epoch(), 0)))
+        elif isinstance(message, SyncMessage):
+            handle_message(peer, payload)
+
+    core.handle_message = filter_message
+
+
+def wait_for_vote(simulation, host):
+    core, epoch = host.process.core, simulation.monitor.latest_state.epoch
+
+    def has_voted():
+        log = core.archive.read_value(LOG_KEY, VoteLog)
+        return log and log.epoch > epoch and log.prepared_digest
+
+    return simulation.run_until(has_voted)
+
+
+@pytest.mark.parametrize("is_founder", [True, False])
+def test_node_signs_no_old_epoch_even_if_every_peer_confirms_it(is_founder, restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=7))
+    host = simulation.hosts[0] if is_founder else simulation.admit_host()
+    assert simulation.run_to_epoch(8) and wait_for_vote(simulation, host)
+    restart_with_empty_disk(simulation, host, downtime_seconds=3)
+    core, false_epoch = host.process.core, 1
+    falsify_poll_replies(core, simulation.hosts, lambda: false_epoch)
+    assert simulation.run_until(lambda: core.ledger.is_caught_up and core.tip.state.epoch == 1)
+    false_epoch = 2
+    assert simulation.run_until(lambda: core.tip.state.epoch == 2)
+    simulation.advance_time(10)
+    assert LOG_KEY not in host.disk.records
+    del core.handle_message
+    assert wait_for_vote(simulation, host)
+
+
+def test_f_lying_peers_do_not_make_a_node_train_on_an_old_base(restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=13))
+    simulation.run_to_epoch(6)
+    host = simulation.hosts[0]
+    restart_with_empty_disk(simulation, host, downtime_seconds=3)
+    core = host.process.core
+    falsify_poll_replies(core, simulation.hosts[1:5], lambda: 2)
+    assert simulation.run_until(lambda: core.ledger.is_caught_up and core.tip.state.epoch == 2)
+    simulation.advance_time(20)
+    assert simulation.monitor.records.violations == []
+
+
+def test_joiner_without_a_log_votes_as_soon_as_the_quorum_needs_it(restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=4))
+    simulation.run_to_epoch(2)
+    simulation.stop_process(simulation.hosts[0])
+    joiner = simulation.admit_host()
+    restart_with_empty_disk(simulation, joiner)
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.accounts) == 5)
+    assert wait_for_vote(simulation, joiner)
+    assert simulation.monitor.records.violations == []
