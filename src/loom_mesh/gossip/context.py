@@ -40,9 +40,16 @@ class NodeContext:
         self.set_state(state)
 
     def set_state(self, state: ChainState) -> None:
-        self.state = state
+        self.state, self.finalization_time = state, self.clock.time()
         self.verifier = self.rules.create_verifier(state)
         self.node_id = state.find_node_id(self.key.transport_key)
+
+    def get_idle_seconds(self) -> float:
+        """Return the time since the last finalization, or since the start."""
+        return self.clock.time() - self.finalization_time
+
+    def count_idle_epochs(self) -> float:
+        return self.get_idle_seconds() / self.timing.epoch_seconds
 
     def record_event(self, name: str, **fields: object) -> None:
         self._record_event(name, fields)

@@ -98,7 +98,7 @@ class Distributor:
         self._distrusted: dict[int, int] = {}  # Sources that failed to deliver, with the epoch.
         self._abandoned: list[tuple[float, int]] = []  # Until each time, this many cancelled bytes may still arrive.
         self._refusal_counts: Counter[int] = Counter()
-        self._epoch_start_bytes, self._epoch_start_time = 0, context.clock.time()
+        self._epoch_start_bytes = 0
         self.payload_bytes = 0
 
     def hold_item(self, message: Part | SignedBody, size: int) -> None:
@@ -165,7 +165,6 @@ class Distributor:
         """
         last_stage = len(self._context.plan.fan_ins)
         self._refusal_counts.clear()
-        self._epoch_start_time = self._context.clock.time()
         self._epoch_start_bytes = self._context.count_traffic_bytes()
         for item in [item for item in self._uploads if (item.epoch, item.stage) < (epoch, last_stage)]:
             for receiver in self._uploads.pop(item).served:
@@ -251,7 +250,7 @@ class Distributor:
 
     def _count_elapsed_epochs(self) -> int:
         """Return the usual epoch durations that have passed since the last finalization."""
-        return int((self._context.clock.time() - self._epoch_start_time) / self._context.timing.epoch_seconds)
+        return int(self._context.count_idle_epochs())
 
     def _count_backlog_hops(self) -> float:
         return self._context.get_backlog_seconds(Priority.BULK) / self._context.timing.transfer_hop_seconds

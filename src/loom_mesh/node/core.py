@@ -120,7 +120,7 @@ class NodeCore:
 
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch)
-        idle_seconds = self.context.clock.time() - self._poller.finalization_time
+        idle_seconds = self.context.get_idle_seconds()
         return self._reporter.build_status(self._consensus, is_training, idle_seconds, self._distributor.payload_bytes)
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
@@ -351,7 +351,7 @@ class NodeCore:
 
     def _advance_tip(self, tip: Tip, view: int, is_live: bool) -> None:
         context, transport, epoch = self.context, self.context.transport, tip.state.epoch
-        self.tip = tip
+        self.tip, epoch_seconds = tip, context.get_idle_seconds()
         context.set_state(tip.state)
         context.storage_error = None
         context.record_event(
@@ -366,7 +366,7 @@ class NodeCore:
         )
         self._sync.handle_finalization(is_live)
         self._close_consensus()  # No task starts until the trainer has the new tip.
-        self._poller.handle_finalization()
+        self._poller.handle_finalization(epoch_seconds)
         for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - RETAINED_SESSION_COUNT]:
             self._sessions.pop(old_epoch).close()
         if epoch in self._sessions:

@@ -38,7 +38,6 @@ class SpareBudget:
         self._total_renewal_count = 0
         self.is_lagging = False  # The latest epoch was not finalized live.
         self._has_early_window = False  # The transport's window already belongs to the epoch after the next.
-        self._epoch_start_time = context.clock.time()
         self._open_window(is_idle=False)
 
     def start_window(self, is_live: bool) -> None:
@@ -46,7 +45,6 @@ class SpareBudget:
         if is_live and not (self.is_idle() or self._renewal_count or self._has_early_window):
             self._own_bytes.append(max(0, self._context.transport.get_window_bytes() - self.charged_bytes))
         self._renewal_count, self.is_lagging = 0, not is_live
-        self._epoch_start_time = self._context.clock.time()
         if not self._has_early_window:
             self._context.transport.start_window()
         self._has_early_window = False
@@ -63,13 +61,9 @@ class SpareBudget:
         self._context.transport.start_window()
         self._transport_window_index = self._context.transport.get_window_index()
 
-    def _count_elapsed_epochs(self) -> float:
-        """Return the usual epoch durations since the last finalization."""
-        return (self._context.clock.time() - self._epoch_start_time) / self._context.timing.epoch_seconds
-
     def is_stalled(self) -> bool:
         """Return whether the epoch may be waiting for a voter that is behind."""
-        return self._count_elapsed_epochs() > STALLED_EPOCH_COUNT
+        return self._context.count_idle_epochs() > STALLED_EPOCH_COUNT
 
     def count_renewals(self) -> int:
         self.renew_window()
@@ -84,7 +78,7 @@ class SpareBudget:
         if self._context.transport.get_window_index() != self._transport_window_index:
             self._renewal_count += 1
             self._total_renewal_count += 1
-            is_paused = self._count_elapsed_epochs() >= PAUSE_EPOCH_COUNT
+            is_paused = self._context.count_idle_epochs() >= PAUSE_EPOCH_COUNT
             self._open_window(is_idle=is_paused and self._renewal_count >= PAUSE_RENEWAL_COUNT)
 
     def charge_bytes(self, payload_bytes: int) -> None:
@@ -113,7 +107,7 @@ class SpareBudget:
         return (self.get_spare_bytes() >= batch_bytes + margin_bytes or is_due) and self.fits_batch(2 * batch_bytes)
 
     def fits_batch(self, payload_bytes: int) -> bool:
-        is_overdue = self._count_elapsed_epochs() > OVERDUE_EPOCH_COUNT
+        is_overdue = self._context.count_idle_epochs() > OVERDUE_EPOCH_COUNT
         return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
 
     def fits_download(self, payload_bytes: int) -> bool:

@@ -52,18 +52,17 @@ class Poller:
         self._confirmations: dict[bytes, Observation] = {}
         self._is_first_start = self._has_vote_log = False
         self._was_cut_off = False  # Until enough peers have confirmed a tip that was finalized afterwards.
-        self.finalization_time = self._poll_time = context.clock.time()
+        self._poll_time = context.clock.time()
 
     def start(self, is_first_start: bool, has_vote_log: bool) -> None:
         """`is_first_start`: the store records no vote."""
         self._is_first_start, self._has_vote_log = is_first_start, has_vote_log
-        self.finalization_time = self._context.clock.time()
         self._handle_tick()
 
-    def handle_finalization(self) -> None:
+    def handle_finalization(self, epoch_seconds: float) -> None:
+        """`epoch_seconds` is the time since the previous finalization."""
         context = self._context
-        self._was_cut_off = self._is_cut_off()
-        self.finalization_time = context.clock.time()
+        self._was_cut_off = self._is_cut_off(epoch_seconds)
         self._timers.cancel("behind")
         # By the next tick, a fast mesh would be ahead again.
         has_reached_claims = not self._ledger.is_caught_up and context.state.epoch >= self._ledger.reported_epoch
@@ -112,9 +111,9 @@ class Poller:
         if len(self._latencies) == CONFIRMATION_COUNT:
             self._context.timing.adopt_estimate(min(self._latencies.values()))
 
-    def _is_cut_off(self) -> bool:
+    def _is_cut_off(self, min_idle_seconds: float = 0) -> bool:
         context = self._context
-        is_stalled = context.clock.time() - self.finalization_time > CUT_OFF_DELAY * context.timing.expected_seconds
+        is_stalled = max(min_idle_seconds, context.get_idle_seconds()) > CUT_OFF_DELAY * context.timing.expected_seconds
         return self._ledger.is_caught_up and (self._was_cut_off or is_stalled)
 
     def _get_confirmation_count(self) -> int:
@@ -173,15 +172,15 @@ class Poller:
         context, ledger, now = self._context, self._ledger, self._context.clock.time()
         latency, state = context.timing.latency_seconds, context.state
         interval = TICK_INTERVAL * (get_round_seconds(context) if ledger.reported_epoch > state.epoch else latency)
-        backoff = compute_backoff_seconds(context.plan, now - self.finalization_time) / 2
+        backoff = compute_backoff_seconds(context.plan, context.get_idle_seconds()) / 2
         delay = max(interval, backoff)
         self._timers.schedule("tick", delay, functools.partial(self._handle_timer, now + delay, latency))
         epoch_seconds = context.timing.epoch_seconds if state.epoch else latency
-        is_overdue = now - self.finalization_time > OVERDUE_EPOCH_COUNT * epoch_seconds
+        is_overdue = context.get_idle_seconds() > OVERDUE_EPOCH_COUNT * epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
             if now - self._poll_time >= get_round_seconds(context) / 2:
                 self._poll_peers(1)
-        elif not ledger.is_caught_up or (now - self.finalization_time < epoch_seconds and self._needs_observation()):
+        elif not ledger.is_caught_up or (context.get_idle_seconds() < epoch_seconds and self._needs_observation()):
             self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else self._get_poll_count())
         elif state.epoch != context.config.final_epoch and (
             (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
