@@ -8,6 +8,7 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.messages import PollReply, decode_message
+from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.history import list_replica_nodes
 from loom_mesh.sync.ledger import UntrustedChainError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -135,6 +136,23 @@ def test_joiner_resyncs_from_a_snapshot_despite_corrupt_chunks_and_backfills_his
     assert wait_for_credit(simulation, joiner)
     assert simulation.run_until(lambda: has_assigned_slices(simulation, joiner, 16))
     assert simulation.monitor.records.violations == []
+
+
+def test_joiner_loads_its_snapshot_again_after_a_failed_write(monkeypatch):
+    run = RunConfig(model=SMALL_MODEL, mesh=replace(SNAPSHOT_MESH, final_epoch=16))
+    simulation = Simulation(
+        create_small_config(node_count=5, run=run, checkpoint_bytes=4 * SMALL_MODEL.parameter_count)
+    )
+    simulation.run_to_epoch(16)
+    joiner = simulation.admit_host()
+
+    def fail_first_write(epoch, blobs):
+        monkeypatch.undo()
+        raise StorageError("the disk is full")
+
+    monkeypatch.setattr(joiner.disk, "write_snapshot", fail_first_write)
+    assert simulation.run_until(lambda: joiner.process.core.tip.state.epoch == 16)
+    assert joiner.disk.write_snapshot is not fail_first_write and not has_all_slices(simulation, joiner, 16)
 
 
 def test_joiner_uses_deltas_if_no_peer_holds_the_last_snapshot():

@@ -271,7 +271,6 @@ class NodeCore:
     def _handle_entries(self) -> None:
         state = self.ledger.state
         self._close_consensus()
-        self._sync.extend_allowance()
         is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
         if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
             self._submitter.submit_registration(state)

@@ -32,7 +32,7 @@ class Resync:
         """`on_snapshot` receives the downloaded snapshot, or None if the node must use deltas after all."""
         self._context, self._environment, self._archive = context, environment, archive
         self._ledger, self._fetcher, self._on_snapshot = sync.ledger, sync.fetcher, on_snapshot
-        self._sync, self._checkpoint_bytes = sync, checkpoint_bytes
+        self._checkpoint_bytes = checkpoint_bytes
         self._slices = SliceDownload(archive, sync.fetcher, self._handle_progress)
         self._snapshot: SnapshotDownload | None = None
         self._is_loading_snapshot = self._has_snapshot_failed = False
@@ -95,14 +95,16 @@ class Resync:
     def _handle_progress(self) -> None:
         self._progress_time = self._context.clock.time()
         if self._ledger.state.epoch > self._context.state.epoch:
-            self._sync.extend_allowance()
+            self._ledger.extend_allowance()
             self.continue_download()
 
-    def _load_snapshot(self, epoch: int) -> Tip | None:
+    def _load_snapshot(self, epoch: int) -> Tip | StorageError | None:
         try:
             tip = self._archive.read_snapshot(self._environment.learner, epoch)
             self._archive.write_snapshot(self._environment.learner, tip)
-        except (ChainError, StorageError):
+        except StorageError as error:
+            return error
+        except ChainError:
             return None
         return tip
 
@@ -113,7 +115,11 @@ class Resync:
                 self._archive.store.delete_blobs(self._snapshot.stored_digests)
         self._snapshot, self._ledger.fetcher.subscriber.snapshot_epoch = None, 0
 
-    def _end_snapshot(self, tip: Tip | None) -> None:
+    def _end_snapshot(self, tip: Tip | StorageError | None) -> None:
+        if isinstance(tip, StorageError):  # The next poll loads it again. Few peers hold the deltas of a long chain.
+            self._context.report_storage_error(tip)
+            self._is_loading_snapshot = False
+            return
         self._discard_snapshot()
         if tip is None:
             self._slices.cancel()

@@ -70,10 +70,6 @@ class Archive:
     def list_missing_parts(self, entry: LedgerEntry) -> list[bytes]:
         return [digest for digest in list_part_digests(entry.manifest) if self.store.read_blob(digest) is None]
 
-    def read_encoded(self, key: bytes | int) -> bytes | None:
-        """Return a blob by its digest, or an encoded entry by its epoch."""
-        return self.store.read_blob(key) if isinstance(key, bytes) else self.store.read_record(f"entry/{key}")
-
     def read_state(self, epoch: int) -> ChainState:
         starts = range(epoch - epoch % self._interval, 0, -self._interval)
         stored = (self.read_value(f"state/{start}", ChainState) for start in starts)

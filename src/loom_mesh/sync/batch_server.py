@@ -21,6 +21,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.batches import BATCH_FRAMING_BYTES, get_batch_bytes, get_round_seconds
 from loom_mesh.sync.budget import SpareBudget
 from loom_mesh.sync.compression import compress_blob
+from loom_mesh.sync.entries import read_served_blob
 from loom_mesh.sync.ledger import MAX_URGENT_LAG_EPOCHS, Ledger
 from loom_mesh.sync.requesters import MAX_GUARANTEED_SHARE, Requester, RequesterQueue
 
@@ -46,7 +47,7 @@ class BatchServer:
         self._referrer_key: bytes | None = None
 
     def handle_subscription(self, peer: Peer, subscription: Subscription, is_referred: bool = False) -> None:
-        was_idle = not self._list_subscribers()
+        was_idle = not self._queue.list_subscribers()
         self._queue.add_subscription(peer, subscription, is_referred)
         self._schedule_offer(0 if was_idle else CHECK_INTERVAL)
 
@@ -93,7 +94,7 @@ class BatchServer:
             context.send_to_peer(relay, ReferralRequest())
 
     def create_referral(self) -> Referral | None:
-        for requester in self._list_subscribers():
+        for requester in self._queue.list_subscribers():
             (key, address), subscription = requester.peer, requester.subscription
             if address and subscription.is_reachable and not (subscription.is_repair or self._queue.is_overdrawn(key)):
                 return Referral(Contact(key, address), subscription.start_epoch)
@@ -105,9 +106,6 @@ class BatchServer:
             self._referrer_key = None
             subscription = Subscription(start_epoch=referral.start_epoch)
             self.handle_subscription(Peer(contact.transport_key, contact.address), subscription, is_referred=True)
-
-    def _list_subscribers(self) -> list[Requester]:
-        return [requester for requester in self._queue.list_requesters() if requester.is_subscribed]
 
     def _limit_concurrent_downloads(self, subscribers: list[Requester]) -> list[Requester]:
         """In a small mesh, batches for later downloads slow the first one until the chain outgrows it."""
@@ -144,7 +142,7 @@ class BatchServer:
 
     def _send_offer(self) -> None:
         context, now = self._context, self._context.clock.time()
-        if not (subscribers := self._list_subscribers()):
+        if not (subscribers := self._queue.list_subscribers()):
             return
         self._schedule_offer(CHECK_INTERVAL)
         subscribers = self._limit_concurrent_downloads(subscribers)
@@ -195,7 +193,7 @@ class BatchServer:
             keys = tuple(children.get(key, b"") for key in keys)
         blobs: list[bytes | None] = []
         for key in keys:
-            blob = self._archive.read_encoded(key)
+            blob = read_served_blob(self._archive, key)
             data = None if blob is None else compress_blob(blob)
             byte_count -= len(data or b"")
             if byte_count < 0 and blobs:

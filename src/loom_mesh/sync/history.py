@@ -1,6 +1,6 @@
 """Keeps replicas of old deltas once the nodes that voted on them have mostly left.
 
-Every node stores every ledger entry, and the deltas from its first snapshot on. For an older epoch, the block's hash
+Every node stores every ledger entry, and the deltas from its first snapshot on. For an older epoch, the block's beacon
 ranks the reachable registered nodes, and the first `REPLICA_COUNT` fetch its delta. Nobody deletes a delta.
 """
 

@@ -7,8 +7,6 @@ import contextlib
 import functools
 from collections.abc import Callable, Sequence
 
-import msgspec
-
 from loom_mesh.chain.genesis import Ticket
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
@@ -18,6 +16,7 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.budget import SpareBudget
+from loom_mesh.sync.entries import unpack_entry
 from loom_mesh.sync.fetcher import Fetcher
 from loom_mesh.sync.peers import PeerSelector
 from loom_mesh.sync.subscriber import Fetch
@@ -51,7 +50,7 @@ class Ledger:
         self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
         self._fetches: dict[int, Fetch] = {}  # By epoch, until the entry is verified.
         self._downloads: dict[int, bytes] = {}  # Encoded entries, which can only be verified in order.
-        self._highest_claim = 0
+        self._highest_claim, self._trusted_epoch = 0, ticket.trusted_epoch if ticket else 0
         self._repaired_epoch: int | None = None
         self.fetcher = Fetcher(context, self, budget)
         self.state = context.state
@@ -61,12 +60,17 @@ class Ledger:
         self.certified_epoch = self.state.epoch  # The latest epoch whose commit certificate this node has verified.
         self.reported_epoch = 0  # The latest finalized epoch according to most peers. It is not verified.
         self.is_caught_up = False
+        self.extend_allowance()
+
+    def extend_allowance(self) -> None:
+        """Call whenever a download makes progress."""
+        self.fetcher.allowance.extend_to_epoch(max(self.state.epoch, self._trusted_epoch))
 
     def select_peers(self, count: int) -> list[Peer]:
         return self._peers.select_peers(self.state, self.is_caught_up, count)
 
     def has_trusted_epoch(self) -> bool:
-        return self._ticket is None or self.state.epoch >= self._ticket.trusted_epoch
+        return self.state.epoch >= self._trusted_epoch
 
     def append_entry(self, entry: LedgerEntry) -> None:
         """Store the verified successor of the latest entry. Raises StorageError."""
@@ -106,12 +110,9 @@ class Ledger:
             self.fetcher.start_fetch(Fetch(epoch, size, functools.partial(self._accept_old_entry, epoch)))
 
     def _accept_old_entry(self, epoch: int, data: bytes) -> bool:
-        try:
-            entry = msgspec.msgpack.decode(data, type=LedgerEntry)
-            self._context.rules.verify_entry(self._archive.read_state(epoch - 1), entry)
-            self._archive.replace_entry(entry)
-        except (msgspec.DecodeError, UnicodeDecodeError, ChainError, StorageError):
-            pass  # An earlier entry may be corrupt too. The next scan repeats the request.
+        # An earlier entry may be corrupt too. The next scan repeats the request.
+        with contextlib.suppress(ChainError, StorageError):
+            self._archive.replace_entry(unpack_entry(self._context.rules, self._archive.read_state(epoch - 1), data))
         self.fetcher.cancel_fetch(epoch)
         self._repaired_epoch = None
         return True
@@ -119,6 +120,7 @@ class Ledger:
     def _accept_entry(self, epoch: int, data: bytes) -> bool:
         self._downloads[epoch] = data
         self.fetcher.cancel_fetch(epoch)
+        self.extend_allowance()  # Entries after a missing one would otherwise fill the window, and block its request.
         self._append_downloads()
         return True
 
@@ -126,19 +128,23 @@ class Ledger:
         previous_epoch = self.state.epoch
         while (epoch := self.state.epoch + 1) in self._downloads:
             try:
-                entry = msgspec.msgpack.decode(self._downloads[epoch], type=LedgerEntry)
-                self._context.rules.verify_entry(self.state, entry)
-                self.append_entry(entry)
-            except (msgspec.DecodeError, UnicodeDecodeError, ChainError):
-                del self._downloads[epoch]
-                self.fetcher.report_invalid_blob(self._fetches.pop(epoch))
+                self.append_entry(unpack_entry(self._context.rules, self.state, self._downloads[epoch]))
+            except ChainError:
+                self._discard_downloads(self._fetches[epoch])
             except StorageError as error:
                 self._context.report_storage_error(error)
                 break
         self._request_entries()
         if self.state.epoch > previous_epoch:
-            self.is_caught_up &= self.state.epoch <= self._context.state.epoch + 2
+            self.is_caught_up &= self.state.epoch <= self._context.state.epoch + MAX_URGENT_LAG_EPOCHS
+            self.extend_allowance()
             self._on_download()
+
+    def _discard_downloads(self, invalid: Fetch) -> None:
+        """Discard all entries from the source of `invalid`. Each further invalid one would cost a round trip."""
+        self.fetcher.report_invalid_blob(invalid)
+        for epoch in [epoch for epoch in self._downloads if self._fetches[epoch].source == invalid.source]:
+            del self._downloads[epoch], self._fetches[epoch]
 
     def _request_entries(self) -> None:
         plan, first_epoch = self._context.plan, self.state.epoch + 1
@@ -147,8 +153,7 @@ class Ledger:
         last_epoch = claimed_epoch if claimed_epoch > self.certified_epoch else 0
         # The window grows with each verified entry, so that false claims cause few requests.
         window = MIN_PARALLEL_ENTRY_COUNT + WINDOW_GROWTH * (self.state.epoch - self._context.state.epoch)
-        if self._ticket:
-            window = max(window, self._ticket.trusted_epoch - self.state.epoch)
+        window = max(window, self._trusted_epoch - self.state.epoch)
         epochs = range(first_epoch, last_epoch + 1)[: min(MAX_PARALLEL_ENTRY_COUNT, window)]
         for epoch in [epoch for epoch in self._fetches if not first_epoch <= epoch <= self._highest_claim]:
             del self._fetches[epoch]

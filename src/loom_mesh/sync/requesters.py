@@ -89,6 +89,9 @@ class RequesterQueue:
         """Return the recent requesters in the order of service."""
         return sorted(self._requesters.values(), key=self._get_sort_key)
 
+    def list_subscribers(self) -> list[Requester]:
+        return [requester for requester in self.list_requesters() if requester.is_subscribed]
+
     def is_known(self, transport_key: bytes) -> bool:
         return self._context.state.find_node_id(transport_key) is not None or self._tickets.is_holder(transport_key)
 

@@ -14,6 +14,7 @@ from loom_mesh.network.messages import BlobReply, BlobRequest, Message, Poll, Po
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.budget import IDLE_SHARE, SpareBudget
+from loom_mesh.sync.entries import read_served_blob
 from loom_mesh.sync.fetcher import get_urgent_timeout
 from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
@@ -73,7 +74,7 @@ class SyncServer:
         )
         has_capacity = is_needed or self._has_capacity(peer)
         may_read = node_id is not None and (has_capacity or self._can_reply(peer))
-        blob = self._archive.read_encoded(key) if may_read else None
+        blob = read_served_blob(self._archive, key) if may_read else None
         if blob is None or not self._budget.fits_window(len(blob)):
             self.reply_within_quota(peer, BlobReply(key, None))
             return
@@ -95,9 +96,7 @@ class SyncServer:
         if self._budget.is_idle():
             limit = IDLE_SHARE * plan.traffic_cap_bytes
         elif self._queue.has_used_allowance(peer.transport_key):
-            has_downloads = any(
-                item.is_subscribed and self._queue.is_catching_up(item) for item in self._queue.list_requesters()
-            )
+            has_downloads = any(map(self._queue.is_catching_up, self._queue.list_subscribers()))
             is_busy = self._context.transport.get_queued_bytes(Priority.PREFETCH) > plan.datagram_bytes
             return self._budget.get_spare_bytes() >= plan.delta_part_bytes and not (has_downloads or is_busy)
         else:

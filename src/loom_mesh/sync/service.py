@@ -56,7 +56,6 @@ class SyncService:
         self._budget = SpareBudget(context, count_inbound_bytes, self._queue.start_window)
         self.ledger = Ledger(context, archive, self._budget, ticket, bootstrap_peers, inspect_entry, on_entries)
         self._allowance = self.ledger.fetcher.allowance
-        self.extend_allowance()
         self.ledger.fetcher.subscriber.is_reachable = is_reachable
         self.fetcher = BlobFetcher(context, archive.store, self.ledger.fetcher)
         self.server = SyncServer(context, archive, recency, self._budget, self._queue)
@@ -85,9 +84,6 @@ class SyncService:
         if is_live:
             self.ledger.fetcher.subscriber.count_live_epoch()
             self.batch_server.request_referral()
-
-    def extend_allowance(self) -> None:
-        self._allowance.extend_to_epoch(self.ledger.state.epoch)
 
     def handle_message(self, peer: Peer, message: SyncMessage) -> None:
         match message:

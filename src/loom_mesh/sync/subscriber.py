@@ -28,7 +28,7 @@ SERVERS_PER_BATCH = 2
 MAX_OPEN_BATCHES = 512
 MAX_BACKOFF_EXPONENT = 6
 EXPECTED_CHUNK_COMPRESSION = 5  # Too high an estimate only lengthens requests by a byte per chunk.
-EXPECTED_ENTRY_COMPRESSION = 2  # Bodies are mostly far from full.
+EXPECTED_ENTRY_COMPRESSION = 3  # Bodies are mostly far from full.
 MAX_OPEN_BATCHES_PER_SERVER = 3
 SETTLING_EPOCHS = 16  # A node that falls behind again within this many live epochs keeps its position at the servers.
 MAX_URGENT_SUBSCRIPTION_LAG_EPOCHS = 12  # An eviction takes about this long.
@@ -199,7 +199,8 @@ class Subscriber:
     def _back_off(self, server: _Server) -> None:
         server.failure_count += 1
         rounds = TICK_INTERVAL * 2 ** min(server.failure_count, MAX_BACKOFF_EXPONENT)
-        server.backoff_end_time = self._context.clock.time() + rounds * get_round_seconds(self._context)
+        end_time = self._context.clock.time() + rounds * get_round_seconds(self._context)
+        server.backoff_end_time = max(server.backoff_end_time, end_time)
 
     def _get_server(self, peer: Peer) -> _Server:
         server = self._servers.get(peer.transport_key) or _Server(peer)
@@ -234,13 +235,16 @@ class Subscriber:
     def _select_fetches(self, server: _Server, byte_count: int) -> list[Fetch]:
         own = {fetch for batch in self._batches.values() if batch.server is server for fetch in batch.fetches}
         key = server.peer.transport_key
+        due = [fetch for fetch in self._iterate_fetches(REQUEST_TIMEOUT) if not fetch.holders]
+        late = [fetch for fetch in self._iterate_fetches(DUPLICATION_AGE) if not (fetch.holders or fetch in own)]
+        # Entries go first, because they decide which blobs are still needed. A late one blocks all that follow it.
+        entries = {fetch.key: fetch for fetch in due + late if isinstance(fetch.key, int)}
         candidates = (
-            [fetch for fetch in self._iterate_fetches(REQUEST_TIMEOUT) if not fetch.holders]
-            or [fetch for fetch in self._iterate_fetches(DUPLICATION_AGE) if not (fetch.holders or fetch in own)]
+            [entries[epoch] for epoch in sorted(entries)]
+            or due
+            or late
             or [item for item in self._list_repairs() if any(peer.transport_key == key for peer in item.list_holders())]
         )
-        # Entries go first, because they decide which blobs are still needed.
-        candidates = [fetch for fetch in candidates if isinstance(fetch.key, int)] or candidates
         selected: list[Fetch] = []
         for fetch in candidates:
             if byte_count <= 0 or len(selected) == MAX_BATCH_BLOBS:
