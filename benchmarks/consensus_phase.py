@@ -57,7 +57,7 @@ class Phase:
             clock=self.clock,
             plan=PLAN,
             state=SimpleNamespace(epoch=0, incomplete_streak=0, has_many_absent_nodes=False, registry=self.nodes),
-            timing=SimpleNamespace(hop_seconds=0.32, latency_seconds=32),
+            timing=SimpleNamespace(hop_seconds=0.32, latency_seconds=32, has_long_epochs=False),
             round_trips=SimpleNamespace(get_min_timeout=lambda: 0),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=lambda _: SIGNATURE)),
             verifier=SimpleNamespace(verify_vote=lambda *_: True),

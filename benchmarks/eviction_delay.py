@@ -14,7 +14,9 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
 import msgspec
+from msgspec.structs import replace
 
+from loom_mesh.chain import planner
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -74,8 +76,17 @@ def count_false_evictions(simulation):
     )
 
 
-def run_seed(settings, hours, seed):
-    simulation = Simulation(msgspec.convert(settings | {"seed": seed}, SimulationConfig))
+def scale_traffic(config, factor):
+    """Multiply the cap, links, checkpoint and datagrams. Control messages then weigh as little as in a large model."""
+    plan, mesh = planner.create_plan(config.run, config.node_count), config.run.mesh
+    planner.MAX_PLANNED_DATAGRAM_BYTES = factor * plan.datagram_bytes  # Keeps the simulation as fast as before.
+    uplink = factor * 8 * plan.uplink_bytes_per_second
+    mesh = replace(mesh, traffic_fraction=factor * mesh.traffic_fraction, uplink_bits_per_second=uplink)
+    return replace(config, run=replace(config.run, mesh=mesh), checkpoint_bytes=factor * config.checkpoint_bytes)
+
+
+def run_seed(config, scale, hours, seed):
+    simulation = Simulation(scale_traffic(replace(config, seed=seed), scale))
     monitor, is_live = simulation.monitor, True
     while is_live and simulation.scheduler.now < 3600 * hours:
         is_live = simulation.run_to_epoch(monitor.latest_state.epoch + 1)
@@ -92,26 +103,30 @@ def run_seed(settings, hours, seed):
         f"{sum(item.invariant != 'liveness' for item in monitor.records.violations)} other violations",
         flush=True,
     )
-    samples["epoch"] = [seconds / state.epoch] * state.epoch
+    times = [0, *(item.time for item in monitor.chain.values())]
+    samples["epoch"] = [end - start for start, end in itertools.pairwise(times)]
     return is_live, samples
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("settings", nargs="*", metavar="KEY=VALUE")
+    parser.add_argument("--scale", type=int, default=16, help=scale_traffic.__doc__)
     parser.add_argument("--hours", type=float, default=6)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seed-count", type=int, default=4)
     parser.add_argument("--process-count", type=int, default=1)
     arguments = parser.parse_intermixed_args()
-    run = functools.partial(run_seed, DEFAULTS | tomllib.loads("\n".join(arguments.settings)), arguments.hours)
+    config = msgspec.convert(DEFAULTS | tomllib.loads("\n".join(arguments.settings)), SimulationConfig)
+    run = functools.partial(run_seed, config, arguments.scale, arguments.hours)
     with ProcessPoolExecutor(arguments.process_count) as executor:
         results = list(executor.map(run, range(arguments.first_seed, arguments.first_seed + arguments.seed_count)))
     stall_count = sum(not is_live for is_live, _ in results)
     print(f"{stall_count} stalls in {sum(sum(samples['epoch']) for _, samples in results) / 3600:.0f} h")
     for name in sorted({name for _, samples in results for name in samples}):
         values = [value for _, samples in results for value in samples[name]]
-        print(f"{name}: mean {statistics.mean(values):.0f} s, longest {max(values):.0f} s, {len(values)} samples")
+        mean, percentile = statistics.mean(values), sorted(values)[int(0.95 * len(values))]
+        print(f"{name}: mean {mean:.0f} s, 95% {percentile:.0f} s, longest {max(values):.0f} s, {len(values)} samples")
     return 1 if stall_count else 0
 
 

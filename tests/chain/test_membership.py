@@ -1,8 +1,9 @@
+import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import create_ticket
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, MIN_REGISTRY_SIZE, RECENT_EPOCH_COUNT
-from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Topic
+from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Topic, UrgentAttendance
 from loom_mesh.consensus.operation_pool import MAX_SENDER_COUNT, OperationPool
 
 
@@ -17,10 +18,10 @@ def create_presence(chain, node_id, is_leaving=False):
     return chain.sign_operation(Presence(node_id, chain.state.epoch, ("127.0.0.1", 3000), is_leaving, b""))
 
 
-def create_attendance(chain, absent, epoch=None):
+def create_attendance(chain, absent, epoch=None, record_type=Attendance):
     assignment = chain.state.find_merged_epoch(epoch or chain.state.epoch).assignment
     topic, present = Topic(Kind.HEARTBEAT, assignment.epoch), set(assignment.registry) - set(absent)
-    return Attendance(assignment.epoch, chain.create_certificate(topic, b"", assignment.registry, present).aggregate)
+    return record_type(assignment.epoch, chain.create_certificate(topic, b"", assignment.registry, present).aggregate)
 
 
 def test_join_needs_a_ticket_its_own_signature_and_a_unicast_address(chain):
@@ -83,6 +84,44 @@ def test_eviction_takes_consecutive_misses_in_separate_blocks(chain):
         assert 3 in chain.state.registry
         chain.append_block(create_attendance(chain, [3]))
     assert 3 not in chain.state.registry
+
+
+def append_urgent_attendance(chain, absent, age=0):
+    return chain.append_block(create_attendance(chain, absent, chain.state.epoch - age, UrgentAttendance))
+
+
+def test_three_consecutive_urgent_attendances_evict_one_more_node_per_block(chain):
+    chain.append_block()
+    assert [len(append_urgent_attendance(chain, [3, 4, 5]).registry) for _ in range(4)] == [16, 16, 14, 13]
+
+
+def test_urgent_attendances_evict_no_node_with_two_misses(chain):
+    chain.append_block()
+    for absent in ([], [3], [3], [], [3], [3]):
+        assert 3 in append_urgent_attendance(chain, absent).registry
+
+
+@pytest.mark.parametrize(("age", "gap"), [(1, 0), (0, 1)])
+def test_urgent_attendances_that_are_old_or_not_consecutive_count_as_plain_ones(chain, age, gap):
+    chain.append_block()
+    chain.append_block()
+    for _ in range(MAX_MISSED_HEARTBEATS):
+        assert 3 in chain.state.registry
+        append_urgent_attendance(chain, [3], age)
+        if gap:
+            chain.append_block()
+    assert 3 not in chain.state.registry
+
+
+def test_leader_clears_late_heartbeats_and_then_counts_the_newest_attendance(chain):
+    chain.append_block()
+    chain.append_block(create_attendance(chain, [3]))
+    chain.append_block()
+    pool = OperationPool(chain.rules)
+    for epoch, absent in [(1, []), (2, []), (3, [3, 4])]:
+        pool.add_operation(b"root", create_attendance(chain, absent, epoch))
+    state = chain.append_block(*pool.select_body(chain.state, ()))
+    assert (state.attendance_epoch, state.missed_heartbeats) == (3, {3: 1, 4: 1})
 
 
 def test_heartbeat_or_presence_cancels_an_eviction(chain):

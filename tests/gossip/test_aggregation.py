@@ -40,7 +40,7 @@ class VoteMesh:
             clock=self._clock,
             plan=PLAN,
             random=random.Random(node_id),
-            timing=SimpleNamespace(hop_seconds=0.5, latency_seconds=32),
+            timing=SimpleNamespace(hop_seconds=0.5, latency_seconds=32, has_long_epochs=False),
             transport=SimpleNamespace(get_window_bytes=lambda: window_bytes),
             verifier=SimpleNamespace(verify_vote=lambda *arguments: True),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=max)),

@@ -22,6 +22,7 @@ from loom_mesh.chain.records import (
     Presence,
     Receipt,
     Topic,
+    UrgentAttendance,
     Verdict,
     hash_statement,
 )
@@ -33,6 +34,7 @@ from loom_mesh.crypto.signatures import SignatureScheme
 
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
 MAX_MISSED_HEARTBEATS = 4
+URGENT_MISSED_HEARTBEATS = 3  # Suffice if `urgent_streak` is as long. A block may then also remove one more node.
 REGISTRY_CHANGE_DIVISOR = 16  # A block adds, and removes, at most this fraction of the registry, or one node.
 MIN_REGISTRY_SIZE = 4
 MAX_REGISTRY_SIZE = 2**15
@@ -52,6 +54,7 @@ class StateEditor:
         self._credits = list(state.credits)
         self._missed = dict(state.missed_heartbeats)
         self._attendance_epoch = state.attendance_epoch
+        self._urgent_streak = 0
         self._recent = {merged.assignment.epoch: merged for merged in state.recent}
         self._audits = state.audits
         self._change_limit = max(1, len(state.registry) // REGISTRY_CHANGE_DIVISOR)
@@ -82,9 +85,11 @@ class StateEditor:
 
     def build_state(self) -> ChainState:
         """Remove banned, leaving and absent nodes at the bounded rate, and return the edited state."""
-        absent = sorted(node_id for node_id, count in self._missed.items() if count >= MAX_MISSED_HEARTBEATS)
+        is_urgent = self._urgent_streak >= URGENT_MISSED_HEARTBEATS
+        max_count = URGENT_MISSED_HEARTBEATS if is_urgent else MAX_MISSED_HEARTBEATS
+        absent = sorted(node_id for node_id, count in self._missed.items() if count >= max_count)
         removals = list(dict.fromkeys([*sorted(self._banned & self._registry), *self._leaving, *absent]))
-        limit = max(0, min(self._change_limit, len(self._registry) - MIN_REGISTRY_SIZE))
+        limit = max(0, min(self._change_limit + is_urgent, len(self._registry) - MIN_REGISTRY_SIZE))
         registry = self._registry.difference(removals[:limit])
         return replace(
             self._state,
@@ -96,6 +101,7 @@ class StateEditor:
             attendance_epoch=self._attendance_epoch,
             recent=tuple(self._recent.values()),
             audits=self._audits,
+            urgent_streak=self._urgent_streak,
         )
 
     def _can_register(self) -> bool:
@@ -165,6 +171,8 @@ class StateEditor:
         self._missed = {node_id: count for node_id, count in self._missed.items() if node_id not in present}
         if counts_misses:
             self._attendance_epoch = attendance.epoch
+            if isinstance(attendance, UrgentAttendance) and attendance.epoch == self._state.epoch:
+                self._urgent_streak = self._state.urgent_streak + 1
             for node_id in committee:
                 if node_id not in present and self._accounts[node_id].presence_epoch < attendance.epoch:
                     self._missed[node_id] = self._missed.get(node_id, 0) + 1

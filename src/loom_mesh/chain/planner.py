@@ -20,6 +20,7 @@ SILENT_FRACTION = 0.2
 MIN_ATTESTATION_PROBABILITY = 0.99
 MAX_DEFAULT_GROUP_COUNT = 64
 CAP_BYTES_PER_GROUP = 40_000  # With less, a further group shrinks the sketches by more than its tokens gain.
+MAX_PLANNED_DATAGRAM_BYTES = 1280  # The minimum MTU of IPv6.
 DATAGRAM_OVERHEAD_BYTES = 48
 SHORT_MESSAGE_BYTES = 54  # An offer, request or announcement in its datagram.
 SIGNED_MESSAGE_BYTES = 142  # A vote or certificate in its datagram, without the signer bitmap.
@@ -161,7 +162,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         raise PlanError(f"{group_count=} leaves {node_count // group_count} nodes in a group, below {threshold=}")
 
     # Short datagrams cost more headers, but a vote waits for one datagram at every hop.
-    datagram_bytes = min(1280, max(1000, cap_bytes // 100))
+    datagram_bytes = min(MAX_PLANNED_DATAGRAM_BYTES, max(1000, cap_bytes // 100))
     body_bytes = min(2**18, max(cap_bytes // 400, _estimate_body_bytes(node_count, group_count, cap_bytes)))
     chunk_bytes = min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length()))
     stage_count = len(fan_ins) + 1

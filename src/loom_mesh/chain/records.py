@@ -110,6 +110,10 @@ class Attendance(Record, frozen=True, tag=2):
     aggregate: Aggregate
 
 
+class UrgentAttendance(Attendance, frozen=True, tag=10):
+    """Sent when epochs are long. Consecutive blocks with one for their parent evict nodes sooner."""
+
+
 class Receipt(Record, frozen=True, tag=3):
     """A replica lists the members that proved to it that they computed the group's update."""
 
@@ -164,7 +168,16 @@ class RecoveryPresence(Presence, frozen=True, tag=9):
 
 Recovery: TypeAlias = RecoveryJoin | RecoveryPresence
 Operation: TypeAlias = (
-    Join | Presence | Attendance | Receipt | Equivocation | FalseResult | Verdict | Forgery | Recovery
+    Join
+    | Presence
+    | Attendance
+    | UrgentAttendance
+    | Receipt
+    | Equivocation
+    | FalseResult
+    | Verdict
+    | Forgery
+    | Recovery
 )
 Body: TypeAlias = tuple[Operation, ...]
 

@@ -107,6 +107,7 @@ class ChainState(Record, frozen=True, dict=True):
     merged_contributors: tuple[bytes, ...]  # By slice of this epoch's delta, a bitmap of groups.
     incomplete_streak: int  # Consecutive blocks that lack some group's update.
     audits: AuditState
+    urgent_streak: int = 0  # Consecutive blocks that counted an UrgentAttendance of their parent's epoch.
 
     @functools.cached_property
     def _account_index(self) -> AccountIndex:

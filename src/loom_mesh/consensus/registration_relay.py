@@ -71,6 +71,8 @@ class RegistrationRelay:
         """Call in each epoch. A departure is repeated until the chain holds it or it expires."""
         if self._departures:
             self._enter_epoch()
+        elif self._editor and self._editor[0] != self._context.state.epoch:
+            self._editor = None  # It holds an old state.
 
     def _enter_epoch(self) -> StateEditor:
         """Renew the quota if the tip has advanced. Return an editor that rejects invalid and repeated operations."""

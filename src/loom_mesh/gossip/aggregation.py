@@ -258,6 +258,8 @@ class Aggregation:
             # Timeout votes wait for no transfer.
             latency = timing.expected_seconds if self._topic.kind == Kind.TIMEOUT else timing.latency_seconds
             delay = max(latency, MIN_LATENCY_SECONDS) * min(0.6, 0.3 + 0.05 * self._attempt)
+            if timing.has_long_epochs and self._topic.kind != Kind.ATTEST:  # Other votes wait for no task.
+                delay = min(delay, 0.5 * timing.transfer_latency_seconds * 1.5 ** min(self._attempt, 32))
             backoff = compute_backoff_seconds(self._context.plan, self._context.clock.time() - self._start_time)
             self._timers.schedule("retry", max(delay, backoff), self._retry_contributions)
 

@@ -30,13 +30,15 @@ class BodyTransfer:
         distributor: Distributor,
         graph: FloodGraph,
         on_complete: Callable[[int], None],
+        view: int,
     ) -> None:
         """`on_complete` receives the epoch."""
         self._context, self._assignment, self._distributor = context, assignment, distributor
         self._graph, self._on_complete, self._timers = graph, on_complete, Timers(context.clock)
         max_count = math.ceil(context.plan.body_bytes / (PART_CAP_SHARE * context.plan.traffic_cap_bytes))
         self._part_bytes = math.ceil(context.plan.body_bytes / max_count)
-        self._items = [ItemId(assignment.epoch, BODY_STAGE, 0, index) for index in range(max_count)]
+        self._items = [ItemId(assignment.epoch, BODY_STAGE, view, index) for index in range(max_count)]
+        self._leader = assignment.get_leader(view)
         self._parts: dict[ItemId, bytes] = {}
         hop_count = math.log(len(assignment.relays), DEGREE)
         self._due_time = (
@@ -68,9 +70,7 @@ class BodyTransfer:
         return (
             part.item.part_index < part.part_count <= len(self._items)
             and len(part.data) <= self._part_bytes
-            and self._context.verifier.verify_vote(
-                [self._assignment.leader], topic, hash_bytes(part.data), part.signature
-            )
+            and self._context.verifier.verify_vote([self._leader], topic, hash_bytes(part.data), part.signature)
         )
 
     def _accept_part(self, part: Part | SignedBody) -> bool:

@@ -29,6 +29,7 @@ from loom_mesh.network.messages import (
 BULK_CAP_SHARE = 0.78
 MAX_OVERDUE_CAP_SHARE = 0.86  # For uploads while finalization is overdue: the quorum probably lacks a few parts.
 DOWNLOAD_EXTRA_SHARE = 0.06  # Above that, so that a node's uploads cannot keep it from completing its own delta.
+LATE_BODY_CAP_SHARE = 0.95  # In long epochs, the body follows the delta, which may have used up the other shares.
 # For an epoch whose predecessor is not final yet. If this did not shrink with the payload, sources would be busy with
 # that epoch and decline the nodes that still need the predecessor.
 PREFETCH_CONTROL_SHARE = 0.1
@@ -137,6 +138,11 @@ class Distributor:
             download.holders = holders
             self._request_item(item)
 
+    def reset_pursuit(self, item: ItemId) -> None:
+        """Forget the backoff of requests that were sent before `item` existed."""
+        if download := self._downloads.get(item):
+            download.holders, download.unsolicited_count = (), 0
+
     def can_replace_downloads(self, items: Sequence[ItemId]) -> bool:
         """Return whether none of `items` is under way, and the traffic window has room for the missing ones."""
         downloads = [self._downloads[item] for item in items if item in self._downloads]
@@ -223,8 +229,12 @@ class Distributor:
             elif other.epoch <= next_epoch and item not in self._downloads:
                 reserved += download.size
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.PREFETCH)
-        upload_share = _get_overdue_share(context.plan) if self._count_elapsed_epochs() else BULK_CAP_SHARE
+        # With long tasks, most members finish too late and download their own group's slice too.
+        needs_reserve = self._count_elapsed_epochs() or context.timing.has_long_epochs
+        upload_share = _get_overdue_share(context.plan) if needs_reserve else BULK_CAP_SHARE
         share = get_download_share(context.plan) if item in self._downloads else upload_share
+        if item.stage == BODY_STAGE and context.timing.has_long_epochs:
+            share = LATE_BODY_CAP_SHARE
         if item.epoch > next_epoch and item.stage != BODY_STAGE:  # A large body needs two epochs to spread.
             if used + FRAMING * (size + reserved) > share * context.plan.traffic_cap_bytes:
                 return False  # A window that started early also holds bytes from before the last finalization.

@@ -1,13 +1,25 @@
 """Everything that a registered node does for one epoch besides consensus: exchange, body, credit and heartbeat."""
 
-from collections.abc import Sequence
+import functools
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.records import Attendance, Body, Forgery, Kind, Operation, Receipt, Topic, hash_block
+from loom_mesh.chain.records import (
+    Attendance,
+    Body,
+    Forgery,
+    Kind,
+    Operation,
+    Receipt,
+    Topic,
+    UrgentAttendance,
+    hash_block,
+)
 from loom_mesh.chain.signing import build_operation_message
 from loom_mesh.chain.state import Assignment
+from loom_mesh.chain.transition import hash_body
 from loom_mesh.crypto.keys import sign_with_update
 from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
@@ -17,22 +29,28 @@ from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.exchange import Exchange, ExchangeHost
 from loom_mesh.gossip.parts import build_attestation, build_result
-from loom_mesh.gossip.timing import LONG_EPOCH_SECONDS, Timers
+from loom_mesh.gossip.timing import Timers
 from loom_mesh.learning.interface import Update
 from loom_mesh.network.messages import Contribution, Keepalive, Proposal
 
 HEARTBEAT_INTERVAL_EPOCHS = 2
 MAX_USUAL_ABSENT_SHARE = 0.05  # Above this, every epoch has heartbeats, so that evictions come sooner.
 MAX_ATTENDANCE_AGE_EPOCHS = 7
-MAX_ESTIMATE_RATIO = 1.5  # Between two nodes' estimates of the epoch duration.
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
 
 
 class EpochSession:
     def __init__(
-        self, context: NodeContext, node_id: int, assignment: Assignment, distributor: Distributor, host: ExchangeHost
+        self,
+        context: NodeContext,
+        node_id: int,
+        assignment: Assignment,
+        distributor: Distributor,
+        host: ExchangeHost,
+        take_body: Callable[[int], Body],
     ) -> None:
-        self._context, self.assignment = context, assignment
+        """`take_body` empties this node's operation pool into a body for the given epoch."""
+        self._context, self.assignment, self._take_body = context, assignment, take_body
         self._timers = Timers(context.clock)
         self.start_time = context.clock.time()
         self.exchange = Exchange(context, assignment, distributor, host)
@@ -41,14 +59,15 @@ class EpochSession:
         self._change_hash = b""
         self._aggregations: dict[Kind, Aggregation] = {}
         self._early_claims: dict[tuple[int, bool], Contribution] = {}
-        self.body_transfer = BodyTransfer(
-            context, assignment, distributor, self.flood.graph, host.handle_delta_progress
+        self._create_transfer = functools.partial(
+            BodyTransfer, context, assignment, distributor, self.flood.graph, host.handle_delta_progress
         )
+        self._body_transfers = [self._create_transfer(0)]  # By view.
         # Near a bare quorum, evictions are urgent, and heartbeats lost at dead aggregators would prevent them.
         self._is_attendance_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
-        self.is_degraded = self._is_attendance_overdue or context.state.has_many_absent_nodes
+        self._is_degraded = self._is_attendance_overdue or context.state.has_many_absent_nodes
         has_absences = len(context.state.missed_heartbeats) > MAX_USUAL_ABSENT_SHARE * len(assignment.registry)
-        self._needs_heartbeat = self.is_degraded or has_absences or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0
+        self._needs_heartbeat = self._is_degraded or has_absences or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0
         self._create_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
         if not context.timing.has_long_epochs:
             self.send_heartbeat()
@@ -58,7 +77,41 @@ class EpochSession:
 
     @property
     def body(self) -> Body:
-        return self.body_transfer.body
+        return self._body_transfers[-1].body or self._body_transfers[0].body
+
+    def expect_second_body(self) -> None:
+        """In long epochs, the leader of view 1 publishes its own body, so that a failed leader delays no eviction."""
+        if self._context.timing.has_long_epochs and len(self._body_transfers) == 1 and not self._timers.is_closed:
+            self._body_transfers.append(self._create_transfer(1))
+
+    def publish_body(self, view: int) -> None:
+        transfer = self._body_transfers[view]
+        is_due = self.assignment.get_leader(view) == self._context.node_id and not transfer.body
+        if is_due and (body := self._take_body(self.assignment.epoch)):
+            transfer.publish_body(body)
+
+    def select_body(self, view: int) -> Body:
+        """Return the body of the block that this node proposes in `view`. In long epochs, publish it first."""
+        timing = self._context.timing
+        if view == 0 and timing.has_long_epochs:
+            self.publish_body(view)
+        elif view == 1 and timing.peers_have_long_epochs:
+            self.expect_second_body()
+            self.publish_body(view)
+            return self._body_transfers[view].body
+        # View 0 may have failed because of its body, so view 1 goes without, unless evictions are urgent.
+        return self._body_transfers[0].body if view != 1 or self._is_degraded else ()
+
+    def find_body(self, digest: bytes) -> Body | None:
+        return next((item.body for item in self._body_transfers if hash_body(item.body) == digest), None)
+
+    def pursue_body(self, view: int, delay: float) -> None:
+        """A block that was first proposed in `view` has a body."""
+        if view == 1:
+            self.expect_second_body()
+            self._body_transfers[-1].pursue_body(delay)
+        if view != 1 or self._is_degraded:
+            self._body_transfers[0].pursue_body(delay)
 
     def close(self) -> None:
         self.end_exchange()
@@ -69,7 +122,8 @@ class EpochSession:
         """The epoch is finalized. Late credit claims and heartbeats are still collected."""
         self._timers.close()
         self.exchange.close()
-        self.body_transfer.close()
+        for transfer in self._body_transfers:
+            transfer.close()
         self.flood.stop_requests()
 
     def send_heartbeat(self) -> None:
@@ -108,13 +162,14 @@ class EpochSession:
     def list_operations(self) -> list[Operation]:
         """Return what this node has collected for the chain."""
         operations: list[Operation] = list(self.exchange.evidence.values())
-        epoch_seconds = self._context.timing.epoch_seconds
         for kind, aggregation in self._aggregations.items():
             if (aggregate := aggregation.build_root_aggregate(b"")) is None:
                 continue
             if kind == Kind.HEARTBEAT:
                 # Near the threshold, only some nodes send a heartbeat in every epoch.
-                if self._needs_heartbeat or epoch_seconds > MAX_ESTIMATE_RATIO * LONG_EPOCH_SECONDS:
+                if self._context.timing.peers_have_long_epochs:
+                    operations.append(UrgentAttendance(self.assignment.epoch, aggregate))
+                elif self._needs_heartbeat:
                     operations.append(Attendance(self.assignment.epoch, aggregate))
             else:
                 receipt = Receipt(self.assignment.epoch, self.exchange.group or 0, aggregate.signers, b"")

@@ -33,6 +33,7 @@ INPUT_DEADLINE = 0.35
 DELTA_DEADLINE = 0.55
 INTERRUPTED_DEADLINE = 0.125  # From the start of an exchange that a restart has interrupted.
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
+COLLECTION_DELAY = 1.25  # In submission delays.
 LEADER_SOURCE_COUNT = 5
 
 
@@ -70,6 +71,7 @@ class Exchange:
         self._results: dict[int, StageResult] = {}
         self._attestations: dict[int, Certificate] = {}
         self._closed_stages: set[int] = set()  # Stages whose outputs are no longer needed as inputs.
+        self._attested_groups: set[int] = set()  # Those whose slice of the delta is known to exist.
         self._aggregations = [self._create_aggregation(stage) for stage in range(self._last_stage + 1) if self.members]
         # Element s lists the outputs of stage s that this node needs.
         self._inputs = [self._list_inputs(stage) for stage in range(self._last_stage + 1)]
@@ -92,6 +94,10 @@ class Exchange:
         """The previous epoch is finalized. Until now it had priority on all links, so nothing could be overdue."""
         context = self._context
         self._earliest_end_time = min(previous_end_time, context.clock.time()) + context.plan.min_epoch_seconds
+        if self._waits_for_operations():
+            self._earliest_end_time = context.clock.time() + COLLECTION_DELAY * context.timing.submission_seconds
+        for item in filter(self.parts.__contains__, self._inputs[-1]):
+            self._record_slice(item.group)
         for stage, items in enumerate(self._inputs):
             if any(item in self.parts for item in items):
                 self._schedule_deadlines(stage)
@@ -110,6 +116,8 @@ class Exchange:
     def pursue_delta(self, slice_mask: int, delay: float) -> None:
         """A block names these slices, so they exist."""
         items = [item for item in self._inputs[-1] if slice_mask >> item.group & 1]
+        for item in items:
+            self._record_slice(item.group)
         self._timers.schedule("delta", delay, functools.partial(self._pursue_items, items))
 
     def abandon_delta(self) -> bool:
@@ -163,6 +171,10 @@ class Exchange:
             ItemId(self._epoch, stage, group, part_index) for group in list_partners(fan_ins, stage + 1, self.group)
         ]
 
+    def _waits_for_operations(self) -> bool:
+        """After a slow epoch, the next delta is ready at once. A long task leaves time to collect heartbeats first."""
+        return self._context.timing.has_long_epochs and self._context.timing.is_compute_bound
+
     def _get_deadline(self, latency_share: float) -> float:
         context = self._context
         return latency_share * context.timing.latency_seconds * compute_deadline_factor(context.state.incomplete_streak)
@@ -196,6 +208,8 @@ class Exchange:
     def _fetch_own_output(self, stage: int) -> None:
         """Take the group's output from another member, if this node has not computed it."""
         self._close_stages(stage)
+        if stage == self._last_stage:
+            self._record_slice(self.group or 0)
         for item in self._inputs[stage]:
             if item.group == self.group:
                 self._distributor.pursue_item(item, self.group_relays)
@@ -259,7 +273,19 @@ class Exchange:
         self._restart_idle_timer(2)
         self._schedule_deadlines(stage)
         if stage == self._last_stage:
+            self._record_slice(item.group)
             self._host.handle_delta_progress(self._epoch)
+
+    def _record_slice(self, group: int) -> None:
+        """The slice of `group` exists, so the wait for its offers need not allow for a long task."""
+        timing, is_next = self._context.timing, self._epoch == self._context.state.epoch + 1
+        if timing.has_long_epochs and is_next and group not in self._attested_groups:
+            self._attested_groups.add(group)
+            items = [item for item in self._inputs[-1] if item.group == group]
+            for item in items:
+                self._distributor.reset_pursuit(item)
+            pursue = functools.partial(self._pursue_items, items)
+            self._timers.schedule(("slice", group), timing.transfer_latency_seconds, pursue)
 
     def _schedule_deadlines(self, stage: int) -> None:
         missing = [item.group for item in self._inputs[stage] if item not in self.parts]
@@ -273,20 +299,27 @@ class Exchange:
             missing = list(filter(self._can_attest, missing))
         proceed = self._end_wait if stage == self._last_stage else functools.partial(self._merge_outputs, stage)
         is_next = self._epoch == self._context.state.epoch + 1
-        if not missing and (is_next or not self._context.plan.min_epoch_seconds):
+        if not missing and (is_next or not (self._context.plan.min_epoch_seconds or self._waits_for_operations())):
             delay = max(0.0, self._earliest_end_time - self._context.clock.time())
             self._timers.schedule(("deadline", stage), delay if stage == self._last_stage else 0, proceed)
         elif is_next:
-            pursue = functools.partial(self._pursue_items, self._inputs[stage])
+            # With long tasks, a missing slice usually does not exist yet, so one part serves as a probe.
+            is_probe = self._context.timing.has_long_epochs and stage == self._last_stage
+            items = [item for item in self._inputs[stage] if not (is_probe and item.part_index)]
+            pursue = functools.partial(self._pursue_items, items)
             self._timers.schedule(("pursuit", stage), PURSUIT_DELAY * self._context.timing.latency_seconds, pursue)
             share = DELTA_DEADLINE if stage == self._last_stage else INPUT_DEADLINE
             self._timers.schedule(("deadline", stage), self._get_deadline(PURSUIT_DELAY + share), proceed)
 
     def _can_attest(self, group: int) -> bool:
-        """Return False if too few attesters sent their last heartbeat, and no part of `group` has arrived."""
-        era, absent = self._assignment.era, self._context.state.missed_heartbeats
-        present_count = sum(node_id not in absent for node_id in era.get_attesters(group))
-        return present_count >= era.threshold or any(item.group == group for item in self.parts)
+        """Return False if `group` seems to have too few working attesters, and none of its parts has arrived."""
+        era, state = self._assignment.era, self._context.state
+        present_count = sum(node_id not in state.missed_heartbeats for node_id in era.get_attesters(group))
+        # Long tasks leave no time to recompute a residual, so a group that has failed stays so until the next era.
+        commitments = state.recent[-1].commitments if era.start_epoch <= state.epoch and not self._last_stage else ()
+        has_failed = any(commitments) and not commitments[group]
+        is_expected = present_count >= era.threshold and not (has_failed and self._context.timing.has_long_epochs)
+        return is_expected or any(item.group == group for item in self.parts)
 
     def _pursue_items(self, items: Sequence[ItemId]) -> None:
         """Most nodes hold a delta that is overdue here, and its groups may have no traffic allowance left."""

@@ -15,6 +15,9 @@ MIN_LATENCY_SECONDS = 0.5
 MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts only transmission time.
 MIN_TRANSFER_CEILING_SECONDS = 32  # On fast links, it leaves room for propagation and for busy event loops.
 LONG_EPOCH_SECONDS = 60  # The planned churn removes 0.5% of the nodes in such an epoch.
+MAX_ESTIMATE_RATIO = 1.5  # Between the estimates of two nodes.
+SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
+MAX_SUBMISSION_DELAY = 0.6  # Share of the transfer latency.
 HOPS_PER_LATENCY = 64  # With up to 64 nodes.
 HOPS_PER_DOUBLING = 6
 INCOMPLETE_GROWTH = 1.2
@@ -75,6 +78,16 @@ class LatencyEstimator:
     def has_long_epochs(self) -> bool:
         """Membership changes must then take few epochs. Nodes need not agree on it."""
         return self.epoch_seconds > LONG_EPOCH_SECONDS
+
+    @property
+    def peers_have_long_epochs(self) -> bool:
+        """Return whether `has_long_epochs` also holds at nodes whose estimate is somewhat lower."""
+        return self.epoch_seconds > MAX_ESTIMATE_RATIO * LONG_EPOCH_SECONDS
+
+    @property
+    def submission_seconds(self) -> float:
+        """From a finalization until its heartbeats have arrived, and any new body, which shows what needs no repeat."""
+        return min(SUBMISSION_DELAY * self.latency_seconds, MAX_SUBMISSION_DELAY * self.transfer_latency_seconds)
 
     def record_training(self, seconds: float, is_chain_incomplete: bool = False) -> None:
         """Without recent samples, this node's own training time bounds the estimate from below."""

@@ -128,9 +128,7 @@ class BlockAssembler:
 
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         self._collect_session_data()
-        # View 0 may have failed because of its body, so view 1 goes without, unless evictions are urgent.
-        session = self._session
-        body = session.body if session and not is_empty and (view != 1 or session.is_degraded) else ()
+        body = self._session.select_body(view) if self._session and not is_empty else ()
         manifest = tuple(None if is_empty else entry for entry in self._entries)
         signature = self._context.key.sign_message(build_beacon_message(self._context.run_id, self._epoch))
         block = self._create_block(view, signature, body, manifest)
@@ -195,8 +193,8 @@ class BlockAssembler:
         elif self._session:
             delay = 0 if target.is_certified else PROPOSED_GRACE * self._context.timing.transfer_latency_seconds
             self._session.exchange.pursue_delta(mask, delay)
-            if block.body_digest:
-                self._session.body_transfer.pursue_body(delay / 4)
+            if block.body_digest and not self._session.find_body(block.body_digest):
+                self._session.pursue_body(block.view, delay / 4)
 
     def _create_block(self, view: int, beacon_signature: bytes, body: Body, manifest: Manifest) -> Block:
         return Block(
@@ -218,7 +216,7 @@ class BlockAssembler:
     def _gather_content(self, target: _Target, block: Block) -> tuple[Body, Manifest] | None:
         """Without a certificate, only attested slices and the leader's signed body from the session qualify."""
         plan, mask = self._context.plan, decode_mask(block.slices)
-        body: Body | None = self._session.body if self._session and block.body_digest else ()
+        body: Body | None = self._session.find_body(block.body_digest) if self._session and block.body_digest else ()
         if hash_body(body or ()) != block.body_digest:
             encoded = target.is_certified and self._get_blob(block.body_digest, plan.body_bytes, target.may_fetch)
             body = msgspec.msgpack.decode(encoded, type=Body) if encoded else None

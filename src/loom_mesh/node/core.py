@@ -186,8 +186,6 @@ class NodeCore:
             self._assembler.predict_block(self._train_on_block)
             self._assembler.continue_assembly()
         if consensus and session and session.exchange.is_delta_ready:
-            if not consensus.has_proposal():
-                self._bodies.publish_late_body(session)
             consensus.start_proposing()
 
     # ConsensusHost
@@ -223,7 +221,6 @@ class NodeCore:
                 session.relay_early_proposal(proposal, is_origin=True)
 
         if session.assignment.leader == self.context.node_id:
-            self._bodies.publish_late_body(session)
             self._assembler.build_successor(consensus.log.lock.digest, session, send_proposal)
 
     def handle_commit(self, certificate: Certificate) -> None:
@@ -249,6 +246,8 @@ class NodeCore:
         return Poll(nonce, state.epoch, consensus.log.view, consensus.has_proposal(), consensus.log.lock_view, True)
 
     def handle_confirmation(self) -> None:
+        if self.context.timing.has_long_epochs:
+            self._submitter.submit_registration(self.ledger.state)
         could_sign = self._votes.may_sign(self.tip.state.epoch + 1)
         self._enable_signing()
         if self._consensus and not could_sign and not self._is_finalizing:
@@ -402,7 +401,7 @@ class NodeCore:
         self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self, flood)
         if self.ledger.is_caught_up:
             self._join_epoch()
-            self._timers.schedule("submit", self._bodies.get_submission_delay(), self._submit_operations)
+            self._timers.schedule("submit", context.timing.submission_seconds, self._submit_operations)
         self._timers.schedule("early", 0, self._route_early_messages)
 
     def _route_early_messages(self) -> None:
@@ -415,8 +414,11 @@ class NodeCore:
             epoch = assignment.epoch
             if node_id is None or epoch in self._sessions or epoch > (context.config.final_epoch or epoch):
                 continue
-            session = self._sessions[epoch] = EpochSession(context, node_id, assignment, self._distributor, self)
-            self._bodies.publish_early_body(session)
+            session = self._sessions[epoch] = EpochSession(
+                context, node_id, assignment, self._distributor, self, self._bodies.take_body
+            )
+            if not context.timing.has_long_epochs:
+                session.publish_body(0)
         self._bodies.clear_unused_pool()
 
     def _submit_operations(self) -> None:

@@ -8,7 +8,15 @@ from loom_mesh.consensus.hotstuff import VOTE_KINDS, Consensus
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
-from loom_mesh.network.messages import Announcement, Contribution, ContributionRequest, FloodRequest, Offer, Proposal
+from loom_mesh.network.messages import (
+    BODY_STAGE,
+    Announcement,
+    Contribution,
+    ContributionRequest,
+    FloodRequest,
+    Offer,
+    Proposal,
+)
 
 MAX_EARLY_MESSAGES_PER_PEER = 16
 
@@ -72,6 +80,8 @@ class EpochRouter:
         session = None if is_consensus else self._sessions.get(epoch)
         match message:
             case Offer():
+                if session and (message.item.stage, message.item.group) == (BODY_STAGE, 1):
+                    session.expect_second_body()
                 self._distributor.handle_message(sender, message)
             case Proposal() if consensus:
                 consensus.handle_proposal(message)

@@ -75,6 +75,8 @@ class Submitter:
         node_id = state.find_node_id(context.key.transport_key)
         if self._has_left or state.epoch <= self._registration_epoch or node_id in state.banned:
             return
+        if context.timing.has_long_epochs and context.state.epoch < state.epoch:
+            return  # It would count towards the quorum in the next block, before it can vote.
         self._registration_epoch, nonce = state.epoch, self._votes.get_recovery_nonce(context.random)
         if node_id is None:
             if settings.ticket:

@@ -1,0 +1,67 @@
+"""Churn is a rate per hour, so membership changes must take few blocks when an epoch takes minutes."""
+
+import pytest
+
+from loom_mesh.chain.records import Attendance
+from loom_mesh.gossip.timing import LONG_EPOCH_SECONDS, MAX_ESTIMATE_RATIO
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+TASK_SECONDS = 120
+
+
+def start_mesh(mesh_settings=None, **settings):
+    """Return a mesh in epoch 3, after the heartbeats of epoch 2 have been submitted."""
+    defaults = {"node_count": 10, "training_seconds": TASK_SECONDS, "apply_seconds": 5}
+    simulation = Simulation(create_small_config(mesh_settings, **defaults | settings))
+    assert simulation.run_to_epoch(2)
+    simulation.advance_time(25)
+    return simulation
+
+
+def get_state(simulation, epoch):
+    assert simulation.run_to_epoch(epoch)
+    assert simulation.monitor.records.violations == []
+    return simulation.monitor.chain[epoch].state
+
+
+@pytest.mark.parametrize("pipeline_depth", [1, 2])
+def test_crashed_leader_is_evicted_by_the_fourth_block_without_its_vote(pipeline_depth):
+    simulation = start_mesh({"pipeline_depth": pipeline_depth})
+    leader = simulation.monitor.latest_state.assignments[-1].leader
+    simulation.stop_process(simulation.hosts[leader])
+    assert set(get_state(simulation, 6).registry) == set(range(10)) - {leader}
+    assert any(item.entry.block.view for item in simulation.monitor.chain.values())
+
+
+def test_departure_and_join_are_final_in_the_next_block():
+    simulation = start_mesh()
+    simulation.hosts[3].process.core.leave_mesh()
+    simulation.admit_host()
+    assert set(get_state(simulation, 3).registry) == set(range(11)) - {3}
+
+
+@pytest.mark.parametrize("behavior", ["evict_honest", "censor", "withhold"])
+def test_hostile_node_neither_evicts_a_running_node_nor_protects_a_crashed_one(behavior):
+    simulation = start_mesh(hostile_fraction=0.1, adversary=AdversaryConfig(behaviors=(behavior,)))
+    crashed = next(host for host in simulation.hosts if not host.adversary)
+    simulation.stop_process(crashed)
+    registries = [set(get_state(simulation, epoch).registry) for epoch in range(3, 11)]
+    assert set.intersection(*registries) == set(range(10)) - {crashed.index}
+
+
+@pytest.mark.parametrize("seconds", [LONG_EPOCH_SECONDS, MAX_ESTIMATE_RATIO * LONG_EPOCH_SECONDS])
+def test_nodes_that_disagree_on_whether_epochs_are_long_miss_no_heartbeat(seconds):
+    simulation = start_mesh(training_seconds=0.9 * seconds, cpu_sigma=0.1)
+    assert not any(get_state(simulation, epoch).missed_heartbeats for epoch in range(3, 13))
+    assert simulation.monitor.latest_state.attendance_epoch >= 8
+    assert not any(item.entry.block.view for item in simulation.monitor.chain.values())
+
+
+def test_short_epochs_have_plain_attendances_of_every_second_epoch():
+    simulation = start_mesh(training_seconds=0.5, apply_seconds=0.05)
+    get_state(simulation, 11)
+    operations = [operation for epoch in range(1, 12) for operation in simulation.monitor.chain[epoch].entry.body]
+    attendances = {(type(item), item.epoch) for item in operations if isinstance(item, Attendance)}
+    assert attendances == {(Attendance, epoch) for epoch in (2, 4, 6, 8)}
