@@ -33,4 +33,18 @@ def test_joiner_explains_missing_credit_only_after_it_has_synced():
     simulation.advance_time(61)
     status = wait_for_refusals(simulation, simulation.hosts[-1])
     assert status.is_caught_up
-    assert all("was not registered" in reason for reason in status.credit_refusals.values())
+    recent = simulation.hosts[-1].process.core.tip.state.recent
+    registries = {merged.assignment.epoch: merged.assignment.registry for merged in recent}
+    for epoch, reason in status.credit_refusals.items():
+        assert ("groups were drawn" if status.node_id in registries[epoch] else "was not registered") in reason
+
+
+def test_download_of_blocks_is_no_stall():
+    simulation = create_simulation(Fault(400, "join"))
+    simulation.advance_time(401)
+    core, reasons = simulation.hosts[-1].process.core, []
+    while core.tip.state.epoch == 0:
+        state = core.ledger.state
+        assert simulation.run_until(lambda state=state: core.ledger.state is not state)
+        reasons.append(core.get_status().stall_reason)
+    assert set(reasons) == {None}

@@ -29,7 +29,7 @@ class StatusReporter:
         self._context, self._settings, self._ledger, self._votes = context, settings, ledger, votes
         self._tasks: dict[int, _FinishedTask] = {}  # By epoch.
         self._sync_start = context.clock.time(), context.state.epoch
-        self._received_bytes, self._receive_time = 0, context.clock.time()  # Sampled whenever a status is built.
+        self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
 
     def record_task(self, epoch: int, update: Update) -> None:
         self._tasks[epoch] = _FinishedTask(epoch > self._context.state.epoch, derive_update_key(update.change_hash))
@@ -97,10 +97,17 @@ class StatusReporter:
             return "registering"
         return "training" if is_training else "voting" if consensus.has_proposal() else "exchanging"
 
+    def _measure_unchanged_seconds(self, name: str, value: int) -> float:
+        now = self._context.clock.time()
+        if name not in self._counters or self._counters[name][0] != value:
+            self._counters[name] = value, now
+        return now - self._counters[name][1]
+
     def _explain_stall(self, phase: Phase, consensus: Consensus | None, idle_seconds: float) -> str | None:
         context = self._context
-        if context.transport.received_bytes > self._received_bytes:
-            self._received_bytes, self._receive_time = context.transport.received_bytes, context.clock.time()
+        silent_seconds = self._measure_unchanged_seconds("received_bytes", context.transport.received_bytes)
+        if self._ledger.state.epoch > context.state.epoch:  # The download of blocks is progress too.
+            idle_seconds = min(idle_seconds, self._measure_unchanged_seconds("epoch", self._ledger.state.epoch))
         if context.storage_error:
             return f"a write to the data directory failed: {context.storage_error}"
         if phase == "registering" and context.node_id is None and self._settings.ticket is None:
@@ -109,7 +116,7 @@ class StatusReporter:
             return None
         if context.transport.received_bytes == 0:
             return "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked"
-        if context.clock.time() - self._receive_time > SILENT_STALL_SHARE * idle_seconds:
+        if silent_seconds > SILENT_STALL_SHARE * idle_seconds:
             return "no peer has answered recently; either this node's network is down, or most peers are unreachable"
         if consensus is None or phase == "syncing":
             epoch = context.state.epoch
