@@ -26,6 +26,7 @@ from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.sync.budget import BATCH_LIMIT_SHARE
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.faults import FaultInjector
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 # An audit of a repeated manifest would fail.
@@ -131,14 +132,26 @@ def measure_phases(simulation, hosts):
     return phases
 
 
+def run_churn(simulation, config, hours):
+    """Start the churn of `config`, and print the registry size after each hour."""
+    simulation.config, monitor = config, simulation.monitor
+    FaultInjector(simulation).start()
+    for hour in range(1, hours + 1):
+        simulation.advance_time(3600)
+        state = monitor.latest_state
+        lagging_count = len(simulation.list_lagging_hosts(state.epoch - 3))
+        print(f"{hour} h of churn: epoch {state.epoch}, {len(state.registry)} registered, {lagging_count} behind")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("settings", nargs="*", metavar="KEY=VALUE")
     parser.add_argument("--empty-count", type=int, default=0, help="founders that lose their disks")
     parser.add_argument("--join-count", type=int, default=1, help="new identities")
+    parser.add_argument("--churn-hours", type=int, default=0, help="of churn_per_hour, after the measurement")
     arguments = parser.parse_args()
     config = msgspec.convert(DEFAULTS | tomllib.loads("\n".join(arguments.settings)), SimulationConfig)
-    simulation = Simulation(config)
+    simulation = Simulation(replace(config, churn_per_hour=0))
     monitor, hosts, servers = (
         simulation.monitor,
         simulation.hosts[: arguments.empty_count],
@@ -173,6 +186,7 @@ def main():
     epoch_seconds = (simulation.scheduler.now - start_time) / (monitor.latest_state.epoch - config.epoch_count)
     sent_bytes = monitor.records.sent_bytes_by_type - sent_bytes
     print(f"{epoch_seconds:.1f} s per epoch; bytes sent: {dict(sent_bytes.most_common(8))}")
+    run_churn(simulation, config, arguments.churn_hours)
     monitor.record_end()
     for violation in monitor.records.violations[:10]:
         print(violation)
