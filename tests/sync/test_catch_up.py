@@ -207,6 +207,23 @@ def test_one_false_poll_reply_does_not_replace_the_lost_vote_log_of_a_joiner(res
     assert "vote_log" not in joiner.disk.records
 
 
+def test_joiner_registers_after_peers_reported_an_extreme_latency():
+    simulation = Simulation(create_small_config(node_count=7))
+    joiner = simulation.admit_host()
+    core = joiner.process.core
+    handle_message = core.handle_message
+
+    def inflate_latency(peer, payload):
+        if isinstance(message := decode_message(payload), PollReply):
+            payload = msgspec.msgpack.encode(replace(message, latency_seconds=2**30))
+        handle_message(peer, payload)
+
+    core.handle_message = inflate_latency
+    assert simulation.run_until(lambda: core.context.timing.latency_seconds > 1000)
+    del core.handle_message
+    assert simulation.run_until(lambda: joiner.index not in simulation.list_lagging_hosts(3))
+
+
 def test_finished_run_stays_fetchable():
     simulation = Simulation(create_small_config({"final_epoch": 5}, node_count=5))
     simulation.advance_time(200)

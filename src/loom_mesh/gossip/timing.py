@@ -12,6 +12,7 @@ EPOCHS_PER_LATENCY = 2
 SAMPLE_COUNT = 7
 MIN_SAMPLE_COUNT = 3
 MIN_LATENCY_SECONDS = 0.5
+MAX_ADOPTED_SECONDS = 3600  # False estimates could otherwise postpone the polls that correct them without bound.
 MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts only transmission time.
 MIN_TRANSFER_CEILING_SECONDS = 32  # On fast links, it leaves room for propagation and for busy event loops.
 LONG_EPOCH_SECONDS = 60  # The planned churn removes 0.5% of the nodes in such an epoch.
@@ -45,6 +46,7 @@ class LatencyEstimator:
         self._min_seconds = max(MIN_LATENCY_SECONDS, 2 * transfer_bytes / plan.uplink_bytes_per_second)
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.expected_seconds = 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
+        self._adopted_seconds = 0.0
         self._planned_seconds, self._max_seconds = self.latency_seconds, math.inf
 
     @property
@@ -96,10 +98,13 @@ class LatencyEstimator:
         if len(self._samples) < MIN_SAMPLE_COUNT or is_chain_incomplete:
             self.expected_seconds = max(self.expected_seconds, 2.5 * seconds)
 
-    def adopt_estimate(self, seconds: float) -> None:
+    def adopt_estimate(self, lowest_seconds: float, highest_seconds: float) -> None:
         """A node that starts in a mesh with long tasks would otherwise retry many times in each of its first epochs."""
         if len(self._samples) < MIN_SAMPLE_COUNT:
-            self.expected_seconds = max(self.expected_seconds, seconds)
+            if (seconds := min(lowest_seconds, MAX_ADOPTED_SECONDS)) > self.expected_seconds:
+                self.expected_seconds = self._adopted_seconds = seconds
+            elif self.expected_seconds == self._adopted_seconds > 2 * highest_seconds:  # Later peers all contradict it.
+                self.expected_seconds = self._adopted_seconds = max(highest_seconds, self._planned_seconds)
 
     def record_latency(self, seconds: float) -> None:
         # The epochs in flight during a pause measure the pause, so one sample can at most triple the estimate.

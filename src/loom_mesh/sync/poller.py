@@ -109,7 +109,7 @@ class Poller:
         """The lowest estimate counts, so one honest peer among three suffices."""
         insert_bounded(self._latencies, peer.transport_key, seconds, CONFIRMATION_COUNT)
         if len(self._latencies) == CONFIRMATION_COUNT:
-            self._context.timing.adopt_estimate(min(self._latencies.values()))
+            self._context.timing.adopt_estimate(min(self._latencies.values()), max(self._latencies.values()))
 
     def _is_cut_off(self, min_idle_seconds: float = 0) -> bool:
         context = self._context
