@@ -10,7 +10,7 @@ import math
 import statistics
 import sys
 import tomllib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
 import msgspec
@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain import planner
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.learning import schedule
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -86,6 +87,7 @@ def scale_traffic(config, factor):
 
 
 def run_seed(config, scale, hours, seed):
+    schedule.FIRST_TASK_SHARE = 1  # The modelled first task has full length. Nodes would extrapolate from it.
     simulation = Simulation(scale_traffic(replace(config, seed=seed), scale))
     monitor, is_live = simulation.monitor, True
     while is_live and simulation.scheduler.now < 3600 * hours:
@@ -96,11 +98,12 @@ def run_seed(config, scale, hours, seed):
     voter_count = sum(find_node_id(state, host) in state.registry for host in running)
     print(
         f"seed {seed}: {'live' if is_live else 'STALLED'} after {seconds / 3600:.1f} h and {state.epoch} epochs, "
-        f"{sum(bool(item.state.incomplete_streak) for item in monitor.chain.values())} incomplete; "
+        f"{sum(bool(item.state.incomplete_streak) for item in monitor.chain.values())} incomplete, "
+        f"{len({item.state.assignments[0].era.start_epoch for item in monitor.chain.values()})} eras; "
         f"{len(state.registry)} registered, {voter_count} of them honest and running, "
         f"quorum {compute_quorum(len(state.registry))}; {count_false_evictions(simulation)} false evictions; "
         f"{statistics.mean(monitor.records.window_bytes):.0f} bytes per node and epoch; "
-        f"{sum(item.invariant != 'liveness' for item in monitor.records.violations)} other violations",
+        f"violations {dict(Counter(item.invariant for item in monitor.records.violations))}",
         flush=True,
     )
     times = [0, *(item.time for item in monitor.chain.values())]

@@ -1,10 +1,13 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.genesis import create_ticket
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, MIN_REGISTRY_SIZE, RECENT_EPOCH_COUNT
-from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Topic, UrgentAttendance
+from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Receipt, Topic, UrgentAttendance
+from loom_mesh.chain.signing import build_operation_message
 from loom_mesh.consensus.operation_pool import MAX_SENDER_COUNT, OperationPool
+from loom_mesh.crypto.keys import sign_with_update
 
 
 def create_join(chain, name, admission_key=None, address=("127.0.0.1", 2000)):
@@ -122,6 +125,28 @@ def test_leader_clears_late_heartbeats_and_then_counts_the_newest_attendance(cha
         pool.add_operation(b"root", create_attendance(chain, absent, epoch))
     state = chain.append_block(*pool.select_body(chain.state, ()))
     assert (state.attendance_epoch, state.missed_heartbeats) == (3, {3: 1, 4: 1})
+
+
+@pytest.mark.parametrize(
+    ("record_type", "credited_count", "is_redrawn"),
+    [(UrgentAttendance, 5, True), (UrgentAttendance, 6, False), (UrgentAttendance, 0, False), (Attendance, 5, False)],
+)
+def test_long_epochs_redraw_a_group_whose_members_stop_earning_credit(chain, record_type, credited_count, is_redrawn):
+    era = chain.append_block().assignments[0].era
+    assert (len(era.groups[0]), era.threshold) == (8, 4)
+    receipt = Receipt(1, 0, encode_mask(2**credited_count - 1), b"")
+    signature = sign_with_update(chain.get_change_hash(1, 0), build_operation_message(chain.genesis.run_id, receipt))
+    chain.append_block(replace(receipt, signature=signature))
+    state = chain.append_block(create_attendance(chain, [], record_type=record_type))
+    assert (state.assignments[-1].era != era) == is_redrawn
+
+
+def test_body_holds_a_repeated_presence_once(chain):
+    pool, first = OperationPool(chain.rules), create_presence(chain, 3)
+    chain.append_block()
+    for presence in (first, create_presence(chain, 3)):
+        pool.add_operation(b"author", presence)
+    assert pool.select_body(chain.state, ()) == (first,)
 
 
 def test_heartbeat_or_presence_cancels_an_eviction(chain):

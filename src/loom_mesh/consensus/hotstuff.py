@@ -248,7 +248,7 @@ class Consensus:
                 self._aggregations.pop(stale).close()
             self._proposals = {index: proposal for index, proposal in self._proposals.items() if index >= view}
             self._is_ready = True
-            self._timers.schedule("proposal", (1 + view) * context.timing.hop_seconds, self._propose_block)
+            self._timers.schedule("proposal", (1 + view) * context.timing.proposal_hop_seconds, self._propose_block)
         self._restart_view_timer()
         self.resume_voting()
 
@@ -262,7 +262,9 @@ class Consensus:
         # A later view leaves time for the retries that a bare quorum needs.
         is_voting = self.has_proposal() or self.log.lock_view == view
         share = COMMIT_TIMEOUT * (2 if view else 1) if is_voting else PROPOSAL_TIMEOUT
-        timeout = share * self._context.timing.latency_seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
+        timing = self._context.timing
+        latency = timing.latency_seconds if is_voting else timing.proposal_latency_seconds
+        timeout = share * latency * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
         timeout = max(timeout, (COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT) * bitmap_seconds)
         self._context.transport.set_renewal(None)

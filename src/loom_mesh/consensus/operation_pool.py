@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import build_admission_message
@@ -96,10 +97,13 @@ class OperationPool:
         """Return the operations that still apply after `pending`, the bodies that are published but not final."""
         editor = self._rules.create_editor(state, pending)
         free_bytes = self._rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
-        body = []
+        body, subjects = [], set()
         for operation in _sort_by_urgency(state, editor, self._list_operations()):
             size = len(msgspec.msgpack.encode(operation))
-            if size <= free_bytes and editor.apply_operation(operation):
+            # A node repeats its Presence in each epoch, and each repeat is valid after the previous one.
+            subject = replace(operation, epoch=0, signature=b"") if isinstance(operation, Presence) else operation
+            if size <= free_bytes and subject not in subjects and editor.apply_operation(operation):
+                subjects.add(subject)
                 body.append(operation)
                 free_bytes -= size
         return tuple(body)

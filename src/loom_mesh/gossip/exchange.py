@@ -129,7 +129,8 @@ class Exchange:
 
     def submit_result(self, stage: int, result: StageResult) -> None:
         self._results[stage] = result
-        self._restart_idle_timer(1.5)
+        is_last_merge = stage == self._last_stage > 0
+        self._restart_idle_timer(DELTA_DEADLINE if is_last_merge and self._context.timing.has_long_epochs else 1.5)
         self._aggregations[stage].cast_vote(hash_statement(self._assignment.base_hash, result.statement))
         self._publish_result(stage)
 
@@ -342,6 +343,8 @@ class Exchange:
     def _handle_idle_timeout(self) -> None:
         if self._host.is_training(self._epoch):
             self._restart_idle_timer(self._idle_share)
+        elif self._waits_for_operations() and self._epoch > self._context.state.epoch + 1:
+            self._restart_idle_timer(min(self._idle_share, DELTA_DEADLINE))  # Its transfers may not have begun.
         else:
             self._end_wait()
 

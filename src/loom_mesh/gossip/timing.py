@@ -19,6 +19,7 @@ LONG_EPOCH_SECONDS = 60  # The planned churn removes 0.5% of the nodes in such a
 MAX_ESTIMATE_RATIO = 1.5  # Between the estimates of two nodes.
 SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
 MAX_SUBMISSION_DELAY = 0.6  # Share of the transfer latency.
+MAX_PROPOSAL_LATENCY = 8  # In transfer latencies. It leaves room for the slower nodes to apply a delta.
 HOPS_PER_LATENCY = 64  # With up to 64 nodes.
 HOPS_PER_DOUBLING = 6
 INCOMPLETE_GROWTH = 1.2
@@ -71,6 +72,15 @@ class LatencyEstimator:
     @property
     def transfer_hop_seconds(self) -> float:
         return self.transfer_latency_seconds / self._hop_count
+
+    @property
+    def proposal_latency_seconds(self) -> float:
+        """The latency from which the wait for a proposal derives. Once the delta is ready, it needs no task."""
+        return min(self.latency_seconds, MAX_PROPOSAL_LATENCY * self.transfer_latency_seconds)
+
+    @property
+    def proposal_hop_seconds(self) -> float:
+        return self.proposal_latency_seconds / self._hop_count
 
     @property
     def is_compute_bound(self) -> bool:
