@@ -109,3 +109,14 @@ Simulated unless stated.
 | Five campaign seeds exceed the cap in epochs of about 1 to 2 minutes | Open |
 | Real `churn`: three of the first nodes to start used up to 2.08% in epoch 1. A quorum was running after 0.65 nominal epochs, and the epoch took 1.5 | Open. The run was ended before its replay |
 | Real `churn` with 16 nodes at five times its rate halted at epoch 54 | Expected: over a third of the registry was gone for good |
+
+## The third check
+
+### Changes to the simulator
+
+| Change | Reason |
+|---|---|
+| Windows that are open at the end count for P5 | A node that never caught up, or a mesh that stalled, had its last window left out |
+| The families `staggered`, `outage`, `mixed` and `long_tasks` have full-size payloads | With the 3 kB payloads of the two older families, 4 of 1,411 seeds broke P5. With full-size ones, 20 of 100 random meshes did at `87412a3`, with up to 154 kB |
+| Resumption counts from the end of the last fault | It had counted from a fixed instant, by which most meshes had long recovered |
+| `short_first_task` | The modelled first task had full length, while nodes took it for 0.3 of a task. With long tasks, their first timeouts were 3.3 times too long. As a default it would have changed every seed that reproduces a known failure, and five tests |

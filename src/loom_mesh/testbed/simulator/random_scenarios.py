@@ -14,6 +14,7 @@ from loom_mesh.testbed.simulator.config import DiskState, Fault, FaultAction, Si
 HEALING_SECONDS = 150.0  # Overlapping faults end by this time.
 SMALL_MESH = MeshConfig(payload_bytes=3000, era_epochs=8, snapshot_interval_epochs=4)
 FAULT_ACTIONS: tuple[FaultAction, ...] = ("partition", "drop_outbound", "delay", "crash", "pause", "join", "leave")
+OUTAGE_ACTIONS: tuple[FaultAction, ...] = ("partition", "drop_outbound", "crash", "pause")
 LOST_DISK_STATES: tuple[DiskState, ...] = ("old", "empty")
 CONSENSUS_BEHAVIORS = (
     "equivocate",
@@ -104,6 +105,15 @@ def draw_staggered_scenario(seed: int) -> SimulationConfig:
     return replace(SimulationConfig(seed=seed, node_count=node_count, faults=tuple(faults)), **UNEVEN_HOST_SETTINGS)
 
 
+def draw_outage_scenario(seed: int) -> SimulationConfig:
+    """One fault of an uneven mesh leaves a bare quorum or none. Payloads have the default size."""
+    generator = random.Random(f"outage {seed}")
+    node_count = generator.choice((16, 32, 32, 64))
+    nodes = tuple(generator.sample(range(node_count), int(node_count * generator.uniform(0.28, 0.55))))
+    fault = Fault(generator.uniform(50, 70), generator.choice(OUTAGE_ACTIONS), nodes, generator.uniform(10, 100))
+    return replace(SimulationConfig(seed=seed, node_count=node_count, faults=(fault,)), **UNEVEN_HOST_SETTINGS)
+
+
 def draw_mixed_scenario(seed: int, training_seconds: float = 2.0) -> SimulationConfig:
     """Attacks, churn and consecutive faults of critical sizes, under any schedule. Payloads have the default size."""
     generator = random.Random(f"mixed {seed}")
@@ -123,6 +133,7 @@ def draw_mixed_scenario(seed: int, training_seconds: float = 2.0) -> SimulationC
         node_count=node_count,
         run=RunConfig(mesh=generator.choice(FULL_SIZE_MESHES)),
         training_seconds=training_seconds,
+        short_first_task=True,
         apply_seconds=training_seconds / 40,
         hostile_fraction=hostile_fraction,
         adversary=AdversaryConfig(tuple(generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))), seed),
@@ -142,6 +153,7 @@ SCENARIO_FAMILIES: dict[str, Callable[[int], SimulationConfig]] = {
     "consensus": draw_consensus_scenario,
     "recovery": draw_recovery_scenario,
     "staggered": draw_staggered_scenario,
+    "outage": draw_outage_scenario,
     "mixed": draw_mixed_scenario,
     "long_tasks": draw_long_task_scenario,
 }

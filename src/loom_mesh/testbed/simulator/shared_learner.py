@@ -8,6 +8,7 @@ from loom_mesh.api.history import ValidatingLearner
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, TaskCancelledError, Update, WeightedSlice
+from loom_mesh.learning.schedule import get_task_share
 from loom_mesh.testbed.simulator.config import SimulationConfig
 
 
@@ -47,13 +48,15 @@ class SharedLearner:
     def compute_update(self, base: SharedCheckpoint, task: Task, residual: Residual | None) -> Update:
         if task.is_cancelled():
             raise TaskCancelledError
-        self.cost.seconds += self._config.training_seconds
+        pipeline_depth = self._config.run.mesh.pipeline_depth
+        task_share = get_task_share(task.epoch, pipeline_depth) if self._config.short_first_task else 1
+        self.cost.seconds += self._config.training_seconds * task_share
         self.cost.task = task
         # `_updates` keeps every residual alive, so its id is unique.
         key = (base, task.epoch, task.group, task.batch_seed, task.merged_slices, id(residual))
         if key not in self._updates:
             self._updates[key] = update = self._learner.compute_update(base.value, task, residual)
-            if base.epoch == max(0, task.epoch - self._config.run.mesh.pipeline_depth):
+            if base.epoch == max(0, task.epoch - pipeline_depth):
                 self._valid_slices.update((task.epoch, hash_bytes(payload)) for payload in update.slices)
         return self._updates[key]
 
