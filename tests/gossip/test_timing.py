@@ -28,7 +28,7 @@ def test_latency_estimate_ignores_an_outlier_and_follows_a_lasting_change():
 
 def test_transfer_timeout_follows_the_majority_of_recent_round_trips():
     scheduler, plan = Scheduler(), create_plan(RunConfig(), 32)
-    estimator = RoundTripEstimator(plan, ProcessClock(scheduler))
+    estimator = RoundTripEstimator(plan, ProcessClock(scheduler), lambda: 0)
     for seconds, expected_timeout in [(9, 0), (1, 0), (1, 2), (5, 2), (5, 10)]:
         estimator.record_round_trip(seconds)
         assert estimator.get_min_timeout() == expected_timeout

@@ -29,7 +29,6 @@ ENTRY_HEADER_BYTES = 500  # Upper bound on a block and its certificate, without 
 JOIN_BYTES = 265
 CHURN_PER_HOUR = 0.3
 MAX_FLAT_COMMITTEE_SIZE = 72  # A root then receives about as many bytes as a lower aggregator would exchange.
-RESERVED_CERTIFICATE_COUNT = 30
 SKETCH_SHARE = 0.52
 # A node receives and sends its payload once. The rest is room to replace silent peers and to overlap two epochs.
 PAYLOAD_HEADROOM = 3.0
@@ -73,12 +72,6 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     def min_epoch_seconds(self) -> float:
         """With one group no slice travels. Epochs are then paced, so that a node that is behind can catch up."""
         return self.roofline_epoch_seconds if self.group_count == 1 else 0
-
-    @property
-    def vote_reserve_bytes(self) -> int:
-        """What an aggregator may still send and receive in an overdue epoch that needs two more views."""
-        role_bytes = min(self.node_count, MAX_FLAT_COMMITTEE_SIZE) * SIGNED_MESSAGE_BYTES
-        return role_bytes + RESERVED_CERTIFICATE_COUNT * _estimate_certificate_bytes(self.node_count)
 
     @property
     def parts_per_slice(self) -> int:

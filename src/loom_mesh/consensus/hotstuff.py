@@ -37,10 +37,13 @@ TIMEOUT_GROWTH = 1.3
 # Lower bounds, in transmissions of a plain signer bitmap. In a large registry, a phase takes 25 to 45 of them.
 PROPOSAL_BITMAP_COUNT = 24
 COMMIT_BITMAP_COUNT = 72
+MIN_BITMAP_BYTES = 128  # In a small registry, the signatures take the time.
 MAX_TIMEOUT_EXPONENT = 16
-# New blocks have no slices from this view on, so that unavailable data cannot block an epoch or exhaust its traffic.
-FIRST_EMPTY_VIEW = 4
-MAX_FAILED_BLOCK_COUNT = 2  # The same holds after this many valid blocks have failed.
+# After view 0, a new block has no slices...
+FIRST_EMPTY_VIEW = 4  # ...from this view on;
+EMPTY_BLOCK_CAP_SHARE = 0.6  # ...once two valid blocks have failed, or one if the leader's window is this full;
+EMPTY_BLOCK_DELAY = 1.25  # ...or once the epoch has lasted this share of the epoch latency...
+EMPTY_BLOCK_NOMINAL_SHARE = 0.7  # ...and this share of the nominal epoch duration.
 
 
 class VoteLog(Record, frozen=True):
@@ -108,10 +111,12 @@ class Consensus:
         self.quorum = compute_quorum(len(self._parent.registry))
         self.log = log
         self.commit_certificate: Certificate | None = None
+        self._reserve_vote_bytes()
 
     def close(self) -> None:
         self._timers.close()
         self._enable_renewal()
+        self._context.expected_vote_bytes = 0
         for aggregation in self._aggregations.values():
             aggregation.close()
 
@@ -171,7 +176,7 @@ class Consensus:
 
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         topic = contribution.topic
-        if not self._timers.is_closed and self.log.view <= topic.index <= self.log.view + 1:
+        if not self._timers.is_closed and self._is_open(topic):
             self._get_aggregation(topic.kind, topic.index).handle_contribution(sender, contribution)
 
     def handle_certificate(self, certificate: Certificate) -> None:
@@ -217,12 +222,16 @@ class Consensus:
         first_views = {Kind.PREPARE: self.log.lock_view + 1, Kind.COMMIT: 0, Kind.TIMEOUT: self.log.view}
         return topic.index >= first_views[topic.kind]
 
+    def _is_open(self, topic: Topic) -> bool:
+        """Commit votes that a timeout certificate overtakes can still finalize the block."""
+        is_commit_of_lock = topic.kind == Kind.COMMIT and topic.index == self.log.lock_view
+        return self.log.view - is_commit_of_lock <= topic.index <= self.log.view + 1
+
     def _get_aggregation(self, kind: Kind, view: int) -> Aggregation:
         topic, registry = Topic(kind, self.log.epoch, view), self._parent.registry
         if topic not in self._aggregations:
-            tree = AggregationTree(len(registry), self._assignment.relays, topic)
             self._aggregations[topic] = Aggregation(
-                self._context, topic, registry, tree, self.quorum, self._accept_certificate
+                self._context, topic, registry, self._create_tree(topic), self.quorum, self._accept_certificate
             )
         return self._aggregations[topic]
 
@@ -239,18 +248,36 @@ class Consensus:
         self._get_aggregation(topic.kind, topic.index).close()
         if topic.kind == Kind.PREPARE:
             self.log = replace(self.log, lock=certificate)
+            # Timeout votes from before the lock would end the view while its commit votes travel.
+            if timeouts := self._aggregations.pop(replace(topic, kind=Kind.TIMEOUT), None):
+                timeouts.close()
             context.record_event("locked", epoch=topic.epoch, view=topic.index)
         else:
             self.log = replace(self.log, timeout_certificate=certificate)
         if (view := self.log.view) > previous_view:
             context.record_event("view_changed", epoch=topic.epoch, view=view)
             for stale in [stale for stale in self._aggregations if stale.index < view]:
-                self._aggregations.pop(stale).close()
+                self._aggregations[stale].stop_retries()
+                if not self._is_open(stale):
+                    self._aggregations.pop(stale).close()
             self._proposals = {index: proposal for index, proposal in self._proposals.items() if index >= view}
             self._is_ready = True
             self._timers.schedule("proposal", (1 + view) * context.timing.proposal_hop_seconds, self._propose_block)
+        self._reserve_vote_bytes()
         self._restart_view_timer()
         self.resume_voting()
+
+    def _reserve_vote_bytes(self) -> None:
+        """An aggregator cannot decline votes, so its transfers leave room for those of this view and the next."""
+        log = self.log
+        phases = [(Kind.PREPARE, log.view)] if log.lock_view < log.view else []
+        phases += [(Kind.COMMIT, log.view), (Kind.TIMEOUT, log.view)]
+        phases += [(Kind.PREPARE, log.view + 1), (Kind.COMMIT, log.view + 1)]
+        trees = (self._create_tree(Topic(kind, log.epoch, view)) for kind, view in phases)
+        self._context.expected_vote_bytes = sum(tree.estimate_inbound_bytes(self._context.node_id) for tree in trees)
+
+    def _create_tree(self, topic: Topic) -> AggregationTree:
+        return AggregationTree(len(self._parent.registry), self._assignment.relays, topic)
 
     def _has_view_timer(self) -> bool:
         return bool(self._is_ready or self.log.view or self.log.lock)
@@ -265,7 +292,8 @@ class Consensus:
         timing = self._context.timing
         latency = timing.latency_seconds if is_voting else timing.proposal_latency_seconds
         timeout = share * latency * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
-        bitmap_seconds = len(self._parent.registry) / 8 / self._context.plan.uplink_bytes_per_second
+        bitmap_bytes = max(MIN_BITMAP_BYTES, len(self._parent.registry) / 8)
+        bitmap_seconds = bitmap_bytes / self._context.plan.uplink_bytes_per_second
         timeout = max(timeout, (COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT) * bitmap_seconds)
         self._context.transport.set_renewal(None)
         self._timers.cancel("view")
@@ -292,8 +320,20 @@ class Consensus:
             if self.log.lock:
                 self._blocks.fetch_certified_block(self.log.lock, send)
             else:
-                is_empty = view >= FIRST_EMPTY_VIEW or len(self._prepared_views) >= MAX_FAILED_BLOCK_COUNT
-                self._blocks.build_block(view, is_empty, send)
+                self._blocks.build_block(view, view > 0 and self._needs_empty_block(), send)
+
+    def _needs_empty_block(self) -> bool:
+        """Return whether another attempt to spread the delta could block the epoch or exhaust its traffic."""
+        context, failed_views = self._context, self._prepared_views - {self._equivocated_view}
+        max_seconds = max(
+            EMPTY_BLOCK_DELAY * context.timing.latency_seconds,
+            EMPTY_BLOCK_NOMINAL_SHARE * context.plan.nominal_epoch_seconds,
+        )
+        return (
+            self.log.view >= FIRST_EMPTY_VIEW
+            or len(failed_views) >= (1 if context.get_window_share() > EMPTY_BLOCK_CAP_SHARE else 2)
+            or context.get_idle_seconds() > max_seconds
+        )
 
     def _send_proposal(self, view: int, block: Block | None) -> None:
         is_first = block and self._is_current(view) and self.log.proposed_view < view

@@ -16,6 +16,7 @@ from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import estimate_crossing_seconds
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import MIN_LATENCY_SECONDS, Timers, compute_backoff_seconds
+from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Contribution, ContributionRequest
 
 MAX_DIGESTS_PER_SENDER = 3
@@ -86,6 +87,10 @@ class Aggregation:
 
     def close(self) -> None:
         self._timers.close()
+
+    def stop_retries(self) -> None:
+        self._has_retries = False
+        self._timers.cancel("retry")
 
     def cast_vote(self, digest: bytes) -> None:
         self._schedule_retry()  # An aggregator need not be in the committee.
@@ -302,6 +307,8 @@ class Aggregation:
         ]
         cap_bytes, used_bytes = context.plan.traffic_cap_bytes, context.transport.get_window_bytes()
         free_bytes = max(0, RETRY_CAP_SHARE * cap_bytes - used_bytes, (REPAIR_CAP_SHARE * cap_bytes - used_bytes) / 4)
+        send_seconds = context.timing.epoch_seconds - context.get_backlog_seconds(Priority.CONTROL)
+        free_bytes = min(free_bytes, max(0, send_seconds) * context.transport.uplink_bytes_per_second)
         request_bytes = SHORT_MESSAGE_BYTES + SIGNED_MESSAGE_BYTES + len(tree.get_range(level - 1, 0)) // 8
         request_count, signer_count = min(len(requests), int(free_bytes / request_bytes)), pool.count_signers()
         self._probed_ranges.discard((level, index))

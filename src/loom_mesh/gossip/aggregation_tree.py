@@ -8,7 +8,7 @@ import math
 from collections.abc import Sequence
 
 from loom_mesh.chain.bitmaps import BLOCK_BITS
-from loom_mesh.chain.planner import MAX_FLAT_COMMITTEE_SIZE
+from loom_mesh.chain.planner import MAX_FLAT_COMMITTEE_SIZE, SIGNED_MESSAGE_BYTES
 from loom_mesh.chain.records import Topic
 from loom_mesh.gossip.flood_graph import count_roots, get_root_position
 
@@ -17,6 +17,7 @@ MAX_UPPER_FAN_IN = 6  # Upper aggregators receive several versions from each agg
 MIN_EXPENDABLE_RANGE_COUNT = 12
 SET_SIZE = 3
 SET_COUNT = 8
+REPORTS_PER_CHILD = 6  # An upper aggregator receives about two versions from each aggregator of a child.
 
 
 class AggregationTree:
@@ -64,6 +65,17 @@ class AggregationTree:
         """Attempts cycle through the sets."""
         aggregators = self._list_set(level, index, attempt % SET_COUNT)
         return aggregators[:2] if attempt == 0 and self.is_expendable(level) else aggregators
+
+    def estimate_inbound_bytes(self, node_id: int | None) -> int:
+        """Return the size of the contributions that `node_id` receives without asking."""
+        return sum(
+            len(self.list_child_indices(level, index))
+            * (1 if level == 1 else REPORTS_PER_CHILD)
+            * (SIGNED_MESSAGE_BYTES + self._spans[level - 1] // 8)
+            for level in range(1, self.root_level + 1)
+            for index in range(self.count_ranges(level))
+            if node_id in self.list_aggregators(level, index, 0)
+        )
 
     def is_aggregator(self, node_id: int | None, level: int, index: int) -> bool:
         return any(node_id in self._list_set(level, index, set_index) for set_index in range(SET_COUNT))

@@ -15,6 +15,8 @@ from loom_mesh.gossip.timing import LatencyEstimator, RoundTripEstimator
 from loom_mesh.network.interface import Clock, Peer, Priority, Transport
 from loom_mesh.network.messages import Message
 
+OPTIONAL_CAP_SHARE = 0.82
+
 Signed = TypeVar("Signed", Join, Presence, Verdict)
 
 
@@ -31,12 +33,13 @@ class NodeContext:
         self.rules, self.key, self.clock, self.transport = rules, key, clock, transport
         self.plan, self.config, self.run_id = rules.genesis.plan, rules.genesis.config.mesh, rules.genesis.run_id
         self.timing = LatencyEstimator(self.plan)
-        self.round_trips = RoundTripEstimator(self.plan, clock)
+        self.round_trips = RoundTripEstimator(self.plan, clock, transport.get_jitter_seconds)
         self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
         self._record_event = record_event
         self.storage_error: str | None = None  # The latest failed write since the last finalization.
         self.introduce_self: Callable[[Peer], None] = lambda peer: None  # Called while this node has no account.
         self.start_epoch = state.epoch  # The tip when this process started.
+        self.expected_vote_bytes = 0  # What this node will receive as an aggregator if the next view is needed too.
         self.set_state(state)
 
     def set_state(self, state: ChainState) -> None:
@@ -74,6 +77,19 @@ class NodeContext:
 
     def count_traffic_bytes(self) -> int:
         return self.transport.sent_bytes + self.transport.received_bytes
+
+    def get_window_share(self) -> float:
+        """Return the share of the traffic cap that the current window has used."""
+        return self.transport.get_window_bytes() / self.plan.traffic_cap_bytes
+
+    def count_withheld_bytes(self) -> int:
+        """Return the bytes that are unused in this window, and still reserved for consensus."""
+        # A slow epoch can cause one renewal too, so transfers get a new allowance only from the second.
+        return self.expected_vote_bytes + self.transport.get_carried_bytes()
+
+    def allows_optional_traffic(self) -> bool:
+        """The rest of the window is reserved for proposals, votes and certificates."""
+        return self.get_window_share() + self.expected_vote_bytes / self.plan.traffic_cap_bytes < OPTIONAL_CAP_SHARE
 
     def is_reachable(self, node_id: int | None) -> bool:
         return node_id is not None and self.state.accounts[node_id].address is not None

@@ -5,12 +5,12 @@ then to those for which it is a backup. A receiver accepts the first offer. Fast
 silent ones without any timeout. A transfer that stalls moves to another source.
 """
 
+import copy
 import functools
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from loom_mesh.chain.planner import Plan
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Priority
@@ -27,8 +27,7 @@ from loom_mesh.network.messages import (
 
 # Transfers stop at these shares of the traffic cap; the rest is reserved for votes.
 BULK_CAP_SHARE = 0.78
-MAX_OVERDUE_CAP_SHARE = 0.86  # For uploads while finalization is overdue: the quorum probably lacks a few parts.
-DOWNLOAD_EXTRA_SHARE = 0.06  # Above that, so that a node's uploads cannot keep it from completing its own delta.
+DOWNLOAD_CAP_SHARE = 0.86  # Higher, so that a node's uploads cannot keep it from completing its own delta.
 LATE_BODY_CAP_SHARE = 0.95  # In long epochs, the body follows the delta, which may have used up the other shares.
 # For an epoch whose predecessor is not final yet. If this did not shrink with the payload, sources would be busy with
 # that epoch and decline the nodes that still need the predecessor.
@@ -39,6 +38,7 @@ OFFER_LEAD_HOPS = 1.25  # An offer leaves this long before the uplink runs idle.
 BACKUP_OFFER_HOPS = 0.2  # Between backup offers. Most are ignored, but a burst would draw several requests at once.
 MAX_BACKLOG_HOPS = 3.0  # With a longer queue, a request is declined and the offer repeated later.
 CANCELLATION_HOPS = 4
+SILENT_SOURCE_DELAY = 0.4  # Share of the nominal epoch duration for which an unanswered request may still be served.
 MAX_UNSOLICITED_REQUESTS = 2  # Per item.
 MAX_OFFERED_TRANSFERS = 2  # Per item and receiver, which may have cancelled the first and have no other source.
 MAX_OFFERS_PER_SOURCE = 3  # Per item.
@@ -79,14 +79,6 @@ def _count_payload_bytes(message: Part | SignedBody) -> int:
     return sum(map(len, message.slices)) if isinstance(message, Part) else 0
 
 
-def _get_overdue_share(plan: Plan) -> float:
-    return min(MAX_OVERDUE_CAP_SHARE, max(BULK_CAP_SHARE, 1 - plan.vote_reserve_bytes / plan.traffic_cap_bytes))
-
-
-def get_download_share(plan: Plan) -> float:
-    return _get_overdue_share(plan) + DOWNLOAD_EXTRA_SHARE
-
-
 class Distributor:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
@@ -97,9 +89,11 @@ class Distributor:
         self._open_offer: tuple[ItemId, int] | None = None
         self._next_offer_time = 0.0
         self._distrusted: dict[int, int] = {}  # Sources that failed to deliver, with the epoch.
-        self._abandoned: list[tuple[float, int]] = []  # Until each time, this many cancelled bytes may still arrive.
+        # By item and source: cancelled downloads, and the time until which their bytes may still arrive.
+        self._abandoned: dict[tuple[ItemId, int], tuple[float, _Download]] = {}
         self._refusal_counts: Counter[int] = Counter()
         self._epoch_start_bytes = 0
+        self._last_source: int | None = None  # It probably holds the other parts too, and has allowance left.
         self.payload_bytes = 0
 
     def hold_item(self, message: Part | SignedBody, size: int) -> None:
@@ -200,6 +194,7 @@ class Distributor:
             case Request():
                 self._serve_request(sender, item)
             case Cancellation():
+                self._abandoned.pop((item, sender), None)
                 self._context.transport.cancel_messages((item, sender))
                 if download and download.source == sender:
                     download.source = None
@@ -211,6 +206,7 @@ class Distributor:
                     download.source = None
                 if download.accept(message):
                     self.payload_bytes += _count_payload_bytes(message)
+                    self._last_source = sender
                     self.cancel_download(item)
                 elif is_from_source:
                     self._distrusted[sender] = item.epoch
@@ -229,10 +225,8 @@ class Distributor:
             elif other.epoch <= next_epoch and item not in self._downloads:
                 reserved += download.size
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.PREFETCH)
-        # With long tasks, most members finish too late and download their own group's slice too.
-        needs_reserve = self._count_elapsed_epochs() or context.timing.has_long_epochs
-        upload_share = _get_overdue_share(context.plan) if needs_reserve else BULK_CAP_SHARE
-        share = get_download_share(context.plan) if item in self._downloads else upload_share
+        share = DOWNLOAD_CAP_SHARE if item in self._downloads else BULK_CAP_SHARE
+        share -= context.count_withheld_bytes() / context.plan.traffic_cap_bytes
         if item.stage == BODY_STAGE and context.timing.has_long_epochs:
             share = LATE_BODY_CAP_SHARE
         if item.epoch > next_epoch and item.stage != BODY_STAGE:  # A large body needs two epochs to spread.
@@ -247,16 +241,17 @@ class Distributor:
         context = self._context
         if download.source is not None:
             context.send_message([download.source], Cancellation(item))
-            delay = (
-                context.get_backlog_seconds(Priority.CONTROL) + CANCELLATION_HOPS * context.timing.transfer_hop_seconds
-            )
-            self._abandoned.append((context.clock.time() + delay, max(0, download.size - self._get_progress(download))))
+            delay = CANCELLATION_HOPS * context.timing.transfer_hop_seconds
+            if not self._get_progress(download):
+                delay = max(delay, SILENT_SOURCE_DELAY * context.plan.nominal_epoch_seconds)
+            delay = context.get_backlog_seconds(Priority.CONTROL) + max(delay, context.round_trips.get_min_timeout())
+            self._abandoned[item, download.source] = context.clock.time() + delay, copy.copy(download)
             download.source = None
 
     def _count_abandoned_bytes(self) -> int:
         now = self._context.clock.time()
-        self._abandoned = [transfer for transfer in self._abandoned if transfer[0] > now]
-        return sum(byte_count for _, byte_count in self._abandoned)
+        self._abandoned = {key: transfer for key, transfer in self._abandoned.items() if transfer[0] > now}
+        return sum(max(0, download.size - self._get_progress(download)) for _, download in self._abandoned.values())
 
     def _count_elapsed_epochs(self) -> int:
         """Return the usual epoch durations that have passed since the last finalization."""
@@ -319,7 +314,7 @@ class Distributor:
 
     def _refuse_request(self, receiver: int, item: ItemId) -> None:
         self._refusal_counts[receiver] += 1
-        if self._refusal_counts[receiver] <= MAX_REFUSALS_PER_PEER:
+        if self._refusal_counts[receiver] <= MAX_REFUSALS_PER_PEER and self._context.allows_optional_traffic():
             self._context.send_message([receiver], Cancellation(item))
 
     def _schedule_request(self, item: ItemId, hop_count: float) -> None:
@@ -368,6 +363,10 @@ class Distributor:
             is_suspect = node in context.state.missed_heartbeats or node in self._distrusted
             return node == context.node_id, download.recent_sources.count(node) + 2 * is_suspect
 
+        source = self._last_source
+        if source is not None and source in download.holders and source not in download.recent_sources:
+            self._last_source = None
+            return source
         sample = context.random.sample(download.holders, min(HOLDER_SAMPLE_SIZE, len(download.holders)))
         return min(sample, key=rank_holder)
 

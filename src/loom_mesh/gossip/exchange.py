@@ -101,6 +101,8 @@ class Exchange:
         for stage, items in enumerate(self._inputs):
             if any(item in self.parts for item in items):
                 self._schedule_deadlines(stage)
+        if not (self.is_delta_ready or self._timers.is_scheduled("idle")):
+            self._restart_idle_timer(min(self._idle_share, PURSUIT_DELAY + DELTA_DEADLINE))
 
     def list_delta_slices(self) -> list[list[Part]]:
         """Return the parts of each slice, or none of them if one is missing or belongs to another attested merge."""
@@ -341,11 +343,10 @@ class Exchange:
         self._timers.schedule("idle", self._get_deadline(latency_share), self._handle_idle_timeout)
 
     def _handle_idle_timeout(self) -> None:
+        """While the previous epoch is open, transfers may not have begun, so `start_deadlines` restarts the timer."""
         if self._host.is_training(self._epoch):
             self._restart_idle_timer(self._idle_share)
-        elif self._waits_for_operations() and self._epoch > self._context.state.epoch + 1:
-            self._restart_idle_timer(min(self._idle_share, DELTA_DEADLINE))  # Its transfers may not have begun.
-        else:
+        elif self._epoch == self._context.state.epoch + 1 or (self.is_interrupted and not self._waits_for_operations()):
             self._end_wait()
 
     def _end_wait(self) -> None:

@@ -126,7 +126,8 @@ class LatencyEstimator:
 class RoundTripEstimator:
     """Tracks the round trips of polls. A transfer that is repeated sooner than one of them arrives several times."""
 
-    def __init__(self, plan: Plan, clock: Clock) -> None:
+    def __init__(self, plan: Plan, clock: Clock, get_jitter_seconds: Callable[[], float]) -> None:
+        self._get_jitter_seconds = get_jitter_seconds
         self._clock, self._max_seconds = clock, plan.nominal_epoch_seconds / 2
         self._samples: deque[tuple[float, float]] = deque(maxlen=SAMPLE_COUNT)  # Expiry time and seconds.
 
@@ -136,7 +137,8 @@ class RoundTripEstimator:
     def get_min_timeout(self) -> float:
         """Nodes poll only while finalization is overdue, so this is usually zero."""
         samples = [seconds for expiry_time, seconds in self._samples if expiry_time > self._clock.time()]
-        return min(2 * statistics.median_low(samples), self._max_seconds) if len(samples) >= MIN_SAMPLE_COUNT else 0
+        seconds = statistics.median_low(samples) if len(samples) >= MIN_SAMPLE_COUNT else 0
+        return min(2 * max(seconds, self._get_jitter_seconds()), self._max_seconds)
 
 
 class Timers:

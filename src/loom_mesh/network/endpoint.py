@@ -95,6 +95,9 @@ class Endpoint:
         session = self._sessions.get_session(transport_key)
         return session.inbound_progress_bytes if session else 0
 
+    def get_jitter_seconds(self) -> float:
+        return self._reassembler.get_jitter_seconds()
+
     def start_window(self) -> None:
         self._meter.start_window()
         self._pacer.send_due_datagrams()
@@ -109,6 +112,9 @@ class Endpoint:
     def get_window_bytes(self) -> int:
         window = self._meter.get_window()
         return max(window.used_bytes, window.bulk_bytes + window.reserved_bytes)
+
+    def get_carried_bytes(self) -> int:
+        return self._meter.get_window().carried_bytes
 
     def reserve_bytes(self, byte_count: int) -> None:
         self._meter.get_window().reserved_bytes = byte_count
@@ -211,6 +217,7 @@ class Endpoint:
         self._counters["discarded_bytes"] += byte_count
         if is_fragment and session.duplicate_allowance:
             session.duplicate_allowance -= 1
+            self._reassembler.record_duplicate(session, byte_count)
             self._meter.charge_received(Admission.UNREQUESTED, byte_count)
 
     def _receive_maintenance(

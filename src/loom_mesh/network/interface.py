@@ -55,6 +55,9 @@ class Transport(Protocol):
     def get_inbound_progress(self, transport_key: bytes) -> int:
         """Return a counter of the payload bytes of fragmented messages received from a peer, duplicates excluded."""
 
+    def get_jitter_seconds(self) -> float:
+        """Return how long a missing datagram may still be under way. It is 0 unless repairs have proved needless."""
+
     def start_window(self) -> None:
         """Start a new accounting window. Sending stops while `get_window_bytes()` is at the window limit."""
 
@@ -65,6 +68,9 @@ class Transport(Protocol):
 
     def get_window_bytes(self) -> int:
         """Return the IP bytes sent and received in this window, less what peers sent beyond their quota."""
+
+    def get_carried_bytes(self) -> int:
+        """If the window has renewed itself exactly once since `start_window`, return the bytes before that; else 0."""
 
     def reserve_bytes(self, byte_count: int) -> None:
         """Until this window ends, `get_window_bytes` counts at least `byte_count` besides the bulk data so far."""

@@ -38,7 +38,8 @@ class Window:
         self.end_time, self.unblock_time = end_time, math.inf
         self.used_bytes = 0
         self.bulk_bytes = 0  # Those of `used_bytes` that were requested, or sent below CONTROL.
-        self.reserved_bytes = 0
+        self.reserved_bytes = self.carried_bytes = 0
+        self.is_renewal = False
         self.background = create_allowance(limits.background_share)
         self.unregistered = create_allowance(limits.unregistered_share)
         self.unrequested = create_allowance(limits.unrequested_share)
@@ -69,7 +70,10 @@ class Meter:
 
     def get_window(self) -> Window:
         if self._clock.time() >= self._window.end_time:
+            previous = self._window
             self.start_window()
+            self._window.is_renewal = True
+            self._window.carried_bytes = 0 if previous.is_renewal else previous.used_bytes
         return self._window
 
     def try_charge_sent(self, priority: Priority, byte_count: int) -> bool:

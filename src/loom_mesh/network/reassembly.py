@@ -6,6 +6,7 @@ at the peer's measured pace, and with a steeper backoff.
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,6 +22,8 @@ _MAX_UNANSWERED_NACKS = 6
 _MAX_TAIL_PROBE_FRAGMENTS = 3  # Any of them reveals the losses before it.
 _MAX_REORDER_SECONDS = 0.5
 _MIN_TAIL_TIMEOUT_SECONDS = 0.1  # Covers scheduling delays on the sender.
+_MAX_DUPLICATE_SHARE = 0.03  # Of the traffic window.
+_MIN_DUPLICATING_PEERS = 3
 _TIMER_TOLERANCE_SECONDS = 0.001
 
 
@@ -64,9 +67,25 @@ class Reassembler:
         self._unrequested_sizes: dict[PartialMessage, int] = {}
         self._default_interval_seconds = 2 * limits.datagram_bytes / limits.uplink_bytes_per_second
         self._retention_seconds = limits.retention_seconds
+        self._duplicate_bytes: Counter[bytes] = Counter()  # By peer.
+        self._duplicate_expiry_time = self._jitter_end_time = -math.inf
 
     def __len__(self) -> int:
         return sum(map(len, self._messages.values()))
+
+    def record_duplicate(self, session: Session, byte_count: int) -> None:
+        """Many needless repairs from several peers mean that this node's own link delays datagrams."""
+        limits, now = self._limits, self._clock.time()
+        if now > self._duplicate_expiry_time:
+            self._duplicate_bytes.clear()
+            self._duplicate_expiry_time = now + limits.window_seconds
+        self._duplicate_bytes[session.transport_key] += byte_count
+        is_costly = self._duplicate_bytes.total() > _MAX_DUPLICATE_SHARE * limits.window_limit_bytes
+        if is_costly and len(self._duplicate_bytes) >= _MIN_DUPLICATING_PEERS:
+            self._jitter_end_time = now + limits.window_seconds
+
+    def get_jitter_seconds(self) -> float:
+        return self._limits.window_seconds / 4 if self._clock.time() < self._jitter_end_time else 0
 
     def get_message(self, session: Session, sequence: int) -> PartialMessage | None:
         messages = self._messages.get(session)
@@ -172,7 +191,9 @@ class Reassembler:
             self.discard_message(message)
             return
         body = None
-        if (
+        if now + _TIMER_TOLERANCE_SECONDS < (earliest_time := message.last_arrival_time + self.get_jitter_seconds()):
+            due_time = earliest_time
+        elif (
             message.unanswered_nack_count < _MAX_UNANSWERED_NACKS
             and message.nack_count < message.fragment_count + _MAX_UNANSWERED_NACKS
         ):

@@ -33,7 +33,6 @@ from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
 
 BLOCK_BYTES = 300
-FIRST_LENIENT_VIEW = 2
 REFUSAL_DURATION = 0.25  # Share of the epoch latency. If the view has not ended by then, too few nodes refused.
 # Shares of the transfer latency for which the exchange may still deliver a block's data by itself.
 PROPOSED_GRACE = 0.35
@@ -173,10 +172,10 @@ class BlockAssembler:
             return
         block = msgspec.msgpack.decode(encoded, type=Block)
         mask = decode_mask(block.slices)
-        # In the first views, a leader may leave out only slices whose deadline has also expired here.
+        # In view 0, a leader may leave out only slices whose deadline has also expired here.
         is_strict = (
             not (target.is_certified or target.is_tolerated)
-            and block.view < FIRST_LENIENT_VIEW
+            and block.view == 0
             and mask.bit_count() < len(self._entries)
         )
         is_censored = is_strict and mask.bit_count() < sum(map(bool, self._entries))
@@ -191,7 +190,8 @@ class BlockAssembler:
             target.is_applying = True
             self._apply_block(block, *content, functools.partial(self._handle_applied, target))
         elif self._session:
-            delay = 0 if target.is_certified else PROPOSED_GRACE * self._context.timing.transfer_latency_seconds
+            is_overdue = target.is_certified or block.view > 0
+            delay = 0 if is_overdue else PROPOSED_GRACE * self._context.timing.transfer_latency_seconds
             self._session.exchange.pursue_delta(mask, delay)
             if block.body_digest and not self._session.find_body(block.body_digest):
                 self._session.pursue_body(block.view, delay / 4)

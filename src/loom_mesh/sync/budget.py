@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE, FRAMING, get_download_share
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE, DOWNLOAD_CAP_SHARE, FRAMING
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
@@ -122,7 +122,8 @@ class SpareBudget:
         """Return whether a transfer ends below `cap_share`, and leaves room for the rest of this epoch's delta."""
         transport, plan = self._context.transport, self._context.plan
         used = transport.get_window_bytes() + transport.get_queued_bytes(Priority.BACKGROUND)
-        limit = get_download_share(plan) * plan.traffic_cap_bytes - FRAMING * self._count_inbound_bytes()
+        used += self._context.count_withheld_bytes()
+        limit = DOWNLOAD_CAP_SHARE * plan.traffic_cap_bytes - FRAMING * self._count_inbound_bytes()
         return used + compute_wire_bytes(payload_bytes, plan.datagram_bytes) <= min(
             limit, cap_share * plan.traffic_cap_bytes
         )

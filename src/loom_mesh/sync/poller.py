@@ -24,6 +24,7 @@ CONFIRMATION_COUNT = 3
 MAX_CONFIRMATION_COUNT = 12  # Unless the node may have lost its disk.
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
+PROBE_COUNT = 2  # A repeated round starts with this many polls, and each reply releases as many more.
 # Shares of the epoch latency.
 TICK_INTERVAL = 0.125
 OVERDUE_POLL_INTERVAL = 0.25
@@ -50,6 +51,7 @@ class Poller:
         self._claimants: deque[bytes] = deque(maxlen=CLAIM_COUNT)  # The latest distinct peers that replied.
         self._latencies: dict[bytes, int] = {}  # Of the latest distinct peers.
         self._confirmations: dict[bytes, Observation] = {}
+        self._unpolled_peers: list[Peer] = []  # The rest of the current round.
         self._is_first_start = self._has_vote_log = False
         self._was_cut_off = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self._poll_time = context.clock.time()
@@ -58,6 +60,7 @@ class Poller:
         """`is_first_start`: the store records no vote."""
         self._is_first_start, self._has_vote_log = is_first_start, has_vote_log
         self._handle_tick()
+        self._continue_round(MAX_OPEN_POLLS)
 
     def handle_finalization(self, epoch_seconds: float) -> None:
         """`epoch_seconds` is the time since the previous finalization."""
@@ -104,6 +107,14 @@ class Poller:
             self._confirmations[peer.transport_key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._record_latency(peer, reply.latency_seconds)
             self._count_confirmations()
+            if self._has_confirmed(peer.transport_key) and (not ledger.is_caught_up or self._needs_observation()):
+                self._continue_round(PROBE_COUNT)
+
+    def _has_confirmed(self, transport_key: bytes) -> bool:
+        observation = self._confirmations.get(transport_key)
+        return observation is not None and (
+            not self._ledger.is_caught_up or self._recency.is_base_current(self._context.state.epoch, observation)
+        )
 
     def _record_latency(self, peer: Peer, seconds: int) -> None:
         """The lowest estimate counts, so one honest peer among three suffices."""
@@ -181,7 +192,8 @@ class Poller:
             if now - self._poll_time >= get_round_seconds(context) / 2:
                 self._poll_peers(1)
         elif not ledger.is_caught_up or (context.get_idle_seconds() < epoch_seconds and self._needs_observation()):
-            self._poll_peers(1 if ledger.reported_epoch > ledger.certified_epoch else self._get_poll_count())
+            count = 1 if ledger.reported_epoch > ledger.certified_epoch else self._get_poll_count()
+            self._poll_peers(count, is_repeat=True)
         elif state.epoch != context.config.final_epoch and (
             (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
             or max(self._claims, default=0) > ledger.certified_epoch
@@ -191,18 +203,30 @@ class Poller:
             self._poll_peers(1)
         self._host.apply_stored_entries()
 
-    def _poll_peers(self, count: int) -> None:
+    def _poll_peers(self, count: int, is_repeat: bool = False) -> None:
+        """While most peers are unreachable, repeating whole rounds would use up the reply quota of the others."""
         backlog_seconds = self._context.get_backlog_seconds(Priority.CONTROL)
         if backlog_seconds > OVERDUE_POLL_INTERVAL * self._context.timing.latency_seconds:
             return  # On a slow uplink, polls would otherwise queue until each expires before it is sent.
-        peers = self._ledger.select_peers(count)
-        for peer in peers:
+        confirmed = set(filter(self._has_confirmed, self._confirmations if is_repeat else ()))
+        peers = self._ledger.select_peers(count + len(confirmed))
+        peers = sorted(peers, key=lambda peer: peer.transport_key in confirmed)[: max(1, count - len(confirmed))]
+        self._unpolled_peers = peers[PROBE_COUNT:]
+        for peer in peers[:PROBE_COUNT]:
             self._send_poll(peer)
+        self._continue_round(0 if is_repeat else count)
         if not (peers and self._ledger.is_caught_up):
             self._count_confirmations()
 
-    def _send_poll(self, peer: Peer) -> None:
+    def _continue_round(self, count: int) -> None:
+        peers, self._unpolled_peers = self._unpolled_peers[:count], self._unpolled_peers[count:]
+        for peer in peers:
+            self._send_poll(peer, requests_messages=False)
+
+    def _send_poll(self, peer: Peer, requests_messages: bool = True) -> None:
+        """With `requests_messages`, the peer also sends the proposal and the certificates that this node lacks."""
         context, nonce = self._context, self._context.random.randrange(2**16)
         self._poll_time = context.clock.time()
         insert_bounded(self._send_times, (peer.transport_key, nonce), self._poll_time, MAX_OPEN_POLLS)
-        context.send_to_peer(peer, self._host.create_poll(nonce))
+        poll = self._host.create_poll(nonce) if requests_messages else Poll(nonce, self._ledger.state.epoch)
+        context.send_to_peer(peer, poll)

@@ -43,8 +43,8 @@ class Recency:
         epoch_seconds = growth * min(self._latencies, default=context.timing.expected_seconds) / EPOCHS_PER_LATENCY
         return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * epoch_seconds
 
-    def is_base_current(self, base_epoch: int) -> bool:
-        return self._context.clock.time() < self.estimate_time(base_epoch + MAX_BASE_LAG_EPOCHS + 1)
+    def is_base_current(self, base_epoch: int, observation: Observation | None = None) -> bool:
+        return self._context.clock.time() < self.estimate_time(base_epoch + MAX_BASE_LAG_EPOCHS + 1, observation)
 
     def add_observation(self, observation: Observation) -> None:
         if observation.time > self.estimate_time(observation.epoch):

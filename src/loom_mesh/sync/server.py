@@ -48,7 +48,7 @@ class SyncServer:
             return
         # Replies to unknown keys stay shorter than their polls, so that they cannot exhaust `SHORT_REPLY_SHARE`.
         is_voter = poll.is_voter and self._context.state.find_node_id(peer.transport_key) is not None
-        for message in consensus_messages if is_voter else ():
+        for message in consensus_messages if is_voter and self._context.allows_optional_traffic() else ():
             self._send_short_reply(peer, message)
         if is_voter and poll.latest_epoch + 1 == latest_epoch:
             with contextlib.suppress(ChainError):

@@ -6,6 +6,7 @@ from loom_mesh.chain.genesis import Ticket
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.context import NodeContext
+from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
@@ -69,7 +70,7 @@ class SyncService:
     def _check_window(self) -> None:
         if self._allowance.covers_several_epochs():
             return
-        if not self._allowance.is_exhausted():
+        if not self._allowance.is_exhausted() and self._context.get_window_share() < BULK_CAP_SHARE:
             self.handle_commit()
         else:
             self._budget.start_early_window()
