@@ -293,8 +293,9 @@ class Consensus:
         latency = timing.latency_seconds if is_voting else timing.proposal_latency_seconds
         timeout = share * latency * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_bytes = max(MIN_BITMAP_BYTES, len(self._parent.registry) / 8)
-        bitmap_seconds = bitmap_bytes / self._context.plan.uplink_bytes_per_second
-        timeout = max(timeout, (COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT) * bitmap_seconds)
+        bitmap_count, plan = COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT, self._context.plan
+        # The leader or a voter may still lack one part.
+        timeout = max(timeout, (bitmap_count * bitmap_bytes + plan.delta_part_bytes) / plan.uplink_bytes_per_second)
         self._context.transport.set_renewal(None)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))

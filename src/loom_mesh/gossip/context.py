@@ -1,5 +1,6 @@
 """What all state machines of one node share: identity, finalized chain state, time and the way to send."""
 
+import math
 import random
 from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar
@@ -39,6 +40,7 @@ class NodeContext:
         self.storage_error: str | None = None  # The latest failed write since the last finalization.
         self.introduce_self: Callable[[Peer], None] = lambda peer: None  # Called while this node has no account.
         self.start_epoch = state.epoch  # The tip when this process started.
+        self.catch_up_epoch = -math.inf  # The tip when a node that is slightly behind last fetched a part here.
         self.expected_vote_bytes = 0  # What this node will receive as an aggregator if the next view is needed too.
         self.set_state(state)
 

@@ -34,6 +34,7 @@ DELTA_DEADLINE = 0.55
 INTERRUPTED_DEADLINE = 0.125  # From the start of an exchange that a restart has interrupted.
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
 COLLECTION_DELAY = 1.25  # In submission delays.
+CATCH_UP_EPOCH_COUNT = 4
 LEADER_SOURCE_COUNT = 5
 
 
@@ -94,6 +95,10 @@ class Exchange:
         """The previous epoch is finalized. Until now it had priority on all links, so nothing could be overdue."""
         context = self._context
         self._earliest_end_time = min(previous_end_time, context.clock.time()) + context.plan.min_epoch_seconds
+        if context.plan.min_epoch_seconds and context.state.epoch <= context.catch_up_epoch + CATCH_UP_EPOCH_COUNT:
+            # Where votes fill the links, a part takes a whole epoch, and a node that is behind would stay behind.
+            part_seconds = context.plan.delta_part_bytes / context.plan.uplink_bytes_per_second
+            self._earliest_end_time = max(self._earliest_end_time, context.clock.time() + 2 * part_seconds)
         if self._waits_for_operations():
             self._earliest_end_time = context.clock.time() + COLLECTION_DELAY * context.timing.submission_seconds
         for item in filter(self.parts.__contains__, self._inputs[-1]):

@@ -84,6 +84,7 @@ class SyncServer:
             return
         self._served_keys.add(peer.transport_key)
         self._served_bytes += len(blob)
+        self._context.catch_up_epoch = state.epoch
         self._budget.charge_bytes(len(blob))
         self._queue.charge_bytes(peer.transport_key, len(blob), uses_allowance=True)
         # A registered node counts towards the quorum, so it does not wait for idle time.
