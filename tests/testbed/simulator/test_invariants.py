@@ -40,9 +40,15 @@ def test_conflicting_commit_votes_are_reported_without_a_certificate(simulation,
     assert list_invariants(simulation) == expected
 
 
-def test_hostile_majority_merges_forgeries_and_bans_honest_nodes():
-    simulation = Simulation(create_small_config(node_count=6, hostile_fraction=0.8))
+@pytest.mark.parametrize("seed", range(4))
+def test_hostile_majority_of_a_group_merges_forgeries_and_bans_its_honest_member(seed):
+    """The other group stays honest: peers ignore a banned node, so the victim may never finalize its own ban."""
+    simulation = Simulation(create_small_config(node_count=6, seed=seed))
+    victim, *forgers = simulation.monitor.latest_state.assignments[0].era.groups[0]
+    for index in forgers:
+        simulation.replace_adversary(simulation.hosts[index], AdversaryConfig(("forge",)))
     assert simulation.run_until(lambda: {"invalid_merge", "honest_ban"} <= list_invariants(simulation))
+    assert victim in simulation.monitor.latest_state.banned
 
 
 def test_unannounced_loss_of_records_is_a_rollback(simulation):
