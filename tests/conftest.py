@@ -17,12 +17,25 @@ from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root, create_commitment, create_task
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import create_genesis, create_member
-from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, LedgerEntry, SliceEntry, Topic, hash_block
-from loom_mesh.chain.signing import build_vote_message
-from loom_mesh.chain.transition import ChainRules, hash_manifest
+from loom_mesh.chain.records import (
+    Aggregate,
+    AttestedReceipt,
+    Block,
+    Certificate,
+    Kind,
+    LedgerEntry,
+    Receipt,
+    SliceEntry,
+    Statement,
+    Topic,
+    hash_block,
+    hash_statement,
+)
+from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
-from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.crypto.keys import NodeKey, sign_with_update
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
@@ -58,6 +71,7 @@ class StoredChain:
         self.learner = self.create_learner()
         self.tips = [Tip(self.archive.rules.create_initial_state(), self.learner.create_initial_checkpoint())]
         self.status_fields = {}
+        self.updates = {}
         self._residuals = {}
 
     @property
@@ -86,7 +100,7 @@ class StoredChain:
         return self
 
     def append_epoch(
-        self, contributors=None, forged_group=None, merge_slices=None, weights_root=None, alter_parts=list
+        self, contributors=None, forged_group=None, merge_slices=None, weights_root=None, alter_parts=list, body=()
     ):
         """`contributors` lists the merged groups of each slice. `forged_group` trains on the other group's batch."""
         epoch, mesh = self.tip.state.epoch + 1, self.genesis.config.mesh
@@ -109,7 +123,8 @@ class StoredChain:
                 manifest[index] = SliceEntry(tuple(parts), encode_mask(build_mask(groups)), commitment)
         checkpoint = apply_manifest(self.learner, self.tip.checkpoint, epoch, manifest, payloads)
         weights_root = weights_root or compute_weights_root(self.learner, checkpoint, self.genesis.plan.chunk_bytes)
-        entry = self._certify_block(tuple(manifest), weights_root)
+        entry = self._certify_block(tuple(manifest), weights_root, body)
+        self.updates[epoch] = updates
         tip = Tip(self.archive.rules.apply_entry(self.tip.state, entry), checkpoint)
         self.archive.write_values({}, payloads.values())
         self.archive.append_entry(entry, tip.state)
@@ -120,15 +135,30 @@ class StoredChain:
     def fetch_delta(self, entry):
         """A stored chain has no peers."""
 
-    def _certify_block(self, manifest, weights_root):
+    def create_attested_receipt(self, epoch, group):
+        """Credit all members of `group`."""
+        assignment, update = self.tip.state.find_merged_epoch(epoch).assignment, self.updates[epoch][group]
+        statement, members = Statement(bytes(32), b"", create_commitment(update)), assignment.era.groups[group]
+        topic, bitmap = Topic(Kind.ATTEST, epoch, 0, group), encode_mask(2 ** len(members) - 1)
+        message = build_vote_message(self.genesis.run_id, topic, hash_statement(assignment.base_hash, statement))
+        votes = [self.keys[node_id].sign_message(message) for node_id in members]
+        attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
+        message = build_operation_message(self.genesis.run_id, Receipt(epoch, group, bitmap, b""))
+        return AttestedReceipt(
+            epoch, group, bitmap, sign_with_update(update.change_hash, message), statement, attestation
+        )
+
+    def _certify_block(self, manifest, weights_root, body):
         state, run_id, epoch = self.tip.state, self.genesis.run_id, self.tip.state.epoch + 1
         beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(run_id, epoch))
         slices = encode_mask(build_mask(index for index, item in enumerate(manifest) if item))
-        block = Block(epoch, 0, state.block_hash, beacon, b"", slices, hash_manifest(manifest), weights_root)
+        block = Block(
+            epoch, 0, state.block_hash, beacon, hash_body(body), slices, hash_manifest(manifest), weights_root
+        )
         topic, digest = Topic(Kind.COMMIT, epoch), hash_block(block)
         votes = [key.sign_message(build_vote_message(run_id, topic, digest)) for key in self.keys]
         aggregate = Aggregate(encode_mask(2 ** len(votes) - 1), self.archive.rules.scheme.combine_signatures(votes))
-        return LedgerEntry(block, Certificate(topic, digest, aggregate), (), manifest)
+        return LedgerEntry(block, Certificate(topic, digest, aggregate), body, manifest)
 
 
 @pytest.fixture

@@ -82,3 +82,20 @@ def test_one_update_replays_alone_and_with_its_residual(stored_chain, epoch):
     expected = stored_chain.archive.read_entry(epoch).manifest[1].commitment
     assert replay_update(*arguments, include_sketch=True) == (expected, expected)
     assert replay_update(*arguments, include_sketch=False)[1].update_key == expected.update_key
+
+
+@pytest.mark.parametrize(("forged_group", "expected_failures"), [(None, []), (1, [(1, 1)])])
+def test_omitted_update_is_replayed_once_it_is_credited(create_stored_chain, forged_group, expected_failures):
+    chain = create_stored_chain()
+    arguments = chain.archive, chain.create_learner
+    for group in (forged_group, None):
+        chain.append_epoch(contributors=((), ()), forged_group=group)
+    assert verify_chain(*arguments).failures == []
+    with pytest.raises(ValueError, match="no credited update"):
+        replay_update(*arguments, 1, 1, include_sketch=True)
+    chain.append_epoch(contributors=((), ()), body=(chain.create_attested_receipt(1, 1),))
+    chain.append_epoch(contributors=((), ()))
+    assert any(chain.tip.state.credits)
+    assert [failure[:2] for failure in verify_chain(*arguments, stop_at_failure=False).failures] == expected_failures
+    committed, replayed = replay_update(*arguments, 1, 1, include_sketch=True)
+    assert (committed == replayed) == (forged_group is None)

@@ -57,18 +57,20 @@ class ChainBuilder:
     def create_commitment(self, epoch, group):
         return Commitment(derive_update_key(self.get_change_hash(epoch, group)), bytes(32))
 
-    def create_entry(self, body=(), signer_count=None):
+    def create_entry(self, body=(), signer_count=None, is_empty=False):
         state, epoch, groups = self.state, self.state.epoch + 1, range(self.genesis.plan.group_count)
         bitmap = encode_mask(build_mask(groups))
         manifest = tuple(SliceEntry((bytes(32),), bitmap, self.create_commitment(epoch, group)) for group in groups)
+        if is_empty:
+            bitmap, manifest = b"", (None,) * len(groups)
         beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(self.genesis.run_id, epoch))
         block = Block(epoch, 0, state.block_hash, beacon, hash_body(body), bitmap, hash_manifest(manifest), bytes(32))
         topic, signers = Topic(Kind.COMMIT, epoch), state.registry[:signer_count]
         certificate = self.create_certificate(topic, hash_block(block), state.registry, signers)
         return LedgerEntry(block, certificate, body, manifest)
 
-    def append_block(self, *operations):
-        entry = self.create_entry(operations)
+    def append_block(self, *operations, is_empty=False):
+        entry = self.create_entry(operations, is_empty=is_empty)
         self.rules.verify_entry(self.state, entry)
         self.state = self.rules.apply_entry(self.state, entry)
         return self.state

@@ -1,9 +1,11 @@
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
 from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
 from loom_mesh.chain.records import (
+    AttestedReceipt,
     Equivocation,
     FalseResult,
     Forgery,
@@ -24,6 +26,19 @@ def create_receipt(chain, mask, change_hash):
     receipt = Receipt(1, 0, encode_mask(mask), b"")
     message = build_operation_message(chain.genesis.run_id, receipt)
     return replace(receipt, signature=sign_with_update(change_hash, message))
+
+
+def create_attested_receipt(chain, mask, change_epoch=1, attested_topic=None, missing_signer_count=0):
+    assignment = chain.state.find_merged_epoch(1).assignment
+    statement, members = Statement(bytes(32), b"\1", chain.create_commitment(change_epoch, 0)), assignment.era.groups[0]
+    attestation = chain.create_certificate(
+        attested_topic or Topic(Kind.ATTEST, 1),
+        hash_statement(assignment.base_hash, statement),
+        members,
+        members[: assignment.era.threshold - missing_signer_count],
+    )
+    receipt = create_receipt(chain, mask, chain.get_change_hash(change_epoch, 0))
+    return AttestedReceipt(*astuple(receipt), statement, attestation.aggregate)
 
 
 def create_equivocation(chain, topic, digests):
@@ -62,6 +77,37 @@ def test_receipt_needs_the_change_hash_and_a_merged_update(chain):
     chain.append_block()
     assert not chain.is_accepted(create_receipt(chain, 1, chain.get_change_hash(1, 1)))
     assert not chain.is_accepted(create_receipt(chain, 1 << 16, chain.get_change_hash(1, 0)))
+
+
+def test_omitted_update_is_credited_only_with_its_training_attestation(chain):
+    members = chain.append_block(is_empty=True).recent[0].assignment.era.groups[0]
+    receipt, other = create_attested_receipt(chain, 0b11), create_attested_receipt(chain, 0b11, change_epoch=2)
+    invalid_receipts = [
+        create_receipt(chain, 0b11, chain.get_change_hash(1, 0)),
+        create_attested_receipt(chain, 0b11, missing_signer_count=1),
+        create_attested_receipt(chain, 0b11, attested_topic=Topic(Kind.ATTEST, 1, 1)),
+        create_attested_receipt(chain, 0b11, attested_topic=Topic(Kind.ATTEST, 2)),
+        replace(other, attestation=receipt.attestation),
+        replace(receipt, members=encode_mask(0b111)),
+    ]
+    assert not any(map(chain.is_accepted, invalid_receipts))
+    assert chain.append_block(receipt, receipt).credits == tuple(int(node_id in members[:2]) for node_id in range(16))
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_a_group_earns_credit_for_one_commitment_per_epoch(chain, is_empty):
+    chain.append_block(is_empty=is_empty)
+    assert sum(chain.append_block(create_attested_receipt(chain, 0b01)).credits) == 1
+    assert not chain.is_accepted(create_attested_receipt(chain, 0b10, change_epoch=2))
+    assert chain.is_accepted(create_receipt(chain, 0b10, chain.get_change_hash(1, 0)))
+
+
+@pytest.mark.parametrize("age", [RECENT_EPOCH_COUNT - 2, RECENT_EPOCH_COUNT - 1])
+def test_credit_for_an_omitted_update_leaves_its_commitment_in_the_state(chain, age):
+    for _ in range(1 + age):
+        chain.append_block(is_empty=True)
+    state = chain.append_block(create_attested_receipt(chain, 1))
+    assert any(state.credits) == bool(state.recent[0].omitted_commitments) == (age < RECENT_EPOCH_COUNT - 1)
 
 
 @pytest.mark.parametrize("kind", list(Kind))

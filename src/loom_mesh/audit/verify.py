@@ -24,8 +24,10 @@ from loom_mesh.audit.replay import Replayer, get_base_epoch
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment
+from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.learning.interface import Learner, Update
@@ -49,6 +51,7 @@ class Verification:
 
 class _PendingEpoch(NamedTuple):
     entry: LedgerEntry
+    state: ChainState
     updates: dict[int, Future[Update]]  # By group.
 
     def wait_for_updates(self) -> dict[int, Update]:
@@ -68,6 +71,7 @@ def verify_chain(
     genesis = source.rules.genesis
     last_epoch = source.read_latest_epoch() if last_epoch is None else last_epoch
     result = Verification(0, genesis.run_id)
+    unchecked: dict[int, dict[int, Commitment]] = {}  # Replayed commitments of omitted updates, by epoch and group.
     try:
         _check_records(source, last_epoch)
         learner = create_learner()
@@ -80,6 +84,7 @@ def verify_chain(
                 result.update_count += len(list_merged_groups(entry.manifest))
                 result.slice_count += sum(item is not None for item in entry.manifest)
                 result.failures += _compare_epoch(learner, genesis.plan, entry, updates)
+                result.failures += _compare_omitted_updates(pending.state, updates, unchecked)
                 if result.failures and stop_at_failure:
                     break
                 on_epoch(result.last_epoch)
@@ -103,9 +108,13 @@ def replay_update(
     Without `include_sketch` this costs one task, and only `update_key` is comparable. The sketch needs the residual,
     and so every task of the group since the start of the era.
     """
-    merged = load_verified_state(source, epoch).recent[-1]
-    if (commitment := merged.commitments[group]) is None:
-        committed_groups = [index for index, other in enumerate(merged.commitments) if other]
+    state = load_verified_state(source, epoch)
+    if (merged := state.recent[-1]).commitments[group] is None:
+        last_epoch = min(source.read_latest_epoch(), epoch + RECENT_EPOCH_COUNT - 1)
+        for _, later_state in iterate_ledger(source, last_epoch, state):
+            merged = later_state.find_merged_epoch(epoch) or merged
+    if (commitment := merged.get_commitment(group)) is None:
+        committed_groups = list(filter(merged.get_commitment, range(len(merged.commitments))))
         raise ValueError(f"{epoch=} has no credited update of {group=}; it has those of groups {committed_groups}")
     epochs = range(merged.assignment.era.start_epoch if include_sketch else epoch, epoch + 1)
     learner = create_learner()
@@ -155,7 +164,7 @@ def _submit_epochs(
     for entry, tip in iterate_checkpoints(source, learner, first_base, epochs.stop - 1):
         tips.append(tip)
         if entry.block.epoch in epochs:
-            yield _PendingEpoch(entry, dict(replayer.iterate_updates(entry.block.epoch, only_group)))
+            yield _PendingEpoch(entry, tip.state, dict(replayer.iterate_updates(entry.block.epoch, only_group)))
 
 
 def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> Iterator[_PendingEpoch]:
@@ -169,6 +178,21 @@ def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> I
         ):
             yield queue.popleft()
     yield from queue
+
+
+def _compare_omitted_updates(
+    state: ChainState, updates: Mapping[int, Update], unchecked: dict[int, dict[int, Commitment]]
+) -> list[Failure]:
+    """A later block can credit an omitted update, so `unchecked` keeps its replayed commitment until then."""
+    omitted_groups = (group for group in updates if state.recent[-1].commitments[group] is None)
+    unchecked[state.epoch] = {group: create_commitment(updates[group]) for group in omitted_groups}
+    unchecked.pop(state.epoch - RECENT_EPOCH_COUNT, None)
+    return [
+        Failure(epoch, group, f"the omitted update of group {group} is credited, but does not replay to its commitment")
+        for merged in state.recent
+        for group, commitment in merged.omitted_commitments.items()
+        if unchecked[epoch := merged.assignment.epoch].pop(group, commitment) != commitment
+    ]
 
 
 def _compare_epoch(learner: Learner, plan: Plan, entry: LedgerEntry, updates: Mapping[int, Update]) -> list[Failure]:

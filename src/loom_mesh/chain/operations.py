@@ -12,7 +12,9 @@ from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
 from loom_mesh.chain.genesis import Genesis, build_admission_message, is_valid_address
 from loom_mesh.chain.records import (
     Attendance,
+    AttestedReceipt,
     Certificate,
+    Commitment,
     Equivocation,
     FalseResult,
     Forgery,
@@ -25,9 +27,10 @@ from loom_mesh.chain.records import (
     UrgentAttendance,
     Verdict,
     hash_statement,
+    strip_attestation,
 )
 from loom_mesh.chain.signing import Verifier, build_operation_message
-from loom_mesh.chain.state import Account, ChainState
+from loom_mesh.chain.state import Account, Assignment, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.keys import verify_update_signature
 from loom_mesh.crypto.signatures import SignatureScheme
@@ -180,20 +183,32 @@ class StateEditor:
 
     def _apply_receipt(self, receipt: Receipt) -> bool:
         merged, group = self._recent.get(receipt.epoch), receipt.group
-        if merged is None or group >= len(merged.commitments) or (commitment := merged.commitments[group]) is None:
+        if merged is None or group >= len(merged.commitments):
             return False
         members = merged.assignment.era.groups[group]
         listed, credited = decode_mask(receipt.members), decode_mask(merged.credited[group])
-        message = build_operation_message(self._genesis.run_id, receipt)
+        message = build_operation_message(self._genesis.run_id, strip_attestation(receipt))
         if listed >> len(members) or not listed & ~credited:
             return False
-        if not verify_update_signature(commitment.update_key, message, receipt.signature):
+        commitment = merged.get_commitment(group) or self._find_attested_commitment(merged.assignment, receipt)
+        if not (commitment and verify_update_signature(commitment.update_key, message, receipt.signature)):
             return False
+        if merged.commitments[group] is None:
+            merged = replace(merged, omitted_commitments=merged.omitted_commitments | {group: commitment})
         for node_id in select_members(listed & ~credited, members):
             self._credits[node_id] += node_id not in self._banned
         bitmaps = (*merged.credited[:group], encode_mask(listed | credited), *merged.credited[group + 1 :])
         self._recent[receipt.epoch] = replace(merged, credited=bitmaps)
         return True
+
+    def _find_attested_commitment(self, assignment: Assignment, receipt: Receipt) -> Commitment | None:
+        # The next state must still hold the epoch, because verification reads the commitment from there.
+        if not isinstance(receipt, AttestedReceipt) or self._state.epoch + 1 - receipt.epoch >= RECENT_EPOCH_COUNT:
+            return None
+        topic, era = Topic(Kind.ATTEST, receipt.epoch, 0, receipt.group), assignment.era
+        attestation = Certificate(topic, hash_statement(assignment.base_hash, receipt.statement), receipt.attestation)
+        is_valid = self._verifier.verify_certificate(attestation, era.get_attesters(receipt.group), era.threshold)
+        return receipt.statement.commitment if is_valid else None
 
     def _apply_equivocation(self, evidence: Equivocation) -> bool:
         return (

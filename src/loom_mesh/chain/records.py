@@ -123,6 +123,18 @@ class Receipt(Record, frozen=True, tag=3):
     signature: Annotated[bytes, Meta(max_length=64)]  # Under the update key.
 
 
+class AttestedReceipt(Receipt, frozen=True, tag=11):
+    """For an update that its block omitted. The training attestation supplies the commitment."""
+
+    statement: Statement
+    attestation: Aggregate
+
+
+def strip_attestation(receipt: Receipt) -> Receipt:
+    """Return the fields that `signature` covers."""
+    return Receipt(receipt.epoch, receipt.group, receipt.members, receipt.signature)
+
+
 class Equivocation(Record, frozen=True, tag=4):
     node_id: Index
     topic: Topic
@@ -173,6 +185,7 @@ Operation: TypeAlias = (
     | Attendance
     | UrgentAttendance
     | Receipt
+    | AttestedReceipt
     | Equivocation
     | FalseResult
     | Verdict

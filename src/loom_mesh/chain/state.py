@@ -2,6 +2,8 @@
 
 import functools
 
+from msgspec import field
+
 from loom_mesh.chain.records import Commitment, Identity, NodeAddress, Record
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
@@ -65,6 +67,11 @@ class MergedEpoch(Record, frozen=True):
     assignment: Assignment
     commitments: tuple[Commitment | None, ...]  # By group.
     credited: tuple[bytes, ...]  # By group, a bitmap of its members.
+    omitted_commitments: dict[int, Commitment] = field(default_factory=dict)  # By group: credited, but not merged.
+
+    def get_commitment(self, group: int) -> Commitment | None:
+        """Return the commitment for which `group` earns credit, if the chain holds one."""
+        return self.commitments[group] or self.omitted_commitments.get(group)
 
 
 class AuditCase(Record, frozen=True):

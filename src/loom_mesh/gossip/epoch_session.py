@@ -3,11 +3,10 @@
 import functools
 from collections.abc import Callable, Sequence
 
-from msgspec.structs import replace
-
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.records import (
     Attendance,
+    AttestedReceipt,
     Body,
     Forgery,
     Kind,
@@ -172,9 +171,7 @@ class EpochSession:
                 elif self._needs_heartbeat:
                     operations.append(Attendance(self.assignment.epoch, aggregate))
             else:
-                receipt = Receipt(self.assignment.epoch, self.exchange.group or 0, aggregate.signers, b"")
-                message = build_operation_message(self._context.run_id, receipt)
-                operations.append(replace(receipt, signature=sign_with_update(self._change_hash, message)))
+                operations.append(self._sign_receipt(aggregate.signers))
         return operations
 
     def list_training_attestations(self) -> list[Forgery]:
@@ -190,6 +187,14 @@ class EpochSession:
         ):
             self.early_proposal = Proposal(0, proposal.block, proposal.signature, None)
             self.flood.forward_message(self.early_proposal, is_origin)
+
+    def _sign_receipt(self, members: bytes) -> Receipt:
+        fields = self.assignment.epoch, self.exchange.group or 0, members
+        message = build_operation_message(self._context.run_id, Receipt(*fields, b""))
+        signature = sign_with_update(self._change_hash, message)
+        if part := self.exchange.find_own_sketch_part():
+            return AttestedReceipt(*fields, signature, part.statement, part.attestation)
+        return Receipt(*fields, signature)
 
     def _create_aggregation(
         self, topic: Topic, committee: tuple[int, ...], relays: Sequence[int], secret: bytes = b""

@@ -120,6 +120,10 @@ class Exchange:
             for parts in slices
         ]
 
+    def find_own_sketch_part(self) -> Part | None:
+        """Return an attested part of this node's group's training result."""
+        return next((part for item, part in self.parts.items() if (item.stage, item.group) == (0, self.group)), None)
+
     def pursue_delta(self, slice_mask: int, delay: float) -> None:
         """A block names these slices, so they exist."""
         items = [item for item in self._inputs[-1] if slice_mask >> item.group & 1]

@@ -14,7 +14,7 @@ from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.cipher import NONCE_BYTES, TAG_BYTES, Cipher
 from loom_mesh.network.interface import Address
 
-VERSION = 2
+VERSION = 3
 INTRODUCE_FLAG = 0x08
 KIND_MASK = 0x07
 KEY_BYTES = 32

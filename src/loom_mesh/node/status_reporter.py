@@ -141,8 +141,8 @@ class StatusReporter:
             return "this node registered after the groups were drawn; it gets a group in the next era"
         if decode_mask(merged.credited[group]) >> era.groups[group].index(node_id) & 1:
             return None
-        if (commitment := merged.commitments[group]) is None:
-            return f"the update of group {group} was not merged"
+        if (commitment := merged.get_commitment(group)) is None:
+            return f"the update of group {group} was not merged, and the chain holds no attestation of it"
         if epoch not in self._tasks:
             return "this node did not run the task: it was offline, behind, or recomputing its group's residual"
         if self._tasks[epoch].update_key != commitment.update_key:

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, RECENT_EPOCH_COUNT
 from loom_mesh.chain.records import (
     Attendance,
+    AttestedReceipt,
     Equivocation,
     FalseResult,
     Forgery,
@@ -17,6 +18,7 @@ from loom_mesh.chain.records import (
     Receipt,
     RecoveryJoin,
     RecoveryPresence,
+    strip_attestation,
 )
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.body_pipeline import BodyPipeline
@@ -44,7 +46,8 @@ class Submitter:
         self._relay = RegistrationRelay(context, bodies, self._send_operation)
         # These are repeated with each leader until the chain holds them, because a leader may omit them.
         self._equivocations: dict[int, Equivocation] = {}
-        self._archive, self._receipts = archive, archive.read_value(RECEIPTS_KEY, dict[int, Receipt]) or {}
+        self._receipts = archive.read_value(RECEIPTS_KEY, dict[int, Receipt | AttestedReceipt]) or {}
+        self._archive = archive
         self._registration_epoch = -1
         self._has_left = False
 
@@ -111,7 +114,7 @@ class Submitter:
                 operations.append(operation)
         self._store_receipts(receipts)
         self._equivocations = {node: item for node, item in self._equivocations.items() if node not in state.banned}
-        operations += [*self._receipts.values(), *self._equivocations.values()]
+        operations += [*map(self._shorten_receipt, self._receipts.values()), *self._equivocations.values()]
         attester_count, draw = context.plan.group_count * context.plan.group_size, context.random.random()
         holder_counts = {Equivocation: len(state.registry), Forgery: len(state.registry), FalseResult: attester_count}
         operations = [item for item in operations if draw * holder_counts.get(type(item), 1) < EXPECTED_SENDER_COUNT]
@@ -122,6 +125,10 @@ class Submitter:
             operations.sort(key=lambda item: editor.rank_attendance(item.epoch) if isinstance(item, Attendance) else ())
             for operation in filter(editor.apply_operation, operations):
                 self._send_operation(state, self._bodies.list_collectors(state), operation)
+
+    def _shorten_receipt(self, receipt: Receipt) -> Receipt:
+        merged = self._context.state.find_merged_epoch(receipt.epoch)
+        return strip_attestation(receipt) if merged and merged.get_commitment(receipt.group) else receipt
 
     def _store_receipts(self, receipts: dict[int, Receipt]) -> None:
         """A receipt is final three blocks after its epoch, so a restart of all nodes would lose that much credit."""
