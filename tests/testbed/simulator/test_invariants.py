@@ -5,8 +5,9 @@ import pytest
 from loom_mesh.chain import transition
 from loom_mesh.chain.records import Aggregate, Kind, Topic
 from loom_mesh.consensus import hotstuff
-from loom_mesh.network.messages import Contribution
+from loom_mesh.network.messages import Contribution, Part
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.adversaries.withholding import WithholdData
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.shards import open_simulation
@@ -49,6 +50,17 @@ def test_hostile_majority_of_a_group_merges_forgeries_and_bans_its_honest_member
         simulation.replace_adversary(simulation.hosts[index], AdversaryConfig(("forge",)))
     assert simulation.run_until(lambda: {"invalid_merge", "honest_ban"} <= list_invariants(simulation))
     assert victim in simulation.monitor.latest_state.banned
+
+
+@pytest.mark.parametrize(("behaviors", "expected"), [((), set()), (("forge",), {"invalid_credit"})])
+def test_credit_for_an_omitted_update_is_reported_if_it_is_forged(monkeypatch, behaviors, expected):
+    monkeypatch.setattr(WithholdData, "withheld_types", (Part,))
+    simulation = Simulation(create_small_config(node_count=6))
+    monitor = simulation.monitor
+    for index in monitor.latest_state.assignments[0].era.groups[0]:
+        simulation.replace_adversary(simulation.hosts[index], AdversaryConfig(("withhold_data", *behaviors)))
+    assert simulation.run_until(lambda: any(0 in merged.omitted_commitments for merged in monitor.latest_state.recent))
+    assert list_invariants(simulation) & {"invalid_credit", "invalid_merge"} == expected
 
 
 def test_unannounced_loss_of_records_is_a_rollback(simulation):

@@ -129,7 +129,9 @@ class Monitor:
         parent = self._rules.states[entry.block.parent_hash]
         self._rules.verify_entry(parent, entry)
         self._check_slices(parent, entry, host.disk.blobs)
-        self._check_bans(parent, self._rules.states[bytes.fromhex(hash_hex)])
+        state = self._rules.states[bytes.fromhex(hash_hex)]
+        self._check_credit(parent, state)
+        self._check_bans(parent, state)
         self.new_entries.append((self._scheduler.now, entry))
         self.record_entry(self._scheduler.now, entry)
 
@@ -144,6 +146,16 @@ class Monitor:
             holder_count = local_count * len(self._hosts) // len(disks)
             if holder_count <= (len(parent.registry) - 1) // 3:
                 self.add_violation("durability", f"a slice of {epoch=} is stored by {holder_count=} nodes")
+
+    def _check_credit(self, parent: ChainState, state: ChainState) -> None:
+        for merged in state.recent:
+            epoch = merged.assignment.epoch
+            previous = parent.find_merged_epoch(epoch)
+            for group, bitmap in enumerate(merged.credited):
+                if previous and bitmap != previous.credited[group]:
+                    batch_seed = merged.assignment.derive_batch_seed(group)
+                    if not self._learner.is_valid_commitment(batch_seed, merged.get_commitment(group)):
+                        self.add_violation("invalid_credit", f"the invalid update of {group=} in {epoch=} is credited")
 
     def _check_bans(self, parent: ChainState, state: ChainState) -> None:
         keys = {state.accounts[node_id].identity.transport_key for node_id in set(state.banned) - set(parent.banned)}

@@ -1,10 +1,12 @@
-"""Computes each distinct learner result once for the whole mesh, and records which slices are valid."""
+"""Computes each distinct learner result once for the whole mesh, and records which results are valid."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import cast
 
 from loom_mesh.api.history import ValidatingLearner
+from loom_mesh.chain.checkpoints import create_commitment
+from loom_mesh.chain.records import Commitment
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, TaskCancelledError, Update, WeightedSlice
@@ -32,6 +34,7 @@ class SharedLearner:
         self.cost = JobCost()
         self._learner, self._config = learner, config
         self._valid_slices: set[tuple[int, bytes]] = set()
+        self._valid_commitments: set[tuple[bytes, Commitment]] = set()  # With the batch seed.
         self._checkpoints: dict[bytes, SharedCheckpoint] = {}
         self._updates: dict[object, Update] = {}
         self._merges: dict[object, bytes] = {}
@@ -41,6 +44,10 @@ class SharedLearner:
     def is_valid_slice(self, epoch: int, digest: bytes) -> bool:
         """Return whether a slice derives only from unaltered updates of `epoch` that were trained on its base."""
         return (epoch, digest) in self._valid_slices
+
+    def is_valid_commitment(self, batch_seed: bytes, commitment: Commitment | None) -> bool:
+        """Return whether `commitment` is that of an unaltered update, trained with `batch_seed` on its epoch's base."""
+        return (batch_seed, commitment) in self._valid_commitments
 
     def create_initial_checkpoint(self) -> SharedCheckpoint:
         return self._initial_checkpoint
@@ -58,6 +65,7 @@ class SharedLearner:
             self._updates[key] = update = self._learner.compute_update(base.value, task, residual)
             if base.epoch == max(0, task.epoch - pipeline_depth):
                 self._valid_slices.update((task.epoch, hash_bytes(payload)) for payload in update.slices)
+                self._valid_commitments.add((task.batch_seed, create_commitment(update)))
         return self._updates[key]
 
     def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
