@@ -1,11 +1,14 @@
 """A node without a vote log meets peers that present an old epoch as the latest one."""
 
+import random
+
 import msgspec
 import pytest
 
+from loom_mesh.chain.records import Join, Recovery
 from loom_mesh.consensus.hotstuff import VoteLog
 from loom_mesh.network.messages import PollReply, SyncMessage, decode_message
-from loom_mesh.node.vote_store import LOG_KEY
+from loom_mesh.node.vote_store import LOG_KEY, VoteStore
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -63,6 +66,28 @@ def test_f_lying_peers_do_not_make_a_node_train_on_an_old_base(restart_with_empt
     assert simulation.monitor.records.violations == []
 
 
+def test_nonce_is_not_reused_after_a_second_loss_of_the_log(restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=4))
+    simulation.run_to_epoch(2)
+    host = simulation.hosts[0]
+    restart_with_empty_disk(simulation, host)
+    assert wait_for_vote(simulation, host)
+    bodies = [item.entry.body for epoch, item in simulation.monitor.chain.items() if epoch]
+    (used_nonce,) = {item.nonce for body in bodies for item in body if isinstance(item, Recovery)}
+    del host.disk.records[LOG_KEY]
+    votes = VoteStore(host.process.core.archive, host.settings.key.transport_key)
+    assert votes.get_recovery_nonce(random.Random(0)) not in (None, used_nonce)
+
+
+def test_f_empty_disks_vote_again_while_a_bare_quorum_finalizes(restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=10))
+    simulation.run_to_epoch(6)
+    for host in simulation.hosts[:3]:
+        restart_with_empty_disk(simulation, host)
+    assert all(wait_for_vote(simulation, host) for host in simulation.hosts[:3])
+    assert simulation.monitor.records.violations == []
+
+
 def test_joiner_without_a_log_votes_as_soon_as_the_quorum_needs_it(restart_with_empty_disk):
     simulation = Simulation(create_small_config(node_count=4))
     simulation.run_to_epoch(2)
@@ -70,5 +95,19 @@ def test_joiner_without_a_log_votes_as_soon_as_the_quorum_needs_it(restart_with_
     joiner = simulation.admit_host()
     restart_with_empty_disk(simulation, joiner)
     assert simulation.run_until(lambda: len(simulation.monitor.latest_state.accounts) == 5)
+    assert wait_for_vote(simulation, joiner)
+    assert simulation.monitor.records.violations == []
+
+
+def test_joiner_without_a_log_votes_after_a_restart_during_its_registration(restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=4))
+    simulation.run_to_epoch(2)
+    simulation.stop_process(simulation.hosts[0])
+    joiner = simulation.admit_host()
+    restart_with_empty_disk(simulation, joiner)
+    bodies = simulation.hosts[1].process.core._bodies
+    assert simulation.run_until(lambda: any(isinstance(item, Join) for item in bodies.list_pending_operations()))
+    simulation.stop_process(joiner)
+    simulation.start_process(joiner)
     assert wait_for_vote(simulation, joiner)
     assert simulation.monitor.records.violations == []

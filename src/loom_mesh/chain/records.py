@@ -167,7 +167,7 @@ class Forgery(Record, frozen=True, tag=7):
 
 
 class RecoveryJoin(Join, frozen=True, tag=8):
-    """From a node without a vote log. Its random `nonce` proves to it that the block is newer than its process."""
+    """From a node without a vote log. Its random `nonce` proves to it that the block is newer than that loss."""
 
     nonce: RecoveryNonce
 

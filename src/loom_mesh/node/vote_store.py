@@ -1,9 +1,10 @@
 """The durable vote log, and the rule for a node whose log is lost or older than the chain's record of its votes.
 
 Such a node may already have voted in the epoch in progress, and peers can lie about which epoch that is. It therefore
-submits a random nonce, and signs only after a finalized block holds it. No earlier process can have seen that block.
+submits a random nonce, and signs only after a finalized block holds it. That block is newer than every lost vote.
 """
 
+import contextlib
 import random
 
 import msgspec
@@ -13,9 +14,10 @@ from loom_mesh.chain.records import RECOVERY_NONCE_BYTES, LedgerEntry, Recovery
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.hotstuff import VoteLog
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.interface import Store
+from loom_mesh.storage.interface import StorageError, Store
 
 LOG_KEY = "vote_log"
+NONCE_KEY = "recovery_nonce"
 
 
 def create_initial_log(store: Store) -> None:
@@ -29,7 +31,7 @@ class VoteStore:
     def __init__(self, archive: Archive, transport_key: bytes) -> None:
         self._archive, self._transport_key = archive, transport_key
         self._log = archive.read_value(LOG_KEY, VoteLog)
-        self._recovery_nonce: bytes | None = None
+        self._recovery_nonce = None if self._log else archive.read_value(NONCE_KEY, bytes)
         self._has_caught_up = False
 
     def get_log(self, epoch: int) -> VoteLog:
@@ -42,13 +44,16 @@ class VoteStore:
 
     def write_log(self, log: VoteLog) -> None:
         if log != self._log:
-            self._archive.write_values({LOG_KEY: log})
+            self._archive.write_values({LOG_KEY: log} if self._log else {LOG_KEY: log, NONCE_KEY: None})
             self._log, self._recovery_nonce = log, None
 
     def get_recovery_nonce(self, generator: random.Random) -> bytes | None:
         """Return the nonce that a block must hold before this node signs, or None if it has a log."""
         if self._log is None and self._recovery_nonce is None:
             self._recovery_nonce = generator.randbytes(RECOVERY_NONCE_BYTES)
+            # After a restart, the operation in flight would otherwise register a node that cannot vote.
+            with contextlib.suppress(StorageError):
+                self._archive.write_values({NONCE_KEY: self._recovery_nonce})
         return self._recovery_nonce
 
     def inspect_entry(self, parent: ChainState, entry: LedgerEntry) -> None:
@@ -61,7 +66,7 @@ class VoteStore:
             entry.certificate.aggregate.signers, parent.registry, parent.find_node_id(self._transport_key)
         ):
             self._has_caught_up = False
-            self._archive.write_values({LOG_KEY: None})
+            self._archive.write_values({LOG_KEY: None, NONCE_KEY: None})
             self._log = None
 
     def has_log(self) -> bool:
