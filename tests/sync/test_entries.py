@@ -4,15 +4,14 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.network.messages import BatchReply, decode_message
-from loom_mesh.sync.compression import compress_blob
 from loom_mesh.sync.entries import pack_entry, unpack_entry
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
 @pytest.fixture
-def simulation():
-    simulation = Simulation(create_small_config(node_count=5))
+def simulation(request):
+    simulation = Simulation(create_small_config(node_count=5, seed=getattr(request, "param", 0)))
     simulation.run_to_epoch(24)
     return simulation
 
@@ -28,21 +27,25 @@ def test_packed_entry_is_shorter_and_unpacks_only_unchanged_and_on_its_parent(si
             unpack_entry(rules, chain[parent_epoch].state, invalid_data)
 
 
+@pytest.mark.parametrize("simulation", range(6), indirect=True)
 def test_entries_after_a_missing_one_do_not_fill_the_traffic_window(simulation):
-    core, replies = simulation.admit_host().process.core, []
-    handle_message, first_entry = core.handle_message, compress_blob(pack_entry(simulation.monitor.chain[1].entry))
+    core, window_increments = simulation.admit_host().process.core, []
+    handle_message, ledger, transport = core.handle_message, core.ledger, core.context.transport
 
     def drop_first_entry(peer, payload):
-        if not isinstance(message := decode_message(payload), BatchReply):
-            handle_message(peer, payload)
-        elif first_entry not in message.blobs:
-            handle_message(peer, payload)
-            replies.append(message)
+        message = decode_message(payload)
+        # Servers hold different certificates of one block, so only the request identifies the entry.
+        batch = ledger.fetcher.subscriber._batches[message.nonce] if isinstance(message, BatchReply) else None
+        if batch and any(fetch.key == 1 for fetch in batch.fetches):
+            return
+        entry_count, window_index = len(ledger._downloads), transport.get_window_index()
+        handle_message(peer, payload)
+        if len(ledger._downloads) > entry_count:
+            window_increments.append(transport.get_window_index() - window_index)
 
     core.handle_message = drop_first_entry
-    window_index = core.context.transport.get_window_index()
-    assert simulation.run_until(lambda: replies)
-    assert core.ledger.state.epoch == 0 and core.context.transport.get_window_index() > window_index
+    assert simulation.run_until(lambda: len(ledger._downloads) >= 12)
+    assert ledger.state.epoch == 0 and min(window_increments) > 0
 
 
 def test_invalid_entry_discards_the_unverified_entries_of_its_server(simulation):
