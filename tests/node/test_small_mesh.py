@@ -4,7 +4,10 @@ import itertools
 
 import pytest
 
+from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.node.vote_store import LOG_KEY
 from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
@@ -20,6 +23,15 @@ def test_volunteer_keeps_up_with_four_founders_and_earns_credit(uplink_factor, t
     assert simulation.run_to_epoch(60)
     assert simulation.list_lagging_hosts(59) == []
     assert simulation.get_credit(volunteer) >= 20  # Its era starts with epoch 33.
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_joiner_reaches_the_tip_although_votes_fill_the_links(seed):
+    simulation = Simulation(create_small_config(seed=seed, node_count=7))
+    assert simulation.run_to_epoch(8)
+    archive = simulation.admit_host().process.core.archive
+    assert simulation.run_until(lambda: archive.read_value(LOG_KEY, VoteLog).prepared_digest, timeout_seconds=120)
     assert simulation.monitor.records.violations == []
 
 
