@@ -22,6 +22,7 @@ CONFIRMATION_COUNT = 3
 # Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry to confirm it.
 # The same holds after a pause or a partition, when the three fastest replies may all be lies.
 MAX_CONFIRMATION_COUNT = 12  # Unless the node may have lost its disk.
+CATCH_UP_POLL_COUNT = 8  # With a third of the peers down, three replies arrive in 98% of the rounds.
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
 PROBE_COUNT = 2  # A repeated round starts with this many polls, and each reply releases as many more.
@@ -136,6 +137,8 @@ class Poller:
         return count if is_founder and not self._has_vote_log else min(count, MAX_CONFIRMATION_COUNT)
 
     def _get_poll_count(self) -> int:
+        if self._ledger.state.epoch and not self._ledger.is_caught_up:
+            return CATCH_UP_POLL_COUNT
         return min(self._get_confirmation_count(), MAX_CONFIRMATION_COUNT) * 4 // 3
 
     def _count_confirmations(self) -> None:
