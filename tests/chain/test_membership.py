@@ -93,14 +93,34 @@ def append_urgent_attendance(chain, absent, age=0):
     return chain.append_block(create_attendance(chain, absent, chain.state.epoch - age, UrgentAttendance))
 
 
-def test_three_consecutive_urgent_attendances_evict_one_more_node_per_block(chain):
+@pytest.mark.parametrize("record_type", [Attendance, UrgentAttendance])
+def test_leaders_evict_no_sooner_by_labelling_attendances_urgent(chain, record_type):
     chain.append_block()
-    assert [len(append_urgent_attendance(chain, [3, 4, 5]).registry) for _ in range(4)] == [16, 16, 14, 13]
+    states = [chain.append_block(create_attendance(chain, [3, 4, 5], record_type=record_type)) for _ in range(6)]
+    assert [len(state.registry) for state in states] == [16, 16, 16, 15, 14, 13]
 
 
-def test_urgent_attendances_evict_no_node_with_two_misses(chain):
+def test_urgent_block_removes_a_leaving_node_besides_an_overdue_one(chain):
     chain.append_block()
-    for absent in ([], [3], [3], [], [3], [3]):
+    for _ in range(MAX_MISSED_HEARTBEATS + 1):
+        append_urgent_attendance(chain, [3, 4, 5, 6])
+    pool, registry = OperationPool(chain.rules), set(chain.state.registry)
+    pool.add_operation(b"root", create_attendance(chain, [3, 4, 5, 6], record_type=UrgentAttendance))
+    for node_id in (7, 8):
+        pool.add_operation(b"relay", create_presence(chain, node_id, is_leaving=True))
+    assert registry - set(chain.append_block(*pool.select_body(chain.state, ())).registry) == {5, 7}
+
+
+def test_body_holds_no_departure_beyond_the_removal_limit(chain):
+    pool = OperationPool(chain.rules)
+    for node_id in (3, 4, 5):
+        pool.add_operation(b"relay", create_presence(chain, node_id, is_leaving=True))
+    assert [len(chain.append_block(*pool.select_body(chain.state, ())).registry) for _ in range(3)] == [15, 14, 13]
+
+
+def test_urgent_attendances_evict_no_node_with_three_misses(chain):
+    chain.append_block()
+    for absent in ([], [3], [3], [3], [], [3], [3], [3]):
         assert 3 in append_urgent_attendance(chain, absent).registry
 
 

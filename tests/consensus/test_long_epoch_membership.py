@@ -2,9 +2,10 @@
 
 import pytest
 
-from loom_mesh.chain.records import Attendance
+from loom_mesh.chain.records import Attendance, Presence
 from loom_mesh.gossip.timing import LONG_EPOCH_SECONDS, MAX_ESTIMATE_RATIO
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.faults import LEAVE_FLUSH_SECONDS
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -27,11 +28,11 @@ def get_state(simulation, epoch):
 
 
 @pytest.mark.parametrize("pipeline_depth", [1, 2])
-def test_crashed_leader_is_evicted_by_the_fourth_block_without_its_vote(pipeline_depth):
+def test_crashed_leader_is_evicted_by_the_fifth_block_without_its_vote(pipeline_depth):
     simulation = start_mesh({"pipeline_depth": pipeline_depth})
     leader = simulation.monitor.latest_state.assignments[-1].leader
     simulation.stop_process(simulation.hosts[leader])
-    assert set(get_state(simulation, 6).registry) == set(range(10)) - {leader}
+    assert set(get_state(simulation, 7).registry) == set(range(10)) - {leader}
     assert any(item.entry.block.view for item in simulation.monitor.chain.values())
 
 
@@ -40,6 +41,25 @@ def test_departure_and_join_are_final_in_the_next_block():
     simulation.hosts[3].process.core.leave_mesh()
     simulation.admit_host()
     assert set(get_state(simulation, 3).registry) == set(range(11)) - {3}
+
+
+@pytest.mark.parametrize("training_seconds", [0.5, TASK_SECONDS])
+def test_simultaneous_departures_all_take_effect(training_seconds):
+    simulation = Simulation(create_small_config(node_count=10, training_seconds=training_seconds))
+    get_state(simulation, 2)
+    for host in simulation.hosts[:3]:
+        host.process.core.leave_mesh()
+    simulation.advance_time(LEAVE_FLUSH_SECONDS)
+    for host in simulation.hosts[:3]:
+        simulation.stop_process(host)
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 7)
+    departed = {
+        operation.node_id
+        for item in simulation.monitor.chain.values()
+        for operation in item.entry.body
+        if isinstance(operation, Presence) and operation.node_id not in item.state.registry
+    }
+    assert departed == {0, 1, 2}
 
 
 @pytest.mark.parametrize("behavior", ["evict_honest", "censor", "withhold"])

@@ -37,7 +37,6 @@ from loom_mesh.crypto.signatures import SignatureScheme
 
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
 MAX_MISSED_HEARTBEATS = 4
-URGENT_MISSED_HEARTBEATS = 3  # Suffice if `urgent_streak` is as long. A block may then also remove one more node.
 REGISTRY_CHANGE_DIVISOR = 16  # A block adds, and removes, at most this fraction of the registry, or one node.
 MIN_REGISTRY_SIZE = 4
 MAX_REGISTRY_SIZE = 2**15
@@ -86,13 +85,23 @@ class StateEditor:
         """Sort key. A fuller version of the counted attendance comes first, then the newest: only one counts misses."""
         return epoch > self._attendance_epoch, -epoch
 
+    def can_remove_departure(self, is_eviction_overdue: bool) -> bool:
+        """Return whether the block would remove one more leaving node, without delaying an overdue eviction."""
+        extra_count = min(1, self._urgent_streak)
+        if is_eviction_overdue and len(self._leaving) >= extra_count:
+            return False
+        removal_count = len((self._banned & self._registry).union(self._leaving))
+        return removal_count < self._get_removal_limit(extra_count)
+
+    def _get_removal_limit(self, extra_count: int) -> int:
+        return max(0, min(self._change_limit + extra_count, len(self._registry) - MIN_REGISTRY_SIZE))
+
     def build_state(self) -> ChainState:
         """Remove banned, leaving and absent nodes at the bounded rate, and return the edited state."""
-        is_urgent = self._urgent_streak >= URGENT_MISSED_HEARTBEATS
-        max_count = URGENT_MISSED_HEARTBEATS if is_urgent else MAX_MISSED_HEARTBEATS
-        absent = sorted(node_id for node_id, count in self._missed.items() if count >= max_count)
+        absent = sorted(node_id for node_id, count in self._missed.items() if count >= MAX_MISSED_HEARTBEATS)
         removals = list(dict.fromkeys([*sorted(self._banned & self._registry), *self._leaving, *absent]))
-        limit = max(0, min(self._change_limit + is_urgent, len(self._registry) - MIN_REGISTRY_SIZE))
+        # Any leader can label an attendance urgent, so the label must not permit an earlier or further eviction.
+        limit = self._get_removal_limit(min(1, self._urgent_streak, len(self._leaving)))
         registry = self._registry.difference(removals[:limit])
         return replace(
             self._state,

@@ -111,7 +111,7 @@ class Attendance(Record, frozen=True, tag=2):
 
 
 class UrgentAttendance(Attendance, frozen=True, tag=10):
-    """Sent when epochs are long. Consecutive blocks with one for their parent evict nodes sooner."""
+    """Sent when epochs are long. No signature covers the type, so it affects only departures and new eras."""
 
 
 class Receipt(Record, frozen=True, tag=3):

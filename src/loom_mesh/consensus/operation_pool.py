@@ -45,15 +45,12 @@ def _sort_by_urgency(state: ChainState, editor: StateEditor, operations: Iterabl
     summaries: dict[tuple[int, int, int], list[Attendance | Receipt]] = {}
     needed: list[Operation] = []
     redundant: list[Operation] = []
-    is_eviction_overdue = max(state.missed_heartbeats.values(), default=0) > MAX_MISSED_HEARTBEATS
     for operation in operations:
         match operation:
             case Attendance():
                 summaries.setdefault((0, *editor.rank_attendance(operation.epoch)), []).append(operation)
             case Receipt():
                 summaries.setdefault((1, operation.epoch, operation.group), []).append(operation)
-            case Presence(is_leaving=True) if is_eviction_overdue:
-                pass  # Departures are removed first, so nodes that keep leaving and returning would block evictions.
             case _ if is_redundant_presence(state, operation):
                 redundant.append(operation)
             case _:
@@ -98,7 +95,11 @@ class OperationPool:
         editor = self._rules.create_editor(state, pending)
         free_bytes = self._rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
         body, subjects = [], set()
+        # Departures are removed first, so nodes that keep leaving and returning could block evictions.
+        is_overdue = max(state.missed_heartbeats.values(), default=0) > MAX_MISSED_HEARTBEATS
         for operation in _sort_by_urgency(state, editor, self._list_operations()):
+            if isinstance(operation, Presence) and operation.is_leaving and not editor.can_remove_departure(is_overdue):
+                continue  # The chain would consume it without effect. Relays repeat it for the next block.
             size = len(msgspec.msgpack.encode(operation))
             # A node repeats its Presence in each epoch, and each repeat is valid after the previous one.
             subject = replace(operation, epoch=0, signature=b"") if isinstance(operation, Presence) else operation
