@@ -95,6 +95,16 @@ def test_window_renews_only_a_full_interval_after_renewal_is_enabled(network):
     assert endpoint.get_window_index() == 1
 
 
+def test_only_the_first_renewal_of_an_epoch_carries_the_used_bytes(network):
+    endpoint, peer = network.add_host().endpoint, network.add_host().peer
+    carried_bytes = []
+    for _ in range(2):
+        endpoint.send_message(peer, bytes(455), Priority.CONTROL)
+        network.advance_time(61)
+        carried_bytes.append(endpoint.get_carried_bytes())
+    assert carried_bytes == [500, 0]
+
+
 def test_full_window_blocks_votes_for_one_interval_although_renewal_is_disabled(network):
     network.get_delays = lambda packet: []
     endpoint, peer = network.add_host(uplink_bytes_per_second=1e6).endpoint, network.add_host().peer

@@ -217,7 +217,6 @@ class Endpoint:
         self._counters["discarded_bytes"] += byte_count
         if is_fragment and session.duplicate_allowance:
             session.duplicate_allowance -= 1
-            self._reassembler.record_duplicate(session, byte_count)
             self._meter.charge_received(Admission.UNREQUESTED, byte_count)
 
     def _receive_maintenance(
@@ -326,10 +325,10 @@ class Endpoint:
         overhead_bytes = wire.get_ip_header_bytes(address) + wire.compute_overhead_bytes(count, introduce)
         return OutboundMessage(session, address, kind, payload, priority, tag, introduce, count, overhead_bytes)
 
-    def _send_fragment(self, message: OutboundMessage, index: int) -> None:
+    def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
         kind, body = message.kind, message.payload
         if message.fragment_count > 1:
-            kind, body = wire.encode_fragment(body, index, message.fragment_count)
+            kind, body = wire.encode_fragment(body, index, message.fragment_count, is_repair)
             self._repair_buffer.retain_message(message)
         header = wire.encode_header(kind, self.transport_key, message.introduce)
         plaintext = message.sequence.to_bytes(wire.SEQUENCE_BYTES) + body

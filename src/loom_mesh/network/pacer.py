@@ -49,7 +49,11 @@ class OutboundMessage:
 
 class Pacer:
     def __init__(
-        self, clock: Clock, limits: TransportLimits, meter: Meter, send_fragment: Callable[[OutboundMessage, int], None]
+        self,
+        clock: Clock,
+        limits: TransportLimits,
+        meter: Meter,
+        send_fragment: Callable[[OutboundMessage, int, bool], None],
     ) -> None:
         self.overflow_count = 0
         self._clock = clock
@@ -140,7 +144,7 @@ class Pacer:
         if message.rate_controller:
             duration /= message.rate_controller.get_rate_share(now)
         self._idle_time = max(self._idle_time, now - TIMER_SLACK_SECONDS) + duration
-        if message.repair_indices:
+        if is_repair := bool(message.repair_indices):
             message.repair_indices = message.repair_indices[1:]
         else:
             if index == 0:
@@ -150,7 +154,7 @@ class Pacer:
         self._add_queued_bytes(message, -byte_count)
         if not message.queued_bytes:
             queue.popleft()
-        self._send_fragment(message, index)
+        self._send_fragment(message, index, is_repair)
         return True
 
     def _add_queued_bytes(self, message: OutboundMessage, byte_count: int) -> None:

@@ -6,7 +6,7 @@ at the peer's measured pace, and with a steeper backoff.
 """
 
 import math
-from collections import Counter
+from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,8 +22,9 @@ _MAX_UNANSWERED_NACKS = 6
 _MAX_TAIL_PROBE_FRAGMENTS = 3  # Any of them reveals the losses before it.
 _MAX_REORDER_SECONDS = 0.5
 _MIN_TAIL_TIMEOUT_SECONDS = 0.1  # Covers scheduling delays on the sender.
-_MAX_DUPLICATE_SHARE = 0.03  # Of the traffic window.
-_MIN_DUPLICATING_PEERS = 3
+_MIN_LATE_PEERS = 2  # With this many, the cause is probably this node's own link.
+_LATE_PEER_WINDOWS = 2  # For which a peer counts as late.
+_MAX_GAP_INTERVALS = 4
 _TIMER_TOLERANCE_SECONDS = 0.001
 
 
@@ -37,6 +38,7 @@ class PartialMessage:
     fragments: dict[int, bytes] = field(default_factory=dict)
     next_index: int = 0  # One above the highest index received.
     nack_times: dict[int, float] = field(default_factory=dict)  # When to report each skipped index, by ascending index.
+    skip_times: dict[int, float] = field(default_factory=dict)  # When each of them was skipped.
     reported_index: int = -1  # The highest skipped index reported.
     timed_index: int | None = None  # The skipped index whose repair is being timed...
     timed_nack_time: float = 0.0  # ...from its first report.
@@ -67,25 +69,17 @@ class Reassembler:
         self._unrequested_sizes: dict[PartialMessage, int] = {}
         self._default_interval_seconds = 2 * limits.datagram_bytes / limits.uplink_bytes_per_second
         self._retention_seconds = limits.retention_seconds
-        self._duplicate_bytes: Counter[bytes] = Counter()  # By peer.
-        self._duplicate_expiry_time = self._jitter_end_time = -math.inf
+        self._late_peers: OrderedDict[bytes, float] = OrderedDict()  # The latest few, with expiry times.
 
     def __len__(self) -> int:
         return sum(map(len, self._messages.values()))
 
-    def record_duplicate(self, session: Session, byte_count: int) -> None:
-        """Many needless repairs from several peers mean that this node's own link delays datagrams."""
-        limits, now = self._limits, self._clock.time()
-        if now > self._duplicate_expiry_time:
-            self._duplicate_bytes.clear()
-            self._duplicate_expiry_time = now + limits.window_seconds
-        self._duplicate_bytes[session.transport_key] += byte_count
-        is_costly = self._duplicate_bytes.total() > _MAX_DUPLICATE_SHARE * limits.window_limit_bytes
-        if is_costly and len(self._duplicate_bytes) >= _MIN_DUPLICATING_PEERS:
-            self._jitter_end_time = now + limits.window_seconds
-
-    def get_jitter_seconds(self) -> float:
-        return self._limits.window_seconds / 4 if self._clock.time() < self._jitter_end_time else 0
+    def get_jitter_seconds(self, session: Session | None = None) -> float:
+        """Return how late a datagram may arrive from `session`, or by default from any peer."""
+        while self._late_peers and next(iter(self._late_peers.values())) <= self._clock.time():
+            self._late_peers.popitem(last=False)
+        is_late = len(self._late_peers) >= _MIN_LATE_PEERS or (session and session.transport_key in self._late_peers)
+        return self._limits.window_seconds / 4 if is_late else 0
 
     def get_message(self, session: Session, sequence: int) -> PartialMessage | None:
         messages = self._messages.get(session)
@@ -126,13 +120,18 @@ class Reassembler:
         message.fragments[index] = fragment.data
         message.session.inbound_progress_bytes += len(fragment.data)
         self._update_estimates(message, index, now)
+        if now - message.skip_times.pop(index, now) > _MAX_REORDER_SECONDS and not fragment.is_repair:
+            self._record_late_peer(message.session.transport_key)
         if len(message.fragments) == message.fragment_count:
             self.discard_message(message)
             return b"".join(map(message.fragments.pop, range(message.fragment_count)))
         due_time = now + self._retention_seconds
         if index > message.next_index:
-            due_time = now + message.session.reorder_seconds
+            # Several missing fragments suggest reordering. On a fast link, the extra wait is negligible.
+            extra_count = min(_MAX_GAP_INTERVALS, index - len(message.fragments))
+            due_time = now + message.session.reorder_seconds + extra_count * self._default_interval_seconds
             message.nack_times.update(dict.fromkeys(range(message.next_index, index), due_time))
+            message.skip_times.update(dict.fromkeys(range(message.next_index, index), now))
         elif message.unanswered_nack_count and message.nack_times:
             due_time = min(message.nack_times.values())
         message.nack_times.pop(index, None)
@@ -142,6 +141,13 @@ class Reassembler:
         message.tail_nack_time = now + self._compute_tail_timeout(message)
         self._set_timer(message, min(due_time, message.tail_nack_time), now)
         return None
+
+    def _record_late_peer(self, transport_key: bytes) -> None:
+        """An original fragment was overtaken by far, so further NACKs would only cause duplicates."""
+        self._late_peers[transport_key] = self._clock.time() + _LATE_PEER_WINDOWS * self._limits.window_seconds
+        self._late_peers.move_to_end(transport_key)
+        if len(self._late_peers) > _MIN_LATE_PEERS:
+            self._late_peers.popitem(last=False)
 
     def _update_estimates(self, message: PartialMessage, index: int, now: float) -> None:
         session = message.session
@@ -154,7 +160,7 @@ class Reassembler:
                     sample if mean is None else 0.75 * mean + 0.25 * min(sample, 4 * mean + 0.05)
                 )
         elif index > message.reported_index:
-            delay = now - (message.nack_times[index] - session.reorder_seconds)
+            delay = now - message.skip_times[index]
             session.reorder_seconds = min(max(session.reorder_seconds, 1.5 * delay), _MAX_REORDER_SECONDS)
         elif index == message.timed_index:
             session.repair_seconds += 0.25 * (now - message.timed_nack_time - session.repair_seconds)
@@ -191,7 +197,8 @@ class Reassembler:
             self.discard_message(message)
             return
         body = None
-        if now + _TIMER_TOLERANCE_SECONDS < (earliest_time := message.last_arrival_time + self.get_jitter_seconds()):
+        earliest_time = message.last_arrival_time + self.get_jitter_seconds(message.session)
+        if now + _TIMER_TOLERANCE_SECONDS < earliest_time:
             due_time = earliest_time
         elif (
             message.unanswered_nack_count < _MAX_UNANSWERED_NACKS

@@ -23,7 +23,7 @@ TOKEN_BYTES = 8
 IPV4_UDP_HEADER_BYTES = 28
 IPV6_UDP_HEADER_BYTES = 48
 MAX_NACK_RANGES = 32  # Fits the smallest permitted datagram.
-_MAX_SHORT_FRAGMENT_COUNT = 255
+_MAX_SHORT_FRAGMENT_COUNT = 128  # The top bit of an index marks a repair.
 _MIN_FRAGMENT_BYTES = 64  # An even split into the smallest permitted datagrams never gives less.
 
 
@@ -49,6 +49,7 @@ class Fragment(NamedTuple):
     fragment_index: int
     fragment_count: int
     data: bytes
+    is_repair: bool
 
 
 class Nack(NamedTuple):
@@ -108,19 +109,21 @@ def decrypt_datagram(cipher: Cipher, header: bytes, ciphertext: bytes) -> bytes:
     return nonce + cipher.decrypt(nonce.ljust(NONCE_BYTES, b"\0"), body, header)
 
 
-def encode_fragment(payload: bytes, fragment_index: int, fragment_count: int) -> tuple[Kind, bytes]:
+def encode_fragment(payload: bytes, fragment_index: int, fragment_count: int, is_repair: bool) -> tuple[Kind, bytes]:
     kind, width = (Kind.SHORT_FRAGMENT, 1) if fragment_count <= _MAX_SHORT_FRAGMENT_COUNT else (Kind.LONG_FRAGMENT, 3)
     start = fragment_index * len(payload) // fragment_count
     end = (fragment_index + 1) * len(payload) // fragment_count
-    return kind, fragment_index.to_bytes(width) + fragment_count.to_bytes(width) + payload[start:end]
+    marked_index = fragment_index | is_repair << 8 * width - 1
+    return kind, marked_index.to_bytes(width) + fragment_count.to_bytes(width) + payload[start:end]
 
 
 def decode_fragment(kind: int, body: bytes) -> Fragment:
     width = 1 if kind == Kind.SHORT_FRAGMENT else 3
-    index, count, data = int.from_bytes(body[:width]), int.from_bytes(body[width : 2 * width]), body[2 * width :]
+    is_repair, index = divmod(int.from_bytes(body[:width]), 1 << 8 * width - 1)
+    count, data = int.from_bytes(body[width : 2 * width]), body[2 * width :]
     if count < 2 or index >= count or len(data) < _MIN_FRAGMENT_BYTES:
         raise MalformedDatagramError(f"invalid fragment with {index=}, {count=} and {len(data)} bytes")
-    return Fragment(index, count, data)
+    return Fragment(index, count, data, bool(is_repair))
 
 
 def encode_nack(sequence: int, tail_count: int, lost_indices: Iterable[int]) -> tuple[bytes, int]:

@@ -27,9 +27,9 @@ def classify_payload(payload: bytes) -> tuple[str, Message | None]:
 class ObservedEndpoint(Endpoint):
     on_datagram_sent: Callable[[str, Message | None, int], None]  # Receives the type, the message and the IP bytes.
 
-    def _send_fragment(self, message: OutboundMessage, index: int) -> None:
+    def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
         previous_bytes = self.sent_bytes
-        super()._send_fragment(message, index)
+        super()._send_fragment(message, index, is_repair)
         if message.kind is wire.Kind.MESSAGE:
             self.on_datagram_sent(*classify_payload(message.payload), self.sent_bytes - previous_bytes)
         else:
