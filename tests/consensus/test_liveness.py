@@ -67,3 +67,8 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
     chain, epoch = simulation.monitor.chain, simulation.monitor.latest_state.epoch
     assert simulation.run_to_epoch(epoch + 1)
     assert chain[epoch + 1].time - 170 < 3 * (chain[3].time - chain[1].time) / 2
+
+
+@pytest.mark.parametrize(("family", "seed"), [("staggered", 19), ("outage", 15), ("outage", 22), ("outage", 23)])
+def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed):
+    assert run_seed(family, seed).violations == []

@@ -63,6 +63,12 @@ class ScriptedMesh(Mesh):
             self._deliver_from(next(self._senders), message)
             self.scheduler.advance_time(1.5)
 
+    def deliver_votes(self, voters, topic, digest):
+        for voter in voters:
+            aggregate = Aggregate(b"\1", self._sign_vote(voter, topic, digest))
+            self._deliver_from(voter, Contribution(topic, digest, 0, voter.index, aggregate))
+        self.scheduler.advance_time(1.5)
+
     def has_voted(self, kind, view, block):
         return (Topic(kind, 1, view), hash_block(block) if block else b"") in self.votes
 
@@ -170,6 +176,15 @@ def test_commit_certificate_of_an_earlier_view_finalizes(mesh):
     mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.TIMEOUT, 0))
     mesh.deliver_messages(mesh.create_proposal(1, mesh.create_block(1)), mesh.create_certificate(Kind.COMMIT, 0, block))
     assert mesh.get_finalized_hash() == hash_block(block)
+
+
+@pytest.mark.parametrize("vote_count", [QUORUM - 2, QUORUM])
+def test_commit_votes_that_a_timeout_certificate_overtakes_still_finalize(mesh, vote_count):
+    block, topic = mesh.create_block(0), Topic(Kind.COMMIT, 1)
+    mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.PREPARE, 0, block))
+    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 0))
+    mesh.deliver_votes(mesh.peers[:vote_count], topic, hash_block(block))
+    assert (mesh.get_finalized_hash() == hash_block(block)) == (vote_count == QUORUM)
 
 
 def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):

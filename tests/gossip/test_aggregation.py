@@ -26,6 +26,7 @@ class VoteMesh:
     def __init__(self, node_count, outbound_only_count=0, window_bytes=0):
         self.scheduler, self.nodes, self.certificates = Scheduler(), range(node_count), []
         self.offline_nodes, self.received_bytes, self.vote_counts = set(), Counter(), Counter()
+        self.backlog_seconds = 0
         self._clock, self._relays = ProcessClock(self.scheduler), range(node_count - outbound_only_count)
         self.tree, self.quorum = AggregationTree(node_count, self._relays, TOPIC), compute_quorum(node_count)
         contexts = (self._create_context(node, window_bytes) for node in self.nodes)
@@ -42,7 +43,7 @@ class VoteMesh:
             random=random.Random(node_id),
             timing=SimpleNamespace(hop_seconds=0.5, latency_seconds=32, epoch_seconds=16, has_long_epochs=False),
             transport=SimpleNamespace(get_window_bytes=lambda: window_bytes, uplink_bytes_per_second=2000),
-            get_backlog_seconds=lambda priority: 0,
+            get_backlog_seconds=lambda priority: self.backlog_seconds,
             verifier=SimpleNamespace(verify_vote=lambda *arguments: True),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=max)),
             sign_vote=lambda *arguments: bytes(48),
@@ -127,3 +128,29 @@ def test_root_that_votes_alone_only_probes():
     mesh.received_bytes.clear()
     mesh.scheduler.advance_time(200)
     assert 0 < mesh.received_bytes.total() < 5000
+
+
+def test_root_with_a_backlogged_uplink_sends_no_requests():
+    mesh = VoteMesh(64)
+    mesh.backlog_seconds = 16
+    mesh.cast_votes(mesh.nodes[1 : mesh.quorum])
+    mesh.scheduler.advance_time(200)
+    assert set(mesh.received_bytes) == set(mesh.tree.list_aggregators(1, 0, 0))
+
+
+def test_replacement_root_with_a_nearly_full_window_collects_over_several_attempts():
+    mesh = VoteMesh(32, window_bytes=55_000)
+    mesh.offline_nodes = set(mesh.tree.list_aggregators(1, 0, 0))
+    mesh.cast_votes([node for node in mesh.nodes if node not in mesh.offline_nodes])
+    mesh.scheduler.advance_time(40)
+    assert mesh.certificates
+
+
+@pytest.mark.parametrize("node_count", [32, 128, 1000])
+def test_estimate_covers_the_votes_that_an_aggregator_receives(node_count):
+    mesh = VoteMesh(node_count)
+    mesh.cast_votes(mesh.nodes, spread_seconds=1)
+    mesh.scheduler.advance_time(9)
+    assert mesh.certificates
+    for node, byte_count in mesh.received_bytes.items():
+        assert byte_count <= 1.02 * mesh.tree.estimate_inbound_bytes(node)  # A large index adds two bytes to a vote.

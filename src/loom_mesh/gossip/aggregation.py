@@ -260,8 +260,8 @@ class Aggregation:
     def _schedule_retry(self) -> None:
         if self._has_retries and (self._on_certificate or self._attempt < MAX_UNCERTIFIED_ATTEMPTS):
             timing = self._context.timing
-            # Timeout votes wait for no transfer.
-            latency = timing.expected_seconds if self._topic.kind == Kind.TIMEOUT else timing.latency_seconds
+            needs_transfer = self._topic.kind not in (Kind.COMMIT, Kind.TIMEOUT)
+            latency = timing.latency_seconds if needs_transfer else timing.vote_latency_seconds
             delay = max(latency, MIN_LATENCY_SECONDS) * min(0.6, 0.3 + 0.05 * self._attempt)
             if timing.has_long_epochs and self._topic.kind != Kind.ATTEST:  # Other votes wait for no task.
                 delay = min(delay, 0.5 * timing.transfer_latency_seconds * 1.5 ** min(self._attempt, 32))
@@ -281,7 +281,10 @@ class Aggregation:
             # Voters whose attempts differ meet in the first set.
             first_set = self._list_parents(self._own_vote, 0) if is_paused and self._attempt % 2 == 0 else []
             self._send_contribution(first_set + self._list_parents(self._own_vote, self._attempt), self._own_vote)
-        if context.node_id in self._list_active_aggregators(tree.root_level, 0):
+        # A root whose window allows few requests per attempt needs several attempts, and the first set may be dead.
+        signer_count = self._get_best_pool(tree.root_level, 0)[1].count_signers()
+        is_gaining = signer_count > self._collected_counts.get((tree.root_level, 0), signer_count)
+        if is_gaining or context.node_id in self._list_active_aggregators(tree.root_level, 0):
             self._collect_range(tree.root_level, 0)
 
     def _list_active_aggregators(self, level: int, index: int) -> list[int]:

@@ -285,8 +285,9 @@ class Distributor:
         if upload is None or not self._may_serve(upload, receiver):
             self._refuse_request(receiver, item)
             return
-        priority = upload.offered.get(receiver, Priority.BULK)
-        is_preferred = receiver in upload.preferred or item.epoch <= self._context.state.epoch
+        priority, state = upload.offered.get(receiver, Priority.BULK), self._context.state
+        leads_successor = any(other.leader == receiver and other.epoch > item.epoch for other in state.assignments)
+        is_preferred = receiver in upload.preferred or item.epoch <= state.epoch or leads_successor
         if is_preferred and self._context.transport.get_queued_bytes(Priority.URGENT) < upload.size // 2:
             priority, upload.preferred = Priority.URGENT, ()
         is_busy = priority == Priority.BULK and self._count_backlog_hops() > MAX_BACKLOG_HOPS

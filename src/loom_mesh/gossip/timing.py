@@ -15,6 +15,7 @@ MIN_LATENCY_SECONDS = 0.5
 MAX_ADOPTED_SECONDS = 3600  # False estimates could otherwise postpone the polls that correct them without bound.
 MAX_PROPAGATION_SECONDS = 3  # Summed over all hops of an epoch; the plan counts only transmission time.
 MIN_TRANSFER_CEILING_SECONDS = 32  # On fast links, it leaves room for propagation and for busy event loops.
+HEALTHY_CEILING_SHARE = 0.6  # Without faults, the latency is at most about this share of the ceiling on its samples.
 LONG_EPOCH_SECONDS = 60  # The planned churn removes 0.5% of the nodes in such an epoch.
 MAX_ESTIMATE_RATIO = 1.5  # Between the estimates of two nodes.
 SUBMISSION_DELAY = 0.15  # Share of the epoch latency.
@@ -81,6 +82,11 @@ class LatencyEstimator:
     @property
     def proposal_hop_seconds(self) -> float:
         return self.proposal_latency_seconds / self._hop_count
+
+    @property
+    def vote_latency_seconds(self) -> float:
+        """For votes that wait for no transfer. Near a bare quorum, their own retries inflate the samples."""
+        return min(self.expected_seconds, HEALTHY_CEILING_SHARE * self._max_seconds)
 
     @property
     def is_compute_bound(self) -> bool:
