@@ -3,6 +3,7 @@
 import pytest
 
 from loom_mesh.chain.records import Attendance, Presence
+from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.gossip.timing import LONG_EPOCH_SECONDS, MAX_ESTIMATE_RATIO
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.faults import LEAVE_FLUSH_SECONDS
@@ -60,6 +61,14 @@ def test_simultaneous_departures_all_take_effect(training_seconds):
         if isinstance(operation, Presence) and operation.node_id not in item.state.registry
     }
     assert departed == {0, 1, 2}
+
+
+def test_block_without_slices_counts_heartbeats(monkeypatch):
+    monkeypatch.setattr(Consensus, "_needs_empty_block", lambda self: True)
+    simulation = start_mesh()
+    simulation.stop_process(simulation.hosts[simulation.monitor.latest_state.assignments[0].leader])
+    assert get_state(simulation, 3).attendance_epoch == 2
+    assert not any(simulation.monitor.chain[3].entry.manifest)
 
 
 @pytest.mark.parametrize("behavior", ["evict_honest", "censor", "withhold"])

@@ -74,6 +74,12 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
         return self.roofline_epoch_seconds if self.group_count == 1 else 0
 
     @property
+    def control_bytes(self) -> int:
+        """The planned traffic of a healthy epoch without its sketches and deltas."""
+        excluded = "sketches and deltas", "view changes and serving joiners"
+        return sum(byte_count for name, byte_count in self.budget_bytes.items() if name not in excluded)
+
+    @property
     def parts_per_slice(self) -> int:
         return math.ceil(self.delta_slice_bytes / self.delta_part_bytes)
 

@@ -44,6 +44,9 @@ FIRST_EMPTY_VIEW = 4  # ...from this view on;
 EMPTY_BLOCK_CAP_SHARE = 0.6  # ...once two valid blocks have failed, or one if the leader's window is this full;
 EMPTY_BLOCK_DELAY = 1.25  # ...or once the epoch has lasted this share of the epoch latency...
 EMPTY_BLOCK_NOMINAL_SHARE = 0.7  # ...and this share of the nominal epoch duration.
+# No empty block can replace a locked one, so its data must reach a quorum even if the holders' windows are full.
+RELEASED_CAP_SHARE = 0.12  # After one failed view, transfers get this share of the cap, less the control traffic.
+MAX_LOCKED_VIEW_COUNT = 4  # After this many, a timeout certificate no longer stops the renewal of the window.
 
 
 class VoteLog(Record, frozen=True):
@@ -116,7 +119,7 @@ class Consensus:
     def close(self) -> None:
         self._timers.close()
         self._enable_renewal()
-        self._context.expected_vote_bytes = 0
+        self._context.expected_vote_bytes = self._context.released_bytes = 0
         for aggregation in self._aggregations.values():
             aggregation.close()
 
@@ -275,6 +278,12 @@ class Consensus:
         phases += [(Kind.PREPARE, log.view + 1), (Kind.COMMIT, log.view + 1)]
         trees = (self._create_tree(Topic(kind, log.epoch, view)) for kind, view in phases)
         self._context.expected_vote_bytes = sum(tree.estimate_inbound_bytes(self._context.node_id) for tree in trees)
+        plan = self._context.plan
+        releasable_bytes = max(0, int(RELEASED_CAP_SHARE * plan.traffic_cap_bytes) - plan.control_bytes)
+        self._context.released_bytes = releasable_bytes if self._count_views_since_lock() else 0
+
+    def _count_views_since_lock(self) -> int:
+        return self.log.view - self.log.lock_view if self.log.lock else 0
 
     def _create_tree(self, topic: Topic) -> AggregationTree:
         return AggregationTree(len(self._parent.registry), self._assignment.relays, topic)
@@ -289,14 +298,14 @@ class Consensus:
         # A later view leaves time for the retries that a bare quorum needs.
         is_voting = self.has_proposal() or self.log.lock_view == view
         share = COMMIT_TIMEOUT * (2 if view else 1) if is_voting else PROPOSAL_TIMEOUT
-        timing = self._context.timing
-        latency = timing.latency_seconds if is_voting else timing.proposal_latency_seconds
+        latency = self._context.timing.proposal_latency_seconds
         timeout = share * latency * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_bytes = max(MIN_BITMAP_BYTES, len(self._parent.registry) / 8)
         bitmap_count, plan = COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT, self._context.plan
         # The leader or a voter may still lack one part.
         timeout = max(timeout, (bitmap_count * bitmap_bytes + plan.delta_part_bytes) / plan.uplink_bytes_per_second)
-        self._context.transport.set_renewal(None)
+        if self._count_views_since_lock() < MAX_LOCKED_VIEW_COUNT:
+            self._context.transport.set_renewal(None)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
 

@@ -42,6 +42,7 @@ class NodeContext:
         self.start_epoch = state.epoch  # The tip when this process started.
         self.catch_up_epoch = -math.inf  # The tip when a node that is slightly behind last fetched a part here.
         self.expected_vote_bytes = 0  # What this node will receive as an aggregator if the next view is needed too.
+        self.released_bytes = 0  # Of the reserve for votes, for the transfer of a locked block that voters lack.
         self.set_state(state)
 
     def set_state(self, state: ChainState) -> None:
@@ -87,7 +88,7 @@ class NodeContext:
     def count_withheld_bytes(self) -> int:
         """Return the bytes that are unused in this window, and still reserved for consensus."""
         # A slow epoch can cause one renewal too, so transfers get a new allowance only from the second.
-        return self.expected_vote_bytes + self.transport.get_carried_bytes()
+        return self.expected_vote_bytes + self.transport.get_carried_bytes() - self.released_bytes
 
     def allows_optional_traffic(self) -> bool:
         """The rest of the window is reserved for proposals, votes and certificates."""

@@ -4,6 +4,7 @@ import functools
 from collections.abc import Callable, Sequence
 
 from loom_mesh.chain.checkpoints import create_commitment
+from loom_mesh.chain.planner import SHORT_MESSAGE_BYTES
 from loom_mesh.chain.records import (
     Attendance,
     AttestedReceipt,
@@ -36,6 +37,9 @@ HEARTBEAT_INTERVAL_EPOCHS = 2
 MAX_USUAL_ABSENT_SHARE = 0.05  # Above this, every epoch has heartbeats, so that evictions come sooner.
 MAX_ATTENDANCE_AGE_EPOCHS = 7
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
+# Shares of the traffic cap for one epoch's repeated keepalives to its sources of parts. They limit only small models.
+KEEPALIVE_CAP_SHARE = 0.04
+EARLY_KEEPALIVE_CAP_SHARE = 0.01  # Until the previous epoch is final.
 
 
 class EpochSession:
@@ -70,9 +74,13 @@ class EpochSession:
         self._create_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
         if not context.timing.has_long_epochs:
             self.send_heartbeat()
+        self._keepalive_targets: list[int] = []
+        self._keepalive_bytes = 0
         if not context.is_reachable(node_id) and node_id in assignment.registry:
             sources = self.exchange.matching.list_sources(node_id, self.exchange.group)
-            self._send_keepalives([*self.flood.graph.leaf_sources, *self.exchange.flood.graph.leaf_sources, *sources])
+            sources = [*self.flood.graph.leaf_sources, *self.exchange.flood.graph.leaf_sources, *sources]
+            self._keepalive_targets = list(filter(context.is_reachable, dict.fromkeys(sources)))
+            self._send_keepalives(self._keepalive_targets)
 
     @property
     def body(self) -> Body:
@@ -89,15 +97,21 @@ class EpochSession:
         if is_due and (body := self._take_body(self.assignment.epoch)):
             transfer.publish_body(body)
 
-    def select_body(self, view: int) -> Body:
+    def select_body(self, view: int, is_empty: bool) -> Body:
         """Return the body of the block that this node proposes in `view`. In long epochs, publish it first."""
         timing = self._context.timing
+        if is_empty and not self._context.allows_optional_traffic():
+            return ()  # Other nodes' windows are probably too full for a body as well.
         if view == 0 and timing.has_long_epochs:
             self.publish_body(view)
         elif view == 1 and timing.peers_have_long_epochs:
             self.expect_second_body()
             self.publish_body(view)
             return self._body_transfers[view].body
+        elif view == 2 and timing.peers_have_long_epochs:
+            return self.body
+        elif is_empty:
+            return ()
         # View 0 may have failed because of its body, so view 1 goes without, unless evictions are urgent.
         return self._body_transfers[0].body if view != 1 or self._is_degraded else ()
 
@@ -106,7 +120,7 @@ class EpochSession:
 
     def pursue_body(self, view: int, delay: float) -> None:
         """A block that was first proposed in `view` has a body."""
-        if view == 1:
+        if view in (1, 2):
             self.expect_second_body()
             self._body_transfers[-1].pursue_body(delay)
         if view != 1 or self._is_degraded:
@@ -207,5 +221,16 @@ class EpochSession:
         return aggregation
 
     def _send_keepalives(self, node_ids: list[int]) -> None:
-        self._context.send_message(filter(self._context.is_reachable, node_ids), Keepalive())
-        self._timers.schedule("keepalive", KEEPALIVE_SECONDS, lambda: self._send_keepalives(node_ids))
+        self._context.send_message(node_ids, Keepalive())
+        self._timers.schedule("keepalive", KEEPALIVE_SECONDS, self._repeat_keepalives)
+
+    def _repeat_keepalives(self) -> None:
+        """The sources of proposals and certificates suffice to vote, since a node requests the parts of a proposal."""
+        context = self._context
+        is_next = self.assignment.epoch == context.state.epoch + 1
+        share = KEEPALIVE_CAP_SHARE if is_next else EARLY_KEEPALIVE_CAP_SHARE
+        if self._keepalive_bytes < share * context.plan.traffic_cap_bytes:
+            self._keepalive_bytes += SHORT_MESSAGE_BYTES * len(self._keepalive_targets)
+            self._send_keepalives(self._keepalive_targets)
+        else:
+            self._send_keepalives(list(filter(context.is_reachable, self.flood.graph.leaf_sources)) if is_next else [])

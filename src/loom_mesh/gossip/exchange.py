@@ -33,6 +33,7 @@ INPUT_DEADLINE = 0.35
 DELTA_DEADLINE = 0.55
 INTERRUPTED_DEADLINE = 0.125  # From the start of an exchange that a restart has interrupted.
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
+SPREAD_DEADLINE = 4  # In transfer latencies, from the time at which all slices are known to exist.
 COLLECTION_DELAY = 1.25  # In submission delays.
 CATCH_UP_EPOCH_COUNT = 4
 LEADER_SOURCE_COUNT = 5
@@ -84,7 +85,11 @@ class Exchange:
         self.is_interrupted = 0 < context.start_epoch >= assignment.base_epoch - 1 and not is_new_era
         interrupted_share = INTERRUPTED_DEADLINE * context.timing.expected_seconds / context.timing.latency_seconds
         self._idle_share = interrupted_share if self.is_interrupted else 1
-        self._restart_idle_timer(self._idle_share if self.members or self.is_interrupted else 2)
+        # A node that registered after the assignment gets no offers, but a bare quorum needs its timeout vote.
+        is_unmatched = context.timing.has_long_epochs and context.node_id not in assignment.registry
+        if is_unmatched:
+            self._idle_share = min(self._idle_share, DELTA_DEADLINE)
+        self._restart_idle_timer(self._idle_share if self.members or self.is_interrupted or is_unmatched else 2)
 
     def close(self) -> None:
         self._timers.close()
@@ -123,6 +128,11 @@ class Exchange:
     def find_own_sketch_part(self) -> Part | None:
         """Return an attested part of this node's group's training result."""
         return next((part for item, part in self.parts.items() if (item.stage, item.group) == (0, self.group)), None)
+
+    def has_spread_failed(self) -> bool:
+        """Return whether a slice that exists has not reached this node within `SPREAD_DEADLINE`."""
+        has_deadline = len(self._attested_groups) == self._context.plan.group_count
+        return has_deadline and not (self._timers.is_scheduled("spread") or all(self.list_delta_slices()))
 
     def pursue_delta(self, slice_mask: int, delay: float) -> None:
         """A block names these slices, so they exist."""
@@ -298,6 +308,11 @@ class Exchange:
                 self._distributor.reset_pursuit(item)
             pursue = functools.partial(self._pursue_items, items)
             self._timers.schedule(("slice", group), timing.transfer_latency_seconds, pursue)
+            if len(self._attested_groups) == self._context.plan.group_count:
+                # If the holders have no traffic allowance left, only the next view can end the epoch.
+                delay = SPREAD_DEADLINE * timing.transfer_latency_seconds
+                factor = compute_deadline_factor(self._context.state.incomplete_streak)
+                self._timers.schedule("spread", delay * factor, self._end_wait)
 
     def _schedule_deadlines(self, stage: int) -> None:
         missing = [item.group for item in self._inputs[stage] if item not in self.parts]

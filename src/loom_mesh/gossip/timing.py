@@ -76,7 +76,7 @@ class LatencyEstimator:
 
     @property
     def proposal_latency_seconds(self) -> float:
-        """The latency from which the wait for a proposal derives. Once the delta is ready, it needs no task."""
+        """The latency from which view timeouts derive. Once the delta exists, its epoch waits for no task."""
         return min(self.latency_seconds, MAX_PROPOSAL_LATENCY * self.transfer_latency_seconds)
 
     @property

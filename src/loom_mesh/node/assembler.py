@@ -127,7 +127,9 @@ class BlockAssembler:
 
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         self._collect_session_data()
-        body = self._session.select_body(view) if self._session and not is_empty else ()
+        if view and self._session and self._session.exchange.has_spread_failed():
+            is_empty = True  # The slices that this node holds have probably not spread either.
+        body = self._session.select_body(view, is_empty) if self._session else ()
         manifest = tuple(None if is_empty else entry for entry in self._entries)
         signature = self._context.key.sign_message(build_beacon_message(self._context.run_id, self._epoch))
         block = self._create_block(view, signature, body, manifest)

@@ -20,6 +20,7 @@ from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.storage.archive import Archive
 
 ELAPSED_TIME_REPORT_INTERVAL = 0.15  # Share of the epoch latency.
+MIN_SUSPENSION_SECONDS = 60  # A busy event loop can delay a timer by less, while the task keeps running.
 
 
 class _Step(NamedTuple):
@@ -135,14 +136,19 @@ class Trainer:
     def _schedule_elapsed_time_report(self, computation: _Computation) -> None:
         """Faster groups start this node's deadlines, which must allow for a first task that is still running."""
         clock, timing = self._context.clock, self._context.timing
+        latency = timing.latency_seconds
+        due_time = clock.time() + ELAPSED_TIME_REPORT_INTERVAL * latency
 
         def report_elapsed_time() -> None:
-            if self._current is computation and not self._task_seconds:
+            if self._current is not computation or computation.update:
+                return
+            if (delay := clock.time() - due_time) > max(latency / 2, MIN_SUSPENSION_SECONDS):
+                computation.start_time += delay  # The process was suspended. Deadlines must not grow by that time.
+            if not self._task_seconds:
                 timing.record_training(clock.time() - computation.start_time)
-                self._schedule_elapsed_time_report(computation)
+            self._schedule_elapsed_time_report(computation)
 
-        if not self._task_seconds:
-            clock.call_later(ELAPSED_TIME_REPORT_INTERVAL * timing.latency_seconds, report_elapsed_time)
+        clock.call_later(ELAPSED_TIME_REPORT_INTERVAL * latency, report_elapsed_time)
 
     def _cancel_conflicting_task(self, tip: Tip) -> None:
         """Blocks with the same parent and delta share one checkpoint object."""

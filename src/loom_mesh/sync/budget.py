@@ -22,6 +22,8 @@ CATCH_UP_TARGET_SHARE = 0.8  # ...or up to this for a node that will join.
 BATCH_LIMIT_SHARE = 0.72  # Batches stop here, and leave the rest for a view change and for urgent requests...
 OVERDUE_LIMIT_SHARE = 0.64  # ...or here once the epoch is overdue, which makes both likely.
 CONTROL_SHARE = 0.12  # Without this reserve, a fast server fills its window before the epoch's votes arrive.
+# With a large cap, the exchange leaves only this multiple of the planned control traffic, and may use the rest.
+MAX_CONTROL_FACTOR = 2
 IDLE_SHARE = 0.5  # Is spare while the run is finished or paused.
 REPAIR_MARGIN_SHARE = 0.1  # History can be recomputed, so its repair leaves this much spare traffic unused.
 REPAIR_SHARE = 0.02  # A node downloads this much history per window even without spare traffic.
@@ -36,6 +38,9 @@ class SpareBudget:
         self._own_bytes: deque[int] = deque(maxlen=WINDOW_COUNT)  # Of the latest epochs, without `charged_bytes`.
         self.charged_bytes = self.window_index = self._renewal_count = self._download_bytes = 0
         self._total_renewal_count = 0
+        reserve_bytes = int(CONTROL_SHARE * context.plan.traffic_cap_bytes)
+        self._control_bytes = min(reserve_bytes, MAX_CONTROL_FACTOR * context.plan.control_bytes)
+        self._exchange_bytes = reserve_bytes - self._control_bytes  # Never spare.
         self.is_lagging = False  # The latest epoch was not finalized live.
         self._has_early_window = False  # The transport's window already belongs to the epoch after the next.
         self._open_window(is_idle=False)
@@ -43,7 +48,8 @@ class SpareBudget:
     def start_window(self, is_live: bool) -> None:
         """Call at each finalization. Also starts the window of the transport."""
         if is_live and not (self.is_idle() or self._renewal_count or self._has_early_window):
-            self._own_bytes.append(max(0, self._context.transport.get_window_bytes() - self.charged_bytes))
+            window_bytes = self._context.transport.get_window_bytes() + self._exchange_bytes
+            self._own_bytes.append(max(0, window_bytes - self.charged_bytes))
         self._renewal_count, self.is_lagging = 0, not is_live
         if not self._has_early_window:
             self._context.transport.start_window()
@@ -88,7 +94,7 @@ class SpareBudget:
     def reserve_download(self, byte_count: int) -> None:
         """Keep the exchange from using the room for `byte_count` requested bytes, and for control messages."""
         self._download_bytes = byte_count
-        self._context.transport.reserve_bytes(byte_count + int(CONTROL_SHARE * self._context.plan.traffic_cap_bytes))
+        self._context.transport.reserve_bytes(byte_count + self._control_bytes)
 
     def get_spare_bytes(self, min_share: float = 0, is_catch_up: bool = False) -> float:
         """Return what is left of this window's spare traffic or, if that is more, of `min_share` of the cap."""
@@ -107,8 +113,11 @@ class SpareBudget:
         return (self.get_spare_bytes() >= batch_bytes + margin_bytes or is_due) and self.fits_batch(2 * batch_bytes)
 
     def fits_batch(self, payload_bytes: int) -> bool:
+        if self._context.released_bytes:  # After several refusals, a voter takes a locked block only in batches.
+            return self.fits_window(payload_bytes)
         is_overdue = self._context.count_idle_epochs() > OVERDUE_EPOCH_COUNT
-        return self.fits_window(payload_bytes, OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE)
+        cap_share = OVERDUE_LIMIT_SHARE if is_overdue else BATCH_LIMIT_SHARE
+        return self.fits_window(payload_bytes + self._exchange_bytes, cap_share)
 
     def fits_download(self, payload_bytes: int) -> bool:
         # Control messages beyond their reserve would hide some of the reserved bytes.
