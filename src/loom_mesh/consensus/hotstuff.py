@@ -25,7 +25,7 @@ from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.broadcast import Flood
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import Timers
+from loom_mesh.gossip.timing import MIN_LATENCY_SECONDS, Timers
 from loom_mesh.network.messages import Contribution, Poll, Proposal
 
 VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
@@ -298,16 +298,24 @@ class Consensus:
         # A later view leaves time for the retries that a bare quorum needs.
         is_voting = self.has_proposal() or self.log.lock_view == view
         share = COMMIT_TIMEOUT * (2 if view else 1) if is_voting else PROPOSAL_TIMEOUT
-        latency = self._context.timing.proposal_latency_seconds
+        timing = self._context.timing
+        latency = timing.proposal_latency_seconds
+        part_bytes = self._context.plan.delta_part_bytes  # The leader or a voter may still lack one part.
+        if not is_voting and self._is_resuming():
+            latency, part_bytes = min(latency, max(timing.expected_seconds, MIN_LATENCY_SECONDS)), 0
         timeout = share * latency * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
         bitmap_bytes = max(MIN_BITMAP_BYTES, len(self._parent.registry) / 8)
         bitmap_count, plan = COMMIT_BITMAP_COUNT if is_voting else PROPOSAL_BITMAP_COUNT, self._context.plan
-        # The leader or a voter may still lack one part.
-        timeout = max(timeout, (bitmap_count * bitmap_bytes + plan.delta_part_bytes) / plan.uplink_bytes_per_second)
+        timeout = max(timeout, (bitmap_count * bitmap_bytes + part_bytes) / plan.uplink_bytes_per_second)
         if self._count_views_since_lock() < MAX_LOCKED_VIEW_COUNT:
             self._context.transport.set_renewal(None)
         self._timers.cancel("view")
         self._timers.schedule("view", timeout, functools.partial(self._vote_timeout, view))
+
+    def _is_resuming(self) -> bool:
+        """After a restart of all nodes, the slices in flight are lost, so a leader without a lock needs no transfer."""
+        is_interrupted = 0 < self._context.start_epoch >= self._parent.epoch - 1
+        return is_interrupted and self.log.lock is None and self.log.view < FIRST_EMPTY_VIEW
 
     def _enable_renewal(self) -> None:
         context, timing = self._context, self._context.timing
