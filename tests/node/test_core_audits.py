@@ -19,7 +19,8 @@ def test_audit_of_a_captured_group_raises_an_alarm_and_bans_its_signers():
     )
     honest_core = next(host.process.core for host in simulation.hosts if not host.adversary)
     assert simulation.run_until(lambda: alarm.epoch in honest_core.get_status().audit_alarm_epochs)
-    assert {violation.invariant for violation in simulation.monitor.records.violations} == {"invalid_merge"}
+    invariants = {violation.invariant for violation in simulation.monitor.records.violations}
+    assert invariants == {"invalid_merge", "invalid_credit"}
 
 
 def test_false_accusation_reaches_a_jury_that_dismisses_it():
