@@ -78,8 +78,8 @@ class SyncServer:
         if blob is None or not self._budget.fits_window(len(blob)):
             self.reply_within_quota(peer, BlobReply(key, None))
             return
+        is_short = len(blob) <= SHORT_BLOB_SHARE * self._context.plan.traffic_cap_bytes
         if not has_capacity:  # Without the block and its manifest, the peer cannot even subscribe to the parts.
-            is_short = len(blob) <= SHORT_BLOB_SHARE * self._context.plan.traffic_cap_bytes
             self.reply_within_quota(peer, BlobReply(key, blob if is_short else None))
             return
         self._served_keys.add(peer.transport_key)
@@ -87,8 +87,8 @@ class SyncServer:
         self._context.catch_up_epoch = state.epoch
         self._budget.charge_bytes(len(blob))
         self._queue.charge_bytes(peer.transport_key, len(blob), uses_allowance=True)
-        # A registered node counts towards the quorum, so it does not wait for idle time.
-        priority = Priority.BULK if node_id in state.registry else Priority.PREFETCH
+        # The peer would cancel a reply that waits for idle time. It can request no part until it has the entry.
+        priority = Priority.URGENT if is_short else Priority.BULK
         self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
 
     def _has_capacity(self, peer: Peer) -> bool:
