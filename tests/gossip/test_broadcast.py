@@ -39,7 +39,7 @@ class FloodMesh:
             send_message=functools.partial(self._send_message, node_id),
         )
 
-    def _send_message(self, sender, receivers, message):
+    def _send_message(self, sender, receivers, message, priority=None):
         for receiver in set(receivers) - {sender} if sender not in self.silent_nodes else ():
             self.sent_counts[type(message)][sender] += 1
             self._clock.call_later(0.01, functools.partial(self._deliver_message, sender, receiver, message))

@@ -105,6 +105,19 @@ def test_only_the_first_renewal_of_an_epoch_carries_the_used_bytes(network):
     assert carried_bytes == [500, 0]
 
 
+def test_only_a_few_requests_for_a_commit_certificate_pass_a_full_window(network):
+    network.get_delays = lambda packet: []
+    endpoint, peer = network.add_host(uplink_bytes_per_second=1e6).endpoint, network.add_host().peer
+    for priority, payload, expected_bytes in (
+        (Priority.CONTROL, bytes(455), 80_000),
+        (Priority.FINALIZATION, bytes(25), 80_700),
+    ):
+        for _ in range(200):
+            endpoint.send_message(peer, payload, priority)
+        network.advance_time(10)
+        assert endpoint.sent_bytes == expected_bytes
+
+
 def test_full_window_blocks_votes_for_one_interval_although_renewal_is_disabled(network):
     network.get_delays = lambda packet: []
     endpoint, peer = network.add_host(uplink_bytes_per_second=1e6).endpoint, network.add_host().peer

@@ -19,6 +19,7 @@ from loom_mesh.gossip.flood_graph import (
     list_de_bruijn_targets,
 )
 from loom_mesh.gossip.timing import Timers
+from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import FINGERPRINT_BYTES, Announcement, FloodRequest, Proposal
 
 PROPAGATION_SECONDS = 0.1
@@ -147,5 +148,6 @@ class Flood:
         """Ask each announcer once, in order."""
         if sources := self._announcers[announcement][self._request_counts[announcement] :]:
             self._request_counts[announcement] += 1
-            self._context.send_message(sources[:1], FloodRequest(announcement.topic))
+            priority = Priority.FINALIZATION if announcement.topic.kind == Kind.COMMIT else Priority.CONTROL
+            self._context.send_message(sources[:1], FloodRequest(announcement.topic), priority)
             self._schedule_request(announcement, REQUEST_TIMEOUT)

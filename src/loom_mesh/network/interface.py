@@ -27,11 +27,12 @@ class Peer(NamedTuple):
 class Priority(IntEnum):
     """Lower values leave first; messages of one priority leave in order, one after another."""
 
-    CONTROL = 0
-    URGENT = 1
-    BULK = 2
-    PREFETCH = 3
-    BACKGROUND = 4
+    FINALIZATION = 0  # Asks for a commit certificate. A few pass a full window, since only the answer ends it.
+    CONTROL = 1
+    URGENT = 2
+    BULK = 3
+    PREFETCH = 4
+    BACKGROUND = 5
 
 
 class Transport(Protocol):

@@ -19,6 +19,7 @@ class TransportLimits:
 
     link_overhead_bytes: int = 14  # Paced but not metered: a shaper also counts each packet's Ethernet header.
     control_reserve_share: float = 0.08  # Only CONTROL may send in this last part of the window.
+    finalization_share: float = 0.005  # FINALIZATION may exceed the window by this.
     background_stop_share: float = 0.8  # BACKGROUND stops once the window is this full...
     background_share: float = 0.25  # ...or once it has itself sent this much.
     unregistered_share: float = 0.08  # All unregistered peers together, apart from requested and BACKGROUND bytes.

@@ -43,6 +43,7 @@ class Window:
         self.background = create_allowance(limits.background_share)
         self.unregistered = create_allowance(limits.unregistered_share)
         self.unrequested = create_allowance(limits.unrequested_share)
+        self.finalization = create_allowance(limits.finalization_share)
         self.maintenance = create_allowance(limits.maintenance_share)
 
 
@@ -52,7 +53,7 @@ class Meter:
         self._limits = limits
         self._window_seconds = self._max_blocked_seconds = limits.window_seconds
         self._window = Window(0, clock.time() + self._window_seconds, limits)
-        shares = {Priority.CONTROL: 1.0, Priority.BACKGROUND: limits.background_stop_share}
+        shares = {Priority.FINALIZATION: 1.0, Priority.CONTROL: 1.0, Priority.BACKGROUND: limits.background_stop_share}
         self._send_limits = [
             shares.get(priority, 1 - limits.control_reserve_share) * limits.window_limit_bytes for priority in Priority
         ]
@@ -79,15 +80,16 @@ class Meter:
     def try_charge_sent(self, priority: Priority, byte_count: int) -> bool:
         """Meter a datagram if the window has room for it at `priority`."""
         window = self.get_window()
-        if window.used_bytes + byte_count > self._send_limits[priority]:
-            if priority == Priority.CONTROL:  # The quorum may need this node, even if views keep changing without it.
+        is_full = window.used_bytes + byte_count > self._send_limits[priority]
+        if is_full and not (priority == Priority.FINALIZATION and window.finalization.try_spend(byte_count)):
+            if priority <= Priority.CONTROL:  # The quorum may need this node, even if views keep changing without it.
                 window.unblock_time = min(window.unblock_time, self._clock.time() + self._max_blocked_seconds)
                 window.end_time = min(window.end_time, window.unblock_time)
             return False
         if priority == Priority.BACKGROUND and not window.background.try_spend(byte_count):
             return False
         window.used_bytes += byte_count
-        window.bulk_bytes += 0 if priority == Priority.CONTROL else byte_count
+        window.bulk_bytes += 0 if priority <= Priority.CONTROL else byte_count
         return True
 
     def charge_received(self, admission: Admission, byte_count: int) -> None:

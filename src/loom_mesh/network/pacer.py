@@ -131,7 +131,7 @@ class Pacer:
         index = message.repair_indices[0] if message.repair_indices else message.next_index
         byte_count = message.get_datagram_bytes(index)
         due_time = self._idle_time
-        if message.priority == Priority.CONTROL:
+        if message.priority <= Priority.CONTROL:
             # A vote does not wait here for the previous fragment's tokens; the fragments after it repay the debt.
             due_time -= (2 * limits.datagram_bytes - byte_count) / limits.uplink_bytes_per_second
         if due_time > now + 1e-6:

@@ -83,7 +83,7 @@ class Poller:
     def schedule_poll(self, peer: Peer) -> None:
         """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
         delay = BEHIND_POLL_HOPS * self._context.timing.hop_seconds
-        self._timers.schedule("behind", delay, functools.partial(self._send_poll, peer))
+        self._timers.schedule("behind", delay, functools.partial(self._send_poll, peer, priority=Priority.FINALIZATION))
 
     def handle_reply(self, peer: Peer, reply: PollReply) -> None:
         ledger, send_time = self._ledger, self._send_times.pop((peer.transport_key, reply.nonce), None)
@@ -226,10 +226,10 @@ class Poller:
         for peer in peers:
             self._send_poll(peer, requests_messages=False)
 
-    def _send_poll(self, peer: Peer, requests_messages: bool = True) -> None:
+    def _send_poll(self, peer: Peer, requests_messages: bool = True, priority: Priority = Priority.CONTROL) -> None:
         """With `requests_messages`, the peer also sends the proposal and the certificates that this node lacks."""
         context, nonce = self._context, self._context.random.randrange(2**16)
         self._poll_time = context.clock.time()
         insert_bounded(self._send_times, (peer.transport_key, nonce), self._poll_time, MAX_OPEN_POLLS)
         poll = self._host.create_poll(nonce) if requests_messages else Poll(nonce, self._ledger.state.epoch)
-        context.send_to_peer(peer, poll)
+        context.send_to_peer(peer, poll, priority)
