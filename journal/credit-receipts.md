@@ -15,3 +15,17 @@ Options, compared on paper:
 
 **Chosen:** 4. It costs one bit per node and 75 B per group in the body, and about 350 B sent per node for the claims
 (simulated). A hostile replica can credit idle members, which is no more than sharing its computation with them.
+
+## Work that is attested but not merged
+
+With a pause and a bare quorum, only 91.3% of the work finished in time was credited (real processes). Nearly all of the
+rest was in blocks that left an attested update out, mostly empty ones after an outage.
+
+- **Fewer empty blocks** would bring the traffic violations back; see
+  [traffic-cap-in-slow-epochs.md](traffic-cap-in-slow-epochs.md).
+- **Commitments in the empty block** would make every voter need the attestations, which is the kind of data that has just
+  failed to spread. Not built.
+- **Chosen: the receipt carries the attestation.** It has the same threshold as a merge, so the forgery bound of P3 is
+  unchanged. Only receipts for omitted updates are longer.
+
+In the simulated quorum scenario, credit rose from 91.4% (42 seeds) to 98.6% (28 seeds) by this change alone.

@@ -55,7 +55,46 @@ quorum to churn. With heartbeats in every epoch while nodes are absent, none did
 
 The renewal remains as the last resort for liveness. If a mesh ever needs it outside a pause, the checker now fails the run.
 
+## Outages and staggered starts with a full-size payload
+
+`scenarios/churn.toml` still exceeded the cap in epoch 1, with 2.13%. I blamed the renewal in a node's first epoch. That
+defect was real, but not the cause: founders start at different times, repeated polls used up the reply quotas, view 0
+failed, and aggregators received votes on full windows.
+
+**The gap was far larger than we had reported.** The campaigns used 3 kB payloads, and printed a seed's first violation
+instead of its worst: recovery seed 5007 reached 3.02%, not 2.55%. With the default payload on uneven hosts, commit
+`87412a3` broke P5 in 6 of 36 staggered starts (up to 147 kB) and 8 of 36 single outages (up to 156 kB).
+
+Simulated, on the seeds used for tuning. Rows are cumulative.
+
+| Change | Staggered starts | Outages |
+|---|---|---|
+| Repeated poll rounds send two probes, and two more per useful reply | no gain | no gain |
+| Late commit votes count; a lock drops earlier timeout votes | 5 of 36 | 9 of 36 |
+| An empty block once the epoch is 2.5 usual epochs old | 3 of 36 | 4 of 36 |
+| No higher limit for overdue uploads; optional control messages stop at 82% | 5 of 65 | 3 of 65 |
+| The first renewal funds only control messages | 1 of 65 | 3 of 65 |
+| Aggregators reserve the votes of this view and the next | 0 of 65 | 2 of 65 |
+
+The price is more empty blocks. With 32 nodes under attack, 98.4% of the updates are merged instead of 99.8%. Epochs take
+as long as before on even links, and 5% longer on uneven ones or with 5% loss (14 seeds of 20 epochs each, with the changes
+below and those of [delayed-fragments.md](delayed-fragments.md)).
+
+Three later fixes, each found in a single seed:
+
+- A node with a full window had missed the commit certificate and could not request it. It received the next epochs'
+  messages for 42 s, and reached 88 kB. Such requests now have their own allowance: 78 kB.
+- At a bare quorum with three dead roots, each replacement root could afford only half of the requests, and then its turn
+  ended. A root now continues while it gains votes, and commit and timeout retries ignore the inflated latency. The slowest
+  resumption fell from 116 to 85 s with a bare quorum, and from 111 to 37 s after single outages (73 s with the retries alone).
+- Busy sources declined the next epoch's leader, which then proposed too late. It is now served first. Failed views in a
+  healthy mesh of 10 nodes with small payloads fell from 1.05 to 0.62 per 20 epochs.
+
+No gain: stopping relays at 90%, a transport limit of 98%, fewer announcements in degraded epochs, and timeouts that grow by
+1.5 per view. An upload limit of 70 to 72% only caused more empty blocks.
+
 ## Open
 
-`scenarios/churn.toml` exceeds the cap in epoch 1. I blamed the renewal, which stayed enabled in a node's first epoch. That
-defect was real and is fixed, but a run of four epochs then still reached 2.13%, with 42 kB sent and 42 kB received.
+A mesh at a bare quorum, with many nodes catching up, can take 100 s or more for an epoch. Its polls, votes and retries
+alone then fill the rest of the cap, and nodes renew the allowance rather than halt. A node that is behind casts no timeout
+vote, although that vote needs no weights; letting it vote would probably shorten those epochs.
