@@ -94,3 +94,13 @@ def test_short_epochs_have_plain_attendances_of_every_second_epoch():
     operations = [operation for epoch in range(1, 12) for operation in simulation.monitor.chain[epoch].entry.body]
     attendances = {(type(item), item.epoch) for item in operations if isinstance(item, Attendance)}
     assert attendances == {(Attendance, epoch) for epoch in (2, 4, 6, 8)}
+
+
+def test_node_that_trails_by_one_delta_cancels_its_eviction():
+    simulation = start_mesh()
+    host = simulation.hosts[3]
+    host.process.core.environment.jobs._duration_factor = 0.95 * TASK_SECONDS / simulation.config.apply_seconds
+    host.process.clock.resume_time = simulation.scheduler.now + 1.5 * TASK_SECONDS
+    states = [get_state(simulation, epoch) for epoch in range(3, 13)]
+    assert any(state.missed_heartbeats.get(3, 0) >= 2 for state in states)
+    assert all(3 in state.registry for state in states)

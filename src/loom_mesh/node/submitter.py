@@ -30,6 +30,7 @@ from loom_mesh.node.environment import NodeSettings
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS
 
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
@@ -78,7 +79,9 @@ class Submitter:
         node_id = state.find_node_id(context.key.transport_key)
         if self._has_left or state.epoch <= self._registration_epoch or node_id in state.banned:
             return
-        if context.timing.has_long_epochs and context.state.epoch < state.epoch:
+        # A slow voter sends no heartbeats while it applies an earlier delta, so it may cancel its eviction.
+        max_lag = MAX_BASE_LAG_EPOCHS if node_id in state.registry and self._votes.has_log() else 0
+        if context.timing.has_long_epochs and context.state.epoch + max_lag < state.epoch:
             return  # It would count towards the quorum in the next block, before it can vote.
         self._registration_epoch, nonce = state.epoch, self._votes.get_recovery_nonce(context.random)
         if node_id is None:
