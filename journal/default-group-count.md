@@ -11,7 +11,7 @@ The 1M model's loss was higher with 4,000 nodes than with 64. The planner gave t
 - **One group per 20 kB of the cap** (the old rule). Its guess was that more groups help when tasks are short. But a node's
   own sketch is free, so two groups get the largest delta: at epoch 30 they beat three by 0.012 to 0.016 and four by 0.03,
   for each of three seeds.
-- **One group per 40 kB** (chosen). It gives the 1M model two groups. The 10M model gets up to 18; 16 were 0.009 behind two,
+- **One group per 40 kB** (chosen at first). It gives the 1M model two groups. The 10M model gets up to 18; 16 were 0.009 behind two,
   with one seed.
 - **Two groups unless 32 or more fit.** At 10M, 36 groups tied with two and the counts between were worse. The difference is
   about that between seeds, and two groups of the 1.3B model need 28 GB of host memory instead of 19 to 21. Not adopted.
@@ -29,9 +29,13 @@ Simulated, one seed each:
 
 | Option | Even | With slow nodes | Growth | Notes |
 |---|---|---|---|---|
-| Two groups (kept) | 11.8 s | 14.9 s | 26% | |
+| Two groups | 11.8 s | 14.9 s | 26% | |
 | Prefetching up to 65% of the cap instead of 55% | 11.5 s | 14.3 s | 24% | 3 of 126 fault seeds broke P5, against 2 of 168 |
 | Up to 75% | 11.4 s | 13.6 s | 19% | The worst window grows from 64 to 68 kB |
 | Up to 75% for downloads only | 11.6 s | 14.0 s | 21% | |
-| Three groups | 12.2 s | 13.2 s | 8% | Higher loss per epoch, above |
+| **Three groups** | 12.2 s | 13.2 s | 8% | Higher loss per epoch, above |
 | Four groups, 128 nodes | 12.4 s | 13.3 s | 7% | |
+
+**Chosen: one group per 27 kB**, which gives the 1M model three. It costs 0.8% of loss at epoch 30. With 32 nodes, mean epochs
+take 12.3 s instead of 11.9 s without faults, 13.8 s instead of 14.1 s under attack, and 19.8 s instead of 20.6 s under
+attack on uneven hosts (7 to 14 seeds). Meshes too small for three groups still exceed the 15%.

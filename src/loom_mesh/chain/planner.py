@@ -19,7 +19,8 @@ UPLINK_BITS_PER_PARAMETER = 20e6 / 1.3e9
 SILENT_FRACTION = 0.2
 MIN_ATTESTATION_PROBABILITY = 0.99
 MAX_DEFAULT_GROUP_COUNT = 64
-CAP_BYTES_PER_GROUP = 40_000  # With less, a further group shrinks the sketches by more than its tokens gain.
+# Each further group shrinks the sketches. With only two, slow nodes add too much traffic: they download both sketches.
+CAP_BYTES_PER_GROUP = 27_000
 MAX_PLANNED_DATAGRAM_BYTES = 1280  # The minimum MTU of IPv6.
 DATAGRAM_OVERHEAD_BYTES = 48
 SHORT_MESSAGE_BYTES = 54  # An offer, request or announcement in its datagram.
