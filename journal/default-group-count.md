@@ -36,6 +36,6 @@ Simulated, one seed each:
 | **Three groups** | 12.2 s | 13.2 s | 8% | Higher loss per epoch, above |
 | Four groups, 128 nodes | 12.4 s | 13.3 s | 7% | |
 
-**Chosen: one group per 27 kB**, which gives the 1M model three. It costs 0.8% of loss at epoch 30. With 32 nodes, mean epochs
+**Chosen: three groups where the cap allows two**, if the founders can fill them. It costs 0.8% of loss at epoch 30. With 32 nodes, mean epochs
 take 12.3 s instead of 11.9 s without faults, 13.8 s instead of 14.1 s under attack, and 19.8 s instead of 20.6 s under
 attack on uneven hosts (7 to 14 seeds). Meshes too small for three groups still exceed the 15%.

@@ -42,3 +42,10 @@ def test_butterfly_gives_each_group_its_own_slice_of_every_sketch_once(fan_ins):
         slices = [slices[group][get_part_index(fan_ins, stage, group) * size :][:size] for group in groups]
     assert slices == [[group] for group in groups]
     assert all(sorted(contributors[group]) == list(groups) for group in groups)
+
+
+@pytest.mark.parametrize(("founder_count", "expected_group_count"), [(4, 2), (8, 2), (9, 3), (64, 3)])
+def test_small_model_gets_a_third_group_only_if_its_founders_can_fill_it(
+    create_chain, founder_count, expected_group_count
+):
+    assert create_chain(founder_count, expected_node_count=64).genesis.plan.group_count == expected_group_count

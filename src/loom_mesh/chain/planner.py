@@ -19,8 +19,7 @@ UPLINK_BITS_PER_PARAMETER = 20e6 / 1.3e9
 SILENT_FRACTION = 0.2
 MIN_ATTESTATION_PROBABILITY = 0.99
 MAX_DEFAULT_GROUP_COUNT = 64
-# Each further group shrinks the sketches. With only two, slow nodes add too much traffic: they download both sketches.
-CAP_BYTES_PER_GROUP = 27_000
+CAP_BYTES_PER_GROUP = 40_000  # With less, a further group shrinks the sketches by more than its tokens gain.
 MAX_PLANNED_DATAGRAM_BYTES = 1280  # The minimum MTU of IPv6.
 DATAGRAM_OVERHEAD_BYTES = 48
 SHORT_MESSAGE_BYTES = 54  # An offer, request or announcement in its datagram.
@@ -133,12 +132,20 @@ def _estimate_body_bytes(node_count: int, group_count: int, cap_bytes: int) -> i
     return 700 + 160 * group_count + min(node_count // 8 + join_bytes, max(node_count // 4, cap_bytes // 8))
 
 
-def _select_fan_ins(node_count: int, cap_bytes: int, mesh: MeshConfig) -> tuple[int, ...]:
+def _can_fill_groups(node_count: int, group_count: int, mesh: MeshConfig) -> bool:
+    size = min(MAX_ATTESTER_COUNT, node_count // group_count)
+    return size > 0 and size >= compute_threshold(node_count, _count_attesters(node_count, group_count), mesh)
+
+
+def _select_fan_ins(node_count: int, founder_count: int, cap_bytes: int, mesh: MeshConfig) -> tuple[int, ...]:
     if mesh.group_count is not None:
         if fan_ins := factor_group_count(mesh.group_count, mesh.max_fan_in):
             return fan_ins
         raise PlanError(f"{mesh.group_count=} has a prime factor above {mesh.max_fan_in=}")
-    for group_count in range(min(MAX_DEFAULT_GROUP_COUNT, cap_bytes // CAP_BYTES_PER_GROUP, node_count), 1, -1):
+    max_count = min(MAX_DEFAULT_GROUP_COUNT, cap_bytes // CAP_BYTES_PER_GROUP, node_count)
+    if max_count == 2 and _can_fill_groups(founder_count, 3, mesh):
+        max_count = 3  # A slow node downloads its own group's sketch too. With two groups, that doubles its download.
+    for group_count in range(max_count, 1, -1):
         size = min(MAX_ATTESTER_COUNT, node_count // group_count)
         spare_count = size - compute_threshold(node_count, _count_attesters(node_count, group_count), mesh)
         failure = compute_tail_probability(node_count, max(1, int(SILENT_FRACTION * node_count)), size, spare_count + 1)
@@ -152,7 +159,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     node_count = mesh.expected_node_count or genesis_node_count
     cap_bytes = int(mesh.traffic_fraction * BYTES_PER_PARAMETER * config.model.parameter_count)
     uplink = (mesh.uplink_bits_per_second or UPLINK_BITS_PER_PARAMETER * config.model.parameter_count) / 8
-    fan_ins = _select_fan_ins(node_count, cap_bytes, mesh)
+    fan_ins = _select_fan_ins(node_count, genesis_node_count, cap_bytes, mesh)
     group_count = math.prod(fan_ins)
     if group_count <= mesh.max_direct_group_count:
         fan_ins = ()
