@@ -1,6 +1,7 @@
 """Simulates nodes that join, or lose their disks, on a chain of a given length, and prints the time of each phase.
 
 The first epochs are simulated. The others repeat their bodies and manifests, and are signed with the founders' keys.
+Repeated deltas are downloaded only once, so use an `epoch_count` of 120 or more, at which nodes choose the snapshot.
 Arguments are lines of TOML, as for the simulator, and override the defaults below.
 """
 

@@ -173,6 +173,71 @@ At 1.3B the ledger stays below 40% of the snapshot for 30,000 epochs, but verifi
 [25 minutes or more](../docs/catch-up.md#long-chains). With 270,000 accounts an entry took 1,723 ms, because each join
 scanned all accounts; an incremental index made it 340 ms. Two threads gained nothing on the signatures.
 
+I reconsidered it with measurements. If every newcomer back-fills the ledger, a state root shortens the wait for the first
+vote but leaves the demand unchanged. 24 nodes supply at most 82 MB an hour, and 30% churn needs about seven downloads, so
+by calculation a download above 12 MB cannot be sustained in either design. Only storing each old entry on a few nodes
+removes that limit. It needs a state root, repair of entries and a weaker P1 for blocks, and is not built.
+
+## Where a join on a long chain spent its time
+
+I expected the supply to be the limit. A timeline showed the ledger stopped at one epoch for 100 to 250 s at a time, while
+most servers had no subscriber. Only a verified entry restarted the joiner's traffic window. The entries after a missing one
+filled that window, which then blocked the request for the missing one.
+
+Seconds until the ledger is verified, with `benchmarks/simulated_join.py`, one seed:
+
+| Change, cumulative | 31 nodes, 3,000 epochs, a tenth run `corrupt_data` | 64 uneven nodes, 10,000 epochs |
+|---|---|---|
+| Before | 718 | 1,453 |
+| Each downloaded entry restarts the window | 260 | About 580 |
+| Late entries are requested again first, after 3 reply times instead of 16 | 252 | Not measured alone |
+| An invalid entry discards its server's other unverified ones | 252 | Not measured alone |
+| Entries travel without four digests, which saves 18%, and requests name more of them | 196 | 441 |
+
+The third change gained nothing against this adversary. It bounds the cost of a server that sends many invalid entries to
+one round trip. Without an adversary, three seeds at 3,000 epochs went from 376, 398 and 631 s to 189, 221 and 197 s, and
+the first vote from 562, 585 and 840 s to 468, 515 and 479 s. The vote gains less, because the stalls had earned the
+joiner its guaranteed share.
+
+Ten empty disks among 31 gained nothing (1,736 and 1,722 s). Servers already use about 53 of the 58 kB at which batches
+stop. Three quarters of the bytes are snapshots, and a fifth are the deltas finalized during each download.
+
+Granting the full guaranteed share at once took one joiner from 468 to 315 s, and its epochs from 13.8 to 15.0 s. It does
+not raise the sustained supply, and I did not test it against P5 under faults, so it is not adopted.
+
+The README had said that high churn ends at about 1,000 epochs. Four hours of 30% churn on 24 nodes now keep 22 to 25
+registered from epoch 3,000, and fall to 18 from epoch 10,000. The benchmark repeats four deltas, so it is valid only where a
+node chooses the snapshot: with three groups at epoch 70, it reported a false 1,143 s for ten empty disks.
+
+## The last epochs of a catch-up
+
+With one group and 3 kB deltas, votes fill the uplinks, and a part takes as long as an epoch. A joiner of seven nodes at
+epoch 8, on 16 seeds:
+
+| Change | No vote within 400 s | Slowest of the others |
+|---|---|---|
+| Neither | 7 | 330 s |
+| Requests are urgent up to a lag of 30% of the cap, not only two epochs | 9 | 213 s |
+| A leader that has served an urgent request idles for two part times | 0 | 103 s |
+| Both (chosen) | 0 | 103 s |
+
+The wider urgent range gains nothing in this case. In an earlier series, one part time of idling left 4 of 16 without a vote.
+
+Ten real nodes that returned 7 epochs behind were slow, and one finalized nothing for 84 s. I suspected that the oldest part
+was requested last. It is, but requesting it first gained nothing in 14 runs. Nodes wait for their turn, and 87% of the served
+bytes are needed; `87412a3` is as slow (339 to 516 s for the last node, against 264 to 592 s).
+
+A single node did lose time. Once evicted, it got urgent replies only in idle time, cancelled them after 4 s, and fell behind
+again. Seconds to the tip for one of 32 nodes, about nine epochs behind, with two groups on 16 seeds:
+
+| Change | Mean | Worst |
+|---|---|---|
+| Before | 92 | 149 |
+| Subscribe after a timeout too | 90 | 155 |
+| Short replies go ahead of the exchange | 93 | 149 |
+| Evicted accounts get the priority of registered ones | 76 | 125 |
+| The last two (chosen) | 65 | 99 |
+
 ## Evidence that a base is current
 
 The arrival time of a commit certificate was the first evidence. Deferred and delayed certificates then let nodes train

@@ -31,6 +31,24 @@ One-way partitions with three groups took at most 1.4 on 24 seeds. With 16 real 
 all nodes took 1.4 to 1.7 before and 1.0 to 1.2 after, and two one-way partitions 0.7 to 0.9 and 0.3. Other changes lie
 between those two runs. The first block after a restart is usually empty.
 
+### One group again
+
+`benchmarks/simulated_restart.py` later showed that a quarter of one-group restarts took more than three epochs. View 0
+often fails even with its leader running, because that leader had proposed before the crash. Each failed view then waited
+4.1 s for a proposal, to allow for a slice that no restart preserves. And with a third of the peers down, four polls give
+three replies in only 59% of the rounds. Seeds 1000 to 1099, in epoch durations:
+
+| Version | Median | Worst | Above three |
+|---|---|---|---|
+| `b4a13a3` | 2.47 | 4.15 | 24 |
+| Eight polls until the node has caught up | 2.47 | 3.67 | 12 |
+| After a start, the wait for a proposal follows the expected epoch | 1.77 | 3.61 | 8 |
+| Both (chosen) | 1.75 | 2.94 | 0 |
+
+That sample was favourable: seeds 0 to 119 have five above three (worst 4.96), and seeds 2000 to 2099 have four at `bf239f6`.
+Of those five, three had absent leaders or aggregators at a bare quorum. In two, a lock spread while the next leader
+proposed another block. Dropping only the part time from the wait gained 0.5 s, because the latency floor then set it.
+
 ## A bare quorum
 
 I expected lost votes to be the cause. A record of each node's state at every view change showed that in most failed
