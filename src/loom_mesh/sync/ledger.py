@@ -24,7 +24,6 @@ from loom_mesh.sync.subscriber import Fetch
 MIN_PARALLEL_ENTRY_COUNT = 8
 MAX_PARALLEL_ENTRY_COUNT = 1024
 WINDOW_GROWTH = 4
-MAX_URGENT_CAP_SHARE = 0.3
 MAX_URGENT_LAG_EPOCHS = 2
 MAX_REGISTRATION_LAG_EPOCHS = 5
 RELAY_LIFETIME_EPOCHS = 16  # Most relays of a state this recent are still there.
@@ -100,10 +99,7 @@ class Ledger:
         return self.reported_epoch <= self.state.epoch + RELAY_LIFETIME_EPOCHS
 
     def is_participating(self) -> bool:
-        plan, lag = self._context.plan, max(self.state.epoch, self.reported_epoch) - self._context.state.epoch
-        # With small deltas, one batch takes several epochs, so a node that waits for batches would never catch up.
-        lag_bytes = lag * (plan.group_count * plan.delta_slice_bytes + plan.entry_bytes)
-        is_near = lag <= MAX_URGENT_LAG_EPOCHS or lag_bytes <= MAX_URGENT_CAP_SHARE * plan.traffic_cap_bytes
+        is_near = max(self.state.epoch, self.reported_epoch) <= self._context.state.epoch + MAX_URGENT_LAG_EPOCHS
         return is_near and self._context.node_id is not None
 
     def repair_entry(self, epoch: int) -> None:
