@@ -218,8 +218,8 @@ epoch 8, on 16 seeds:
 |---|---|---|
 | Neither | 7 | 330 s |
 | Requests are urgent up to a lag of 30% of the cap, not only two epochs | 9 | 213 s |
-| A leader that has served an urgent request idles for two part times | 0 | 103 s |
-| Both (chosen) | 0 | 103 s |
+| A leader that has served an urgent request idles for two part times (chosen) | 0 | 103 s |
+| Both | 0 | 103 s |
 
 The wider urgent range gains nothing in this case. In an earlier series, one part time of idling left 4 of 16 without a vote.
 
