@@ -80,6 +80,14 @@ The price is more empty blocks. With 32 nodes under attack, 98.4% of the updates
 as long as before on even links, and 5% longer on uneven ones or with 5% loss (14 seeds of 20 epochs each, with the changes
 below and those of [delayed-fragments.md](delayed-fragments.md)).
 
+Real processes, 32 nodes under attack, seconds to the synthetic 1M target for seeds 11 to 13, with the commits alternating
+on slow, unsteady cores (7,300 to 11,100 tokens/s). The 221 s run needed a fifth epoch, and had cores a quarter slower than its pair.
+
+| | `87412a3` | `99a5e6a` |
+|---|---|---|
+| One group | 145, 137, 99 | 126, 116, 108 |
+| Two groups | 158, 152, 157 | 150, 160, 221 |
+
 Three later fixes, each found in a single seed:
 
 - A node with a full window had missed the commit certificate and could not request it. It received the next epochs'
