@@ -146,18 +146,20 @@ class Poller:
         count = self._get_confirmation_count()
         peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {context.node_id})
         needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
+        # One of two relays must suffice to vote, since the other may be down. To train, it could be the hostile one.
+        trusted_count = max(needed, min(peer_count, 2) if state.epoch and len(state.registry) > 3 else 0)
         # Every node with an empty disk reports epoch 0, so such replies do not end a resync at epoch 1.
         min_epoch = state.epoch if state.epoch == 1 and not ledger.is_caught_up else state.epoch - 1
         recent = [item for item in self._confirmations.items() if item[1].epoch >= min_epoch]
         recent.sort(key=lambda item: self._recency.estimate_time(state.epoch, item[1]), reverse=True)
-        self._confirmations = dict(recent[:needed])
+        self._confirmations = dict(recent[:trusted_count])
         if len(recent) < needed or not ledger.has_trusted_epoch():
             return
         # The oldest of these observations counts, so one honest peer among them suffices.
-        rank = needed if self._is_cut_off() else min(needed, CONFIRMATION_COUNT)
+        rank = trusted_count if self._is_cut_off() else min(trusted_count, CONFIRMATION_COUNT)
         if state.epoch and not ledger.is_caught_up and rank >= CONFIRMATION_COUNT:
             self._was_cut_off = True  # After a start, three peers end the catch-up, but do not suffice to train.
-        else:
+        elif len(recent) >= rank:
             self._recency.add_observation(
                 recent[rank - 1][1] if needed else Observation(state.epoch, context.clock.time())
             )
