@@ -4,7 +4,7 @@ from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import Aggregate, Kind, Topic, hash_statement
 from loom_mesh.gossip.parts import build_result
 from loom_mesh.network.messages import ItemId, Part
-from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -73,3 +73,14 @@ def test_default_plan_absorbs_a_fifth_of_slow_nodes():
     )
     assert (slow.violations, slow.merged_fraction) == ([], 1)
     assert slow.median_epoch_seconds < 1.15 * even.median_epoch_seconds  # In virtual time.
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_member_that_starts_after_the_attestation_receives_it_in_answer_to_its_vote(seed):
+    simulation = Simulation(SimulationConfig(seed=seed, faults=(Fault(0, "crash", (0,), 7),)))
+    simulation.advance_time(14)
+    events = simulation.monitor.records.events
+    times = {
+        event.host_index: event.time for event in events if (event.name, event.fields.get("epoch")) == ("attested", 1)
+    }
+    assert times.pop(0) > 7 > min(times.values())

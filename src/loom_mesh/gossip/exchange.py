@@ -33,6 +33,7 @@ INPUT_DEADLINE = 0.35
 DELTA_DEADLINE = 0.55
 INTERRUPTED_DEADLINE = 0.125  # From the start of an exchange that a restart has interrupted.
 OWN_OUTPUT_DELAY = 0.2  # From an attestation. A member that needs longer for the result fetches it instead.
+LATE_VOTE_DELAY = 0.05  # From an attestation. A member that signs even later has missed it.
 SPREAD_DEADLINE = 4  # In transfer latencies, from the time at which all slices are known to exist.
 COLLECTION_DELAY = 1.25  # In submission delays.
 CATCH_UP_EPOCH_COUNT = 4
@@ -72,6 +73,8 @@ class Exchange:
         self.evidence: dict[int, FalseResult] = {}
         self._results: dict[int, StageResult] = {}
         self._attestations: dict[int, Certificate] = {}
+        self._late_vote_time = math.inf
+        self._late_voters: set[int] = set()
         self._closed_stages: set[int] = set()  # Stages whose outputs are no longer needed as inputs.
         self._attested_groups: set[int] = set()  # Those whose slice of the delta is known to exist.
         self._aggregations = [self._create_aggregation(stage) for stage in range(self._last_stage + 1) if self.members]
@@ -164,6 +167,7 @@ class Exchange:
             aggregation.handle_contribution(sender, contribution)
             if contribution.topic.index == contribution.level == 0:
                 self._check_vote(sender, contribution.digest, contribution.aggregate.signature)
+                self._answer_late_vote(sender)
 
     def handle_attestation(self, attestation: Certificate) -> None:
         stage = attestation.topic.index
@@ -212,6 +216,14 @@ class Exchange:
         ):
             self.evidence[node_id] = FalseResult(node_id, digest, signature, attestation)
 
+    def _answer_late_vote(self, sender: int) -> None:
+        """Without the attestation, a member that started late would download its own sketch instead of serving it."""
+        is_late = self._context.clock.time() > self._late_vote_time and not self._timers.is_closed
+        if is_late and sender in self._attesters and sender not in self._late_voters:
+            self._late_voters.add(sender)
+            if self._context.allows_optional_traffic():
+                self._context.send_message([sender], self._attestations[0])
+
     def _accept_attestation(self, attestation: Certificate, is_origin: bool = True) -> None:
         stage = attestation.topic.index
         self._attestations[stage] = attestation
@@ -219,6 +231,7 @@ class Exchange:
         self.flood.forward_message(attestation, is_origin)
         self._context.record_event("attested", epoch=self._epoch, stage=stage)
         if stage == 0:
+            self._late_vote_time = self._context.clock.time() + LATE_VOTE_DELAY * self._context.timing.latency_seconds
             for vote in self._aggregations[0].list_single_votes():
                 self._check_vote(*vote)
         self._publish_result(stage)
