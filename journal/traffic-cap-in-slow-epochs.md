@@ -101,6 +101,16 @@ Three later fixes, each found in a single seed:
 No gain: stopping relays at 90%, a transport limit of 98%, fewer announcements in degraded epochs, and timeouts that grow by
 1.5 per view. An upload limit of 70 to 72% only caused more empty blocks.
 
+## The root cause of the slow start
+
+After all that, `scenarios/churn.toml` broke P5 again, now in epoch 2 and with 3.20%. Only 86 of 128 nodes had seen their
+group's attestation: the others had started after its flood. They had computed the sketch, but could not serve it, and had
+to download it instead. All earlier remedies had only limited the damage of that.
+
+An aggregator now answers a late vote with the attestation. For 16 simulated starts of 96 uneven nodes, this change alone
+cut the time from the last start to the next finalization from 25 to 12 s, and the omitted updates from 35 to 8. The mean of
+the worst windows fell from 75.6 to 70.2 kB, and the one violation disappeared.
+
 ## Open
 
 A mesh at a bare quorum, with many nodes catching up, can take 100 s or more for an epoch. Its polls, votes and retries
