@@ -120,3 +120,40 @@ Simulated unless stated.
 | The families `staggered`, `outage`, `mixed` and `long_tasks` have full-size payloads | With the 3 kB payloads of the two older families, 4 of 1,411 seeds broke P5. With full-size ones, 20 of 100 random meshes did at `87412a3`, with up to 154 kB |
 | Resumption counts from the end of the last fault | It had counted from a fixed instant, by which most meshes had long recovered |
 | `short_first_task` | The modelled first task had full length, while nodes took it for 0.3 of a task. With long tasks, their first timeouts were 3.3 times too long. As a default it would have changed every seed that reproduces a known failure, and five tests |
+| The invariant `invalid_credit` | An attested update can now earn credit without a merge, so the check of merged slices no longer covered P3 |
+
+### Review of changed tests
+
+A model that wrote none of the product reviewed every change to an existing test between `87412a3` and `99a5e6a`.
+
+| Change | Verdict |
+|---|---|
+| Mocks in the aggregation, timing and broadcast tests | As strict. The full-window test still fails at all three sizes without the cap bound. The new backlog bound could be deleted unnoticed, and has since got a test |
+| The withheld ledger entry is identified by its request | Stricter. The old test withheld nothing on two of six seeds |
+| A crashed leader is evicted by the fifth block, not the fourth | Weaker, on purpose: the product dropped its new rule of three misses, which hostile leaders could have used. Neither version existed at `87412a3` |
+| The monitor's test of a framed honest node | The old test was wrong. Its only honest node was the victim, and peers ignore a banned node, so in 2 of 16 seeds it never finalized its own ban, at `87412a3` too. The replacement has honest witnesses and passes 300 of 300 seeds. The model that led the product work reviewed it |
+
+### Findings
+
+`docs/testbed.md` and `docs/simulator.md` have all results of `99a5e6a`. The campaigns used seeds from 100,000, which no
+one had seen before the code was final.
+
+| Finding | Outcome |
+|---|---|
+| Simulated slow nodes cost 25%, while the documents said 11%. Nobody had repeated the benchmark after `fb6818f` made two groups the default; a run at each of 37 commits found that one | Three groups again: 9.7% simulated and 12.2% real. A higher prefetch limit reached 18% at best, with up to 10 kB more in the worst window |
+| Real `quorum`: 92.5% credited at `b4a13a3` | 99.2% with credit for omitted updates and three groups |
+| Real `churn`, epoch 1, which broke P5 at `87412a3` | 1.85% at `e20b61c`, 1.93% at `b2cd82c`, and up to 1.97% in seven starts at `99a5e6a` |
+| Real `churn`, epoch 2: 90 nodes exceeded the cap, with up to 3.20% | Open; see below |
+| Consensus seed 101268 breaks P4 | Open. The confirmation count is limited to half of the other relays, so it was 1 and not `f + 1 = 2`, and the lying peer answered first |
+| Ten nodes that return 7 epochs behind with intact disks need over 8 epochs to catch up, and 4 or 5 are evicted (real) | Open. The servers' spare traffic is the limit, in simulations of `87412a3` too |
+| The table of P5 failures gave 2.55% for recovery seed 5007 at `87412a3`; its worst window had 3.02% | The campaign now prints each seed's worst window. That seed passes |
+
+In the failed `churn` run, the machine was mostly idle during epoch 2. Epoch 1 had needed a second view. In epoch 2, only
+86 nodes logged their group's attestation, and 75 held the whole delta at their deadline, with a quorum of 86. The block was
+locked 0.3 s before its view timed out, so no empty block could replace it. It was committed in view 3, 22 s later.
+
+Eight short starts passed, two of them before the full run. They could not have shown a failure that occurs in about one
+start of seven, and the first two still had two groups. The full run was not repeated.
+
+Not repeated at `99a5e6a`: faults on separate machines, the experiment without replay in `docs/learning.md`, and more than
+one seed of each real scenario.
