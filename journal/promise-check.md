@@ -145,6 +145,7 @@ one had seen before the code was final.
 | Real `churn`, epoch 1, which broke P5 at `87412a3` | 1.85% at `e20b61c`, 1.93% at `b2cd82c`, and up to 1.97% in seven starts at `99a5e6a` |
 | Real `churn`, epoch 2: 90 nodes exceeded the cap, with up to 3.20% | Open; see below |
 | Consensus seed 101268 breaks P4 | Fixed in `cf10607`. The confirmation count was limited to half of the other relays, so it was 1 and not `f + 1 = 2`, and the lying peer answered first |
+| 1,500 further consensus seeds at `c675b7a`: 200904 breaks P4, and 200912 halts | Open. In 200912, the lagging node's ledger stays at epoch 23 of 66 for 3,600 s. It sends subscriptions but gets almost no offers; the cause is unknown |
 | Ten nodes that return 7 epochs behind with intact disks need over 8 epochs to catch up, and 4 or 5 are evicted (real) | Open. The servers' spare traffic is the limit, in simulations of `87412a3` too |
 | The table of P5 failures gave 2.55% for recovery seed 5007 at `87412a3`; its worst window had 3.02% | The campaign now prints each seed's worst window. That seed passes |
 
