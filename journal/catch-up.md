@@ -244,3 +244,9 @@ The arrival time of a commit certificate was the first evidence. Deferred and de
 up to 21 epochs behind. Now a node counts only its own vote in a certificate, or replies to its own poll that carry an
 age. Two corrections followed from seeds: after a pause, a late vote can complete a second certificate of an old epoch;
 and an outage inflates the latency estimate, so the bound uses the lowest of the last 16.
+
+## A deadlock between two serving rules
+
+Simulated `consensus` seed 200912 halted for good. A small mesh serves one download at a time, and a paused mesh serves only
+voters. A joiner held the one slot but got no bytes, so the voter that could end the pause got none either. Deferred downloads
+now hold no slot, and the seed recovers. Its epoch still takes 10 minutes and exceeds the cap, because the voter lacks 57 epochs.

@@ -76,3 +76,7 @@ def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(famil
 
 def test_one_of_two_relays_cannot_confirm_an_old_base_alone():
     assert run_seed("consensus", 101268).violations == []
+
+
+def test_joiner_that_waits_for_the_end_of_a_pause_does_not_block_the_missing_voter():
+    assert {violation.invariant for violation in run_seed("consensus", 200912).violations} <= {"traffic"}

@@ -1,5 +1,7 @@
 """The serving side of bulk transfers: offers idle uplink time and spare traffic to the first subscriber."""
 
+import itertools
+
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import is_valid_address
@@ -111,12 +113,21 @@ class BatchServer:
         """In a small mesh, batches for later downloads slow the first one until the chain outgrows it."""
         context, queue = self._context, self._queue
         oldest_time = context.clock.time() - get_round_seconds(context) / 2
-        downloads = filter(queue.is_catching_up, queue.list_requesters())
+        # A download that waits for the end of a pause must not block the voter that can end it.
+        downloads = filter(queue.is_catching_up, itertools.filterfalse(self._is_deferred, queue.list_requesters()))
         active_keys = [
             item.peer.transport_key for item in downloads if item.is_subscribed or item.last_time > oldest_time
         ]
         waiting_keys = active_keys[1 + len(context.state.registry) // NODES_PER_DOWNLOAD :]
         return [item for item in subscribers if item.peer.transport_key not in waiting_keys]
+
+    def _is_voter(self, requester: Requester) -> bool:
+        return self._ledger.state.find_node_id(requester.peer.transport_key) in self._ledger.state.registry
+
+    def _is_deferred(self, requester: Requester) -> bool:
+        """A pause may be only a slow epoch, so its renewals serve only nodes that can end it."""
+        is_paused = self._budget.is_idle() and self._context.state.epoch != self._context.config.final_epoch
+        return is_paused and not self._is_voter(requester)
 
     def _may_preempt(self, requester: Requester) -> bool:
         """Return whether the next batch is guaranteed, and so need not wait for the exchange to leave idle time."""
@@ -165,13 +176,12 @@ class BatchServer:
         is_far_behind = self._ledger.reported_epoch > context.state.epoch + MAX_URGENT_LAG_EPOCHS
         if is_far_behind or (is_behind and not self._budget.is_idle()):
             return 0  # A node that is behind needs its traffic to catch up.
-        is_voter = self._ledger.state.find_node_id(requester.peer.transport_key) in self._ledger.state.registry
-        if self._budget.is_idle() and not is_voter and context.state.epoch != context.config.final_epoch:
-            return 0  # The pause may be only a slow epoch, so its renewals serve only nodes that can end it.
+        if self._is_deferred(requester):
+            return 0
         round_bytes = transport.uplink_bytes_per_second * get_round_seconds(context)
         max_bytes = get_batch_bytes(context.plan)
         min_share = self._queue.get_guaranteed_share(requester)
-        is_needed = is_voter and requester.subscription.is_urgent and self._budget.is_stalled()
+        is_needed = self._is_voter(requester) and requester.subscription.is_urgent and self._budget.is_stalled()
         if is_needed and not self._queue.count_turns(requester.peer.transport_key):
             min_share = MAX_GUARANTEED_SHARE
         spare_bytes = self._budget.get_spare_bytes(min_share, self._queue.is_catching_up(requester))
