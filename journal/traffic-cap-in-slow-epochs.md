@@ -109,7 +109,8 @@ to download it instead. All earlier remedies had only limited the damage of that
 
 An aggregator now answers a late vote with the attestation. For 16 simulated starts of 96 uneven nodes, this change alone
 cut the time from the last start to the next finalization from 25 to 12 s, and the omitted updates from 35 to 8. The mean of
-the worst windows fell from 75.6 to 70.2 kB, and the one violation disappeared.
+the worst windows fell from 75.6 to 70.2 kB, and the one violation disappeared. The real scenario then kept every promise
+for its 420 epochs, with at most 1.82% (one run).
 
 ## Open
 
