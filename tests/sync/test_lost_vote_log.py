@@ -88,23 +88,24 @@ def test_f_empty_disks_vote_again_while_a_bare_quorum_finalizes(restart_with_emp
     assert simulation.monitor.records.violations == []
 
 
-def test_joiner_without_a_log_votes_as_soon_as_the_quorum_needs_it(restart_with_empty_disk):
+def admit_joiner_to_bare_quorum(restart_with_empty_disk):
     simulation = Simulation(create_small_config(node_count=4))
     simulation.run_to_epoch(2)
     simulation.stop_process(simulation.hosts[0])
     joiner = simulation.admit_host()
     restart_with_empty_disk(simulation, joiner)
+    return simulation, joiner
+
+
+def test_joiner_without_a_log_votes_as_soon_as_the_quorum_needs_it(restart_with_empty_disk):
+    simulation, joiner = admit_joiner_to_bare_quorum(restart_with_empty_disk)
     assert simulation.run_until(lambda: len(simulation.monitor.latest_state.accounts) == 5)
     assert wait_for_vote(simulation, joiner)
     assert simulation.monitor.records.violations == []
 
 
 def test_joiner_without_a_log_votes_after_a_restart_during_its_registration(restart_with_empty_disk):
-    simulation = Simulation(create_small_config(node_count=4))
-    simulation.run_to_epoch(2)
-    simulation.stop_process(simulation.hosts[0])
-    joiner = simulation.admit_host()
-    restart_with_empty_disk(simulation, joiner)
+    simulation, joiner = admit_joiner_to_bare_quorum(restart_with_empty_disk)
     bodies = simulation.hosts[1].process.core._bodies
     assert simulation.run_until(lambda: any(isinstance(item, Join) for item in bodies.list_pending_operations()))
     simulation.stop_process(joiner)

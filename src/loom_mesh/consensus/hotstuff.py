@@ -314,7 +314,7 @@ class Consensus:
 
     def _is_resuming(self) -> bool:
         """After a restart of all nodes, the slices in flight are lost, so a leader without a lock needs no transfer."""
-        is_interrupted = 0 < self._context.start_epoch >= self._parent.epoch - 1
+        is_interrupted = self._context.is_recently_restarted(self._parent.epoch)
         return is_interrupted and self.log.lock is None and self.log.view < FIRST_EMPTY_VIEW
 
     def _enable_renewal(self) -> None:

@@ -50,6 +50,10 @@ class NodeContext:
         self.verifier = self.rules.create_verifier(state)
         self.node_id = state.find_node_id(self.key.transport_key)
 
+    def is_recently_restarted(self, epoch: int) -> bool:
+        """Return whether this process resumed a stored chain that was at most one epoch short of `epoch`."""
+        return 0 < self.start_epoch >= epoch - 1
+
     def get_idle_seconds(self) -> float:
         """Return the time since the last finalization, or since the start."""
         return self.clock.time() - self.finalization_time

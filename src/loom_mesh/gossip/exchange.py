@@ -85,7 +85,7 @@ class Exchange:
                 distributor.expect_item(item, get_part_size(context.plan, item.stage), self._accept_part)
         # After a restart of all nodes, none has the residual to train for the epochs that were in flight.
         is_new_era = assignment.era.start_epoch > context.start_epoch + context.config.pipeline_depth
-        self.is_interrupted = 0 < context.start_epoch >= assignment.base_epoch - 1 and not is_new_era
+        self.is_interrupted = context.is_recently_restarted(assignment.base_epoch) and not is_new_era
         interrupted_share = INTERRUPTED_DEADLINE * context.timing.expected_seconds / context.timing.latency_seconds
         self._idle_share = interrupted_share if self.is_interrupted else 1
         # A node that registered after the assignment gets no offers, but a bare quorum needs its timeout vote.
