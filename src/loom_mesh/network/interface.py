@@ -21,7 +21,7 @@ class Clock(Protocol):
 
 class Peer(NamedTuple):
     transport_key: bytes  # X25519 public key.
-    address: Address | None  # None for an outbound-only node: use the address that it last sent from, if any.
+    address: Address | None = None  # By default the address that the peer last sent from, if any.
 
 
 class Priority(IntEnum):
