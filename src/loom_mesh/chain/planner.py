@@ -238,3 +238,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         nominal_epoch_seconds=cap_bytes / uplink,
         is_sequential=group_count == mesh.pipeline_depth == 1,
     )
+
+
+def select_group_count(plan: Plan, mesh: MeshConfig, node_count: int) -> int:
+    """Return the group count of an era that is drawn from `node_count` nodes."""
+    return plan.group_count
