@@ -97,6 +97,7 @@ def _format_summary(report: dict[str, Any]) -> str:
         "slowest {max_epoch_seconds} s, roofline {roofline_epoch_seconds} s",
         "Traffic   worst node and epoch {max_traffic_fraction:.2%} of the model size ({traffic_source} counters)",
         "Replay    {replayed_update_count} updates bit-exact, {invalid_merged_count} invalid",
+        "Progress  {has_progress}; merged share of the updates {merged_update_share}",
         "Nodes     {credited_node_count} credited; {lagging_node_count} behind; {hostile_node_count} hostile; "
         "{hostile_banned_count} hostile and {honest_banned_count} honest banned",
     ]

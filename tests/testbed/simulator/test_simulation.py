@@ -2,6 +2,7 @@ import json
 
 import pytest
 
+from loom_mesh.testbed.emulation.routing import Addressing
 from loom_mesh.testbed.simulator.__main__ import main
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.network import Link, VirtualNetwork
@@ -13,12 +14,12 @@ from loom_mesh.testbed.simulator.simulation import run_simulation
 
 
 class LinkPair:
-    """Two links of 1,000 bytes per second. The second is behind NAT."""
+    """Two links of 1,000 bytes per second."""
 
     def __init__(self):
         self.scheduler, self.arrival_times = Scheduler(), []
         self.network = VirtualNetwork(self.scheduler, SimulationConfig(jitter_seconds=0, nat_timeout_seconds=30))
-        self.links = [Link(index, (f"198.18.0.{index}", 1), 1000, 0.05, index == 1, True) for index in range(2)]
+        self.links = [Link(index, Addressing(f"198.18.0.{index}"), 1000, 0.05, True) for index in range(2)]
         for link in self.links:
             link.receiver = ProcessClock(self.scheduler), lambda *_: self.arrival_times.append(self.scheduler.now)
             self.network.add_link(link)
@@ -34,11 +35,6 @@ class LinkPair:
 
 def test_uplink_serializes_datagrams():
     assert LinkPair().send_datagrams(1, count=2) == pytest.approx([0.2, 0.3])
-
-
-def test_nat_admits_only_recent_destinations():
-    pair = LinkPair()
-    assert [len(pair.send_datagrams(source_index)) for source_index in (0, 1, 0, 0)] == [0, 1, 1, 0]
 
 
 @pytest.mark.parametrize(("action", "expected"), [("partition", [0, 0]), ("drop_outbound", [1, 0]), ("delay", [1, 1])])

@@ -12,7 +12,8 @@ from typing import Literal, NamedTuple, TypeAlias
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.state import ChainState
 
-OutageKind: TypeAlias = Literal["partition", "suspension", "full_disk"]
+# An "impairment", such as delayed datagrams or a lost data mirror, concerns only the progress verdict.
+OutageKind: TypeAlias = Literal["partition", "suspension", "full_disk", "impairment"]
 
 
 def is_quorum(node_count: int, registry_size: int) -> bool:
@@ -31,9 +32,18 @@ class _Interval(NamedTuple):
     paused_nodes: frozenset[str] | None  # None stands for all nodes.
 
 
+class EpochConditions(NamedTuple):
+    """The registered nodes while an epoch was in progress."""
+
+    registry: list[str]
+    unavailable_count: int  # The most that were down or cut off at one time.
+    stopped_nodes: frozenset[str]  # Those that never ran.
+
+
 class PauseTimeline:
     def __init__(self, genesis: Genesis) -> None:
         self.mesh_epoch = 0
+        self.conditions: dict[int, EpochConditions] = {}  # By epoch.
         self._genesis = genesis
         self._registry = [member.identity.name for member in genesis.members]
         self._node_epochs: dict[str, int] = {}  # Of the running nodes.
@@ -82,7 +92,8 @@ class PauseTimeline:
         if outage := self._outages.get(key):
             self._begin_change(time)
             affected_nodes = self._find_paused_nodes() if outage.kind == "partition" else outage.nodes
-            self._require_resync(self._node_epochs if affected_nodes is None else affected_nodes)
+            if outage.kind != "impairment":
+                self._require_resync(self._node_epochs if affected_nodes is None else affected_nodes)
             del self._outages[key]
 
     def count_renewals(self, node: str, start_time: float, end_time: float) -> int:
@@ -111,6 +122,16 @@ class PauseTimeline:
         if self._change_time is not None and self._change_time < time:
             self._intervals.append(_Interval(self._change_time, self.mesh_epoch, self._find_paused_nodes()))
             self._change_time = None
+            self._update_conditions()
+
+    def _update_conditions(self) -> None:
+        stopped, sides = frozenset(self._registry).difference(self._node_epochs), self._list_node_sets("partition")
+        down = stopped.union(*(outage.nodes for outage in self._outages.values() if outage.kind != "partition"))
+        sizes = Counter(tuple(node in side for side in sides) for node in self._registry if node not in down)
+        unavailable_count = len(self._registry) - max(sizes.values(), default=0)
+        if known := self.conditions.get(self.mesh_epoch + 1):
+            unavailable_count, stopped = max(unavailable_count, known.unavailable_count), stopped & known.stopped_nodes
+        self.conditions[self.mesh_epoch + 1] = EpochConditions(self._registry, unavailable_count, stopped)
 
     def _list_node_sets(self, kind: OutageKind) -> list[set[str]]:
         return [outage.nodes for outage in self._outages.values() if outage.kind == kind]

@@ -21,9 +21,11 @@ from loom_mesh.testbed.checker.history import (
     ResourcesSampled,
     TaskFinished,
 )
+from loom_mesh.testbed.checker.progress import judge_progress
 from loom_mesh.testbed.checker.promises import count_servers, find_violations
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
-from loom_mesh.testbed.checker.traffic import list_traffic_windows
+from loom_mesh.testbed.checker.traffic import replay_history
+from loom_mesh.testbed.checker.windows import TrafficWindow
 
 Report: TypeAlias = dict[str, Any]
 
@@ -36,13 +38,17 @@ CREDIT_DELAY_EPOCHS = 4  # Receipts for the last epochs of a run have no block l
 def build_report(history: History) -> Report:
     chain = build_chain(history)
     violations = find_violations(history, chain)
-    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, chain)
+    pauses, windows = replay_history(history, chain)
+    progress = judge_progress(history.genesis, chain.entries, pauses.conditions, history.hostile_nodes)
+    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, windows)
     durations = [round(end - start, 3) for start, end in itertools.pairwise(chain.finalization_times.values())]
     return {
         "version": REPORT_VERSION,
         "promises": {promise: not found for promise, found in violations.items()},
         "violation_counts": {promise: len(found) for promise, found in violations.items() if found},
         "violations": {promise: found[:MAX_LISTED_COUNT] for promise, found in violations.items() if found},
+        "has_progress": not progress.failures,
+        "progress": progress,
         "node_count": history.scenario.node_count,
         "hostile_node_count": history.scenario.hostile_node_count,
         "parameter_count": history.genesis.config.model.parameter_count,
@@ -70,6 +76,7 @@ def build_report(history: History) -> Report:
 def list_failures(report: Report) -> list[str]:
     """Return the reasons for exit status 1."""
     failures = [f"{promise}: {text}" for promise, found in report["violations"].items() for text in found[:3]]
+    failures += [f"progress: {text}" for text in report["progress"].failures]
     return failures + [f"unexpected exit of {text}" for text in report["unexpected_exits"][:3]]
 
 
@@ -105,8 +112,8 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     }
 
 
-def _summarize_traffic(history: History, chain: RecordedChain) -> Report:
-    plan, windows = history.genesis.plan, list_traffic_windows(history, chain)
+def _summarize_traffic(history: History, windows: list[TrafficWindow]) -> Report:
+    plan = history.genesis.plan
     model_bytes = BYTES_PER_PARAMETER * history.genesis.config.model.parameter_count
     single = [window for window in windows if window.epoch_count == 1 and window.is_complete]
     resyncs = [window for window in windows if window.epoch_count > 1]

@@ -27,6 +27,10 @@ def _create_abstention_test(scenario: Scenario, start: NodeStarted) -> Callable[
 
 
 def list_traffic_windows(history: History, chain: RecordedChain) -> list[TrafficWindow]:
+    return replay_history(history, chain)[1]
+
+
+def replay_history(history: History, chain: RecordedChain) -> tuple[PauseTimeline, list[TrafficWindow]]:
     windows: list[TrafficWindow | None] = []
     pauses = PauseTimeline(history.genesis)
     tracker = WindowTracker(pauses)
@@ -69,4 +73,4 @@ def list_traffic_windows(history: History, chain: RecordedChain) -> list[Traffic
                 pauses.add_outage(time, event.fault_index, "partition", history.find_nodes(event.slots))
             case FaultChanged(is_active=False):
                 pauses.remove_outage(time, event.fault_index)
-    return [window for window in windows if window]
+    return pauses, [window for window in windows if window]

@@ -29,6 +29,7 @@ class SeedResult(NamedTuple):
     resume_seconds: float  # From healing to the next finalization.
     max_charged_bytes: float  # The worst traffic per allowance.
     violations: list[Violation]
+    progress_failures: list[str]
 
 
 class BoundedFaultSimulation(Simulation):
@@ -75,7 +76,8 @@ def run_seed(family: str, seed: int, trace_pattern: str | None = None) -> SeedRe
         print(simulation.config, format_trace(simulation, trace_pattern), format_node_states(simulation), sep="\n")
     records = simulation.monitor.records
     charged_bytes = records.worst_window.window.charged_bytes if records.worst_window else 0.0
-    return SeedResult(seed, simulation.monitor.latest_state.epoch, resume_seconds, charged_bytes, records.violations)
+    epoch, failures = simulation.monitor.latest_state.epoch, simulation.monitor.judge_progress().failures
+    return SeedResult(seed, epoch, resume_seconds, charged_bytes, records.violations, failures)
 
 
 def main(arguments: Sequence[str] | None = None) -> int:
@@ -93,6 +95,9 @@ def main(arguments: Sequence[str] | None = None) -> int:
     with multiprocessing.get_context("spawn").Pool(options.process_count) as pool:
         for result in pool.imap(functools.partial(run_seed, options.family, trace_pattern=options.trace), seeds):
             results.append(result)
+            for failure in result.progress_failures[:1]:
+                failure_counts["progress"] += 1
+                print(f"seed {result.seed}: progress: {failure}", flush=True)
             for invariant, time, description in {item.invariant: item for item in result.violations[::-1]}.values():
                 failure_counts[invariant] += 1
                 worst = f" (worst: {result.max_charged_bytes:.0f} bytes)" if invariant == "traffic" else ""

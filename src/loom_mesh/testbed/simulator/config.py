@@ -1,6 +1,6 @@
 """The settings of one simulation. Equal settings give an identical trace. Times are in virtual seconds."""
 
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, Any, Literal, TypeAlias
 
 from msgspec import Meta, Struct, field
 
@@ -11,6 +11,18 @@ Fraction: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 NonNegative: TypeAlias = Annotated[float, Meta(ge=0)]
 DiskState: TypeAlias = Literal["intact", "old", "empty"]
 FaultAction: TypeAlias = Literal["crash", "leave", "join", "pause", "full_disk", "partition", "drop_outbound", "delay"]
+
+
+HOME_LINK_SETTINGS: dict[str, Any] = {
+    "outbound_only_fraction": 0.8,
+    "symmetric_nat_fraction": 0.2,
+    "shared_router_fraction": 0.05,
+    "public_attackers": True,
+    "uplink_sigma": 0.5,
+    "min_uplink_fraction": 0.25,
+    "loss_fraction": 0.01,
+    "cpu_sigma": 0.5,
+}
 
 
 class Fault(Struct, frozen=True, forbid_unknown_fields=True):
@@ -53,14 +65,21 @@ class SimulationConfig(Struct, frozen=True, forbid_unknown_fields=True):
     jitter_seconds: NonNegative = 0.005
     loss_fraction: Fraction = 0.0
     uplink_sigma: NonNegative = 0.0  # Of the log-normal factor, with mean 1, on the planned uplink rate.
+    min_uplink_fraction: Fraction = 0.0  # Lower bound on that factor.
     downlink_bits_per_second: NonNegative = 0.0  # 0: unlimited.
     outbound_only_fraction: Fraction = 0.0
+    symmetric_nat_fraction: Fraction = 0.0  # Of the outbound-only hosts.
+    shared_router_fraction: Fraction = 0.0  # Share of the outbound-only hosts that use the router of an earlier one.
     nat_timeout_seconds: NonNegative = 120.0
+    dual_stack_fraction: Fraction = 0.0  # Hosts with IPv4 and IPv6. They advertise their IPv6 address.
+    ipv6_only_fraction: Fraction = 0.0
+    mtu_bytes: Annotated[int, Meta(ge=576)] = 1500  # Larger packets are dropped without notice.
 
     hostile_fraction: Fraction = 0.0
     adversary: AdversaryConfig = field(default_factory=AdversaryConfig)
     split_behaviors: bool = False  # Each hostile node runs one of the behaviors, not all of them.
     replenish_hostile: bool = False  # A new hostile identity joins for each banned one.
+    public_attackers: bool = False  # `outbound_only_fraction` applies to the honest hosts alone.
     twin_count: Annotated[int, Meta(ge=0)] = 0  # Hostile keys that run on two hosts.
 
     churn_per_hour: NonNegative = 0.0  # Departures as a share of `node_count`.

@@ -19,6 +19,7 @@ OUTAGE_KINDS: dict[FaultAction, OutageKind] = {
     "drop_outbound": "partition",
     "pause": "suspension",
     "full_disk": "full_disk",
+    "delay": "impairment",
 }
 
 

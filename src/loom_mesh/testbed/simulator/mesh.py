@@ -2,8 +2,8 @@
 
 import dataclasses
 import functools
-import ipaddress
 import random
+from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.testbed.adversaries.catalog import create_hostile_core, is_flooding
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.emulation.routing import AddressAllocator, AddressShares
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint
 from loom_mesh.testbed.simulator.host import Host, Process
@@ -27,13 +28,12 @@ from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, create_null_ciphers
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.monitor import Monitor
-from loom_mesh.testbed.simulator.network import Link, VirtualNetwork
+from loom_mesh.testbed.simulator.network import PORT, Link, VirtualNetwork
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
 from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
 
-FIRST_HOST_ADDRESS = ipaddress.ip_address("198.18.0.1")  # Reserved for benchmarks. No socket is ever opened.
-PORT = 7000
+FIRST_HOST = "198.18.0.1"  # Reserved for benchmarks. No socket is ever opened.
 BOOTSTRAP_PEER_COUNT = 3
 MAX_CLOCK_OFFSET_SECONDS = 3600
 
@@ -55,7 +55,14 @@ class Mesh:
         self._admission_key = self._create_key("admission")
         self._plan = create_plan(config.run, config.node_count)
         hostile, slow = self._sample_indices(config.hostile_fraction), self._sample_indices(config.slow_fraction)
-        outbound_only = self._sample_indices(config.outbound_only_fraction)
+        outbound_only = self._sample_indices(config.outbound_only_fraction, hostile if config.public_attackers else ())
+        shares = AddressShares(
+            config.symmetric_nat_fraction,
+            config.shared_router_fraction,
+            config.dual_stack_fraction,
+            config.ipv6_only_fraction,
+        )
+        self._addresses = AddressAllocator(shares, FIRST_HOST, random.Random(f"addresses {config.seed}"))
         self._adversary = replace(config.adversary, colluder_names=tuple(f"node{index}" for index in sorted(hostile)))
         for index in range(config.node_count):
             self._add_host(index in hostile, index in slow, index in outbound_only)
@@ -129,7 +136,7 @@ class Mesh:
         if host.process:
             host.process.clock.is_stopped = True
             host.process = host.link.receiver = None
-            host.link.nat_expiry_times.clear()
+            self.network.set_addressing(host.link, host.link.addressing)
             self.monitor.record_event(host, "stopped", {})
 
     def replace_adversary(self, host: Host, adversary: AdversaryConfig) -> None:
@@ -144,9 +151,9 @@ class Mesh:
     def _create_key(self, name: str) -> NodeKey:
         return NodeKey(hash_values("simulated key", self.config.seed, name), self._scheme)
 
-    def _sample_indices(self, fraction: float) -> set[int]:
-        node_count = self.config.node_count
-        return set(self._random.sample(range(node_count), round(fraction * node_count)))
+    def _sample_indices(self, fraction: float, excluded: Container[int] = ()) -> set[int]:
+        indices = [index for index in range(self.config.node_count) if index not in excluded]
+        return set(self._random.sample(indices, round(fraction * len(indices))))
 
     def _draw_adversary(self) -> AdversaryConfig:
         if self.config.split_behaviors:
@@ -155,11 +162,13 @@ class Mesh:
 
     def _add_host(self, is_hostile: bool, is_slow: bool, is_outbound_only: bool) -> Host:
         config, index = self.config, len(self.hosts)
-        name, address = f"node{index}", (str(FIRST_HOST_ADDRESS + index), PORT)
+        is_outbound_only &= not (is_hostile and config.public_attackers)
+        addressing = self._addresses.allocate_addressing(index, is_outbound_only)
+        name, address = f"node{index}", (addressing.local_hosts[-1], PORT)
         uplink_factor = self._random.lognormvariate(-(config.uplink_sigma**2) / 2, config.uplink_sigma)
-        uplink = uplink_factor * self._plan.uplink_bytes_per_second
+        uplink = max(config.min_uplink_fraction, uplink_factor) * self._plan.uplink_bytes_per_second
         latency_seconds = config.latency_seconds * self._random.uniform(0.1, 0.9)
-        link = Link(index, address, uplink, latency_seconds, is_outbound_only, self._is_local(index))
+        link = Link(index, addressing, uplink, latency_seconds, self._is_local(index))
         duration_factor = self._random.lognormvariate(0, config.cpu_sigma) * (config.slow_factor if is_slow else 1)
         settings = NodeSettings(self._create_key(name), name, None if is_outbound_only else address)
         self.hosts.append(Host(index, settings, link, duration_factor, self._draw_adversary() if is_hostile else None))
@@ -169,6 +178,6 @@ class Mesh:
 
     def _add_twin(self, original: Host) -> None:
         index = len(self.hosts)
-        link = dataclasses.replace(original.link, host_index=index, is_local=self._is_local(index), nat_expiry_times={})
+        link = dataclasses.replace(original.link, host_index=index, is_local=self._is_local(index))
         self.hosts.append(Host(index, original.settings, link, original.job_duration_factor, original.adversary))
-        self.network.add_link(link)
+        self.network.add_twin(original.link, link)

@@ -12,6 +12,7 @@ from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.adversaries.catalog import is_abstaining
 from loom_mesh.testbed.checker.pauses import PauseTimeline
+from loom_mesh.testbed.checker.progress import ProgressVerdict, judge_progress
 from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS, TrafficWindow, WindowTracker
 from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.host import Host
@@ -116,6 +117,11 @@ class Monitor:
         if state.epoch > self.latest_state.epoch:
             self.latest_state = state
             self.pauses.record_state(self._scheduler.now, state)
+
+    def judge_progress(self) -> ProgressVerdict:
+        entries = [item.entry for item in self.chain.values()]
+        hostile_nodes = {host.name for host in self._hosts if host.adversary}
+        return judge_progress(self._rules.genesis, entries, self.pauses.conditions, hostile_nodes)
 
     def _check_rollback(self, host: Host, epoch: int) -> None:
         if epoch < (previous_epoch := self._reported_epochs.get(host, 0)):

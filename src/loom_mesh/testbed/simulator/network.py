@@ -3,15 +3,17 @@
 import random
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from loom_mesh.network.interface import Address, Clock
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.wire import get_ip_header_bytes
 from loom_mesh.testbed.checker.history import Counters
+from loom_mesh.testbed.emulation.routing import Addressing, RoutingTable
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 
+PORT = 7000
 # A limited downlink drops a datagram once its queue exceeds both bounds.
 DOWNLINK_QUEUE_SECONDS = 0.1
 DOWNLINK_QUEUE_BYTES = 20_000
@@ -22,10 +24,9 @@ class Link:
     """The attachment of one host to the network."""
 
     host_index: int
-    address: Address
+    addressing: Addressing
     uplink_bytes_per_second: float
     latency_seconds: float  # A path's delay is the sum over its two links.
-    is_outbound_only: bool
     is_local: bool  # Whether this shard runs the host's node process.
     receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
     is_flooding: bool = False
@@ -34,7 +35,15 @@ class Link:
     flood_bytes: int = 0  # The part of `received_bytes` that came from flooding hosts.
     idle_time: float = 0.0
     downlink_idle_time: float = 0.0
-    nat_expiry_times: dict[Address, float] = field(default_factory=dict)
+
+    @property
+    def address(self) -> Address:
+        """The local address of the host's socket. Behind NAT it is a private one."""
+        return self.addressing.local_hosts[0], PORT
+
+    @property
+    def is_outbound_only(self) -> bool:
+        return self.addressing.is_outbound_only
 
     def read_counters(self) -> Counters:
         return Counters(self.sent_bytes, self.received_bytes, self.flood_bytes)
@@ -43,20 +52,30 @@ class Link:
 class VirtualNetwork:
     def __init__(self, scheduler: Scheduler, config: SimulationConfig) -> None:
         # By shard, the arguments of `deliver_datagram`.
-        self.outboxes: dict[int, list[tuple[int, float, bytes, int]]] = defaultdict(list)
+        self.outboxes: dict[int, list[tuple[int, float, bytes, int, Address, Address]]] = defaultdict(list)
         self._scheduler, self._config = scheduler, config
         self._random = random.Random(f"network {config.seed}")
         self._links: list[Link] = []
-        self._links_by_address: dict[Address, list[Link]] = {}
+        self._routes = RoutingTable(config.nat_timeout_seconds)
+        self._twins: dict[int, Link] = {}  # By the index of the first host with that address.
         self._faults: list[tuple[Fault, frozenset[int]]] = []
 
     def add_link(self, link: Link) -> None:
-        """Links that share an address are twins: each sender reaches one of them."""
         self._links.append(link)
-        self._links_by_address.setdefault(link.address, []).append(link)
+        self.set_addressing(link, link.addressing)
+
+    def set_addressing(self, link: Link, addressing: Addressing) -> None:
+        """The host's router forgets its flows, even if `addressing` is unchanged."""
+        link.addressing = addressing
+        self._routes.set_addressing(link.host_index, addressing)
+
+    def add_twin(self, original: Link, twin: Link) -> None:
+        """Twins share an address, and each sender reaches one of them."""
+        self.add_link(twin)
+        self._twins[original.host_index] = twin
 
     def remove_twin(self, link: Link) -> None:
-        del self._links_by_address[link.address][1:]
+        self._twins = {index: twin for index, twin in self._twins.items() if twin is not link}
 
     def add_fault(self, fault: Fault) -> None:
         self._faults.append((fault, frozenset(fault.nodes)))
@@ -64,18 +83,19 @@ class VirtualNetwork:
     def remove_fault(self, fault: Fault) -> None:
         self._faults.remove((fault, frozenset(fault.nodes)))
 
-    def send_datagram(self, source: Link, data: bytes, address: Address) -> None:
+    def send_datagram(self, source: Link, data: bytes, address: Address, hop_limit: int | None = None) -> None:
+        """A datagram with a `hop_limit` passes only the sender's own router."""
         now, config, draw = self._scheduler.now, self._config, self._random.random
         packet_bytes = len(data) + get_ip_header_bytes(address)
         source.sent_bytes += packet_bytes
         byte_count = packet_bytes + TransportLimits.link_overhead_bytes
         source.idle_time = max(source.idle_time, now) + byte_count / source.uplink_bytes_per_second
-        if source.is_outbound_only:
-            source.nat_expiry_times[address] = now + config.nat_timeout_seconds
-        links = self._links_by_address.get(address)
-        if links is None or draw() < config.loss_fraction:
+        route = self._routes.route_outbound(source.host_index, PORT, address, now)
+        if route is None or hop_limit or draw() < config.loss_fraction or packet_bytes > config.mtu_bytes:
             return
-        destination = links[source.host_index % len(links)]
+        destination = self._links[route[0]]
+        if source.host_index % 2:
+            destination = self._twins.get(route[0], destination)
         delay = source.idle_time - now + source.latency_seconds + destination.latency_seconds
         delay += draw() * config.jitter_seconds
         for fault, nodes in self._faults:
@@ -84,29 +104,32 @@ class VirtualNetwork:
                     delay += draw() * fault.delay_seconds
                 elif fault.action == "partition" or source.host_index in nodes:
                     return
-        datagram = (destination.host_index, now + delay, data, source.host_index)
+        datagram = (destination.host_index, now + delay, data, source.host_index, route[1], address)
         if destination.is_local:
             self.deliver_datagram(*datagram)
         else:
             self.outboxes[destination.host_index % config.shard_count].append(datagram)
 
-    def deliver_datagram(self, destination_index: int, arrival_time: float, data: bytes, source_index: int) -> None:
-        source, destination = self._links[source_index], self._links[destination_index]
-        if destination.is_outbound_only and destination.nat_expiry_times.get(source.address, 0.0) < arrival_time:
-            return
+    def deliver_datagram(
+        self, host_index: int, arrival_time: float, data: bytes, source_index: int, sender: Address, address: Address
+    ) -> None:
+        source, destination = self._links[source_index], self._links[host_index]
         if destination.receiver:
             clock, receive_datagram = destination.receiver
 
             def handle_arrival() -> None:
-                packet_bytes = len(data) + get_ip_header_bytes(source.address)
+                local_address = self._routes.route_inbound(host_index, sender, address, arrival_time)
+                if local_address is None or local_address[1] != PORT:
+                    return
+                packet_bytes = len(data) + get_ip_header_bytes(sender)
                 destination.received_bytes += packet_bytes
                 destination.flood_bytes += packet_bytes if source.is_flooding else 0
-                receive_datagram(data, source.address)
+                receive_datagram(data, sender)
 
             def queue_on_downlink() -> None:
                 now, rate = self._scheduler.now, self._config.downlink_bits_per_second / 8
                 if destination.downlink_idle_time - now <= max(DOWNLINK_QUEUE_SECONDS, DOWNLINK_QUEUE_BYTES / rate):
-                    byte_count = len(data) + get_ip_header_bytes(source.address) + TransportLimits.link_overhead_bytes
+                    byte_count = len(data) + get_ip_header_bytes(sender) + TransportLimits.link_overhead_bytes
                     destination.downlink_idle_time = max(destination.downlink_idle_time, now) + byte_count / rate
                     clock.call_later(destination.downlink_idle_time - now, handle_arrival)
 

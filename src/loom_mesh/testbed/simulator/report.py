@@ -1,7 +1,6 @@
 """Summarizes a simulation. All figures concern honest nodes."""
 
 import itertools
-import math
 import statistics
 from collections import Counter, defaultdict
 
@@ -10,6 +9,8 @@ from msgspec import Struct
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.testbed.checker.progress import ProgressVerdict, count_merged_updates
+from loom_mesh.testbed.checker.roofline import compute_link_roofline
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.monitor import Monitor
 from loom_mesh.testbed.simulator.records import ItemizedWindow, Violation
@@ -17,18 +18,18 @@ from loom_mesh.testbed.simulator.records import ItemizedWindow, Violation
 WARM_UP_EPOCHS = 2  # They fill the pipeline, and are left out of medians.
 CREDIT_DELAY_EPOCHS = 5  # Work in the last epochs of a run cannot be credited yet.
 TIMELINE_PERCENTILES = (10, 50, 90)
-MAX_PRINTED_VIOLATIONS = 10
 
 
 class Report(Struct, frozen=True):
     node_count: int
+    group_count: int  # In the last epoch.
     registry_size: int
     banned_count: int
     epoch_durations_seconds: list[float]
     views: list[int]
     median_epoch_seconds: float
     mean_epoch_seconds: float
-    roofline_epoch_seconds: float
+    roofline_epoch_seconds: float  # See `checker.roofline`.
     uplink_busy_seconds: float  # Mean bytes sent per node and epoch, over the planned uplink rate.
     merged_fraction: float  # Share of the groups' sketch slices that reached a finalized delta.
     credited_fraction: float | None  # Share of the tasks finished in time that were credited.
@@ -41,6 +42,8 @@ class Report(Struct, frozen=True):
     sent_bytes_by_type: dict[str, float]  # At IP level, per node and epoch.
     timeline_seconds: dict[str, list[float]]  # Percentiles, counted from the first finalization of the previous epoch.
     violations: list[Violation]
+    has_progress: bool
+    progress: ProgressVerdict
     trace_digest: str
 
 
@@ -91,20 +94,26 @@ def create_report(mesh: Mesh) -> Report:
     steady_durations = durations[WARM_UP_EPOCHS:] or durations or [mesh.scheduler.now]
     honest_count = sum(host.adversary is None for host in mesh.hosts[: mesh.config.node_count])
     node_epoch_count = max(1, honest_count * len(chain))
-    slices = [entry for item in chain for entry in item.entry.manifest if entry]
-    merged_count = sum(decode_mask(entry.contributors).bit_count() for entry in slices)
+    update_counts = [count_merged_updates(mesh.genesis, item.entry) for item in chain] or [(0, plan.group_count)]
+    uplinks = [host.link.uplink_bytes_per_second for host in mesh.hosts[: mesh.config.node_count]]
+    snapshot_count = sum(
+        name == "started" and time > 0 and not fields["epoch"] for time, _, name, fields in records.events
+    )
+    snapshot_bytes = snapshot_count * len(mesh.learner.create_initial_checkpoint().encoding) / max(1, len(chain))
+    progress = monitor.judge_progress()
     catch_up_seconds, lagging_seconds = measure_catch_ups(mesh)
     return Report(
         node_count=mesh.config.node_count,
+        group_count=update_counts[-1][1],
         registry_size=len(monitor.latest_state.registry),
         banned_count=len(monitor.latest_state.banned),
         epoch_durations_seconds=durations,
         views=[item.entry.certificate.topic.index for item in chain],
         median_epoch_seconds=statistics.median(steady_durations),
         mean_epoch_seconds=statistics.fmean(steady_durations),
-        roofline_epoch_seconds=plan.roofline_epoch_seconds,
+        roofline_epoch_seconds=compute_link_roofline(plan, uplinks, snapshot_bytes),
         uplink_busy_seconds=records.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
-        merged_fraction=merged_count / max(1, len(chain)) / plan.group_count / math.prod(plan.fan_ins),
+        merged_fraction=sum(merged for merged, _ in update_counts) / sum(total for _, total in update_counts),
         credited_fraction=compute_credited_fraction(mesh),
         catch_up_seconds=catch_up_seconds,
         lagging_seconds=lagging_seconds,
@@ -115,6 +124,8 @@ def create_report(mesh: Mesh) -> Report:
         sent_bytes_by_type={name: count / node_epoch_count for name, count in records.sent_bytes_by_type.most_common()},
         timeline_seconds=compute_timeline(monitor),
         violations=records.violations,
+        has_progress=not progress.failures,
+        progress=progress,
         trace_digest=hash_values("trace", records.events).hex(),
     )
 
@@ -131,13 +142,14 @@ def _format_window(itemized: ItemizedWindow) -> list[str]:
 def format_report(report: Report) -> str:
     median, credited = report.median_epoch_seconds, report.credited_fraction
     durations = zip(report.epoch_durations_seconds, report.views, strict=True)
+    first_violations = {violation.invariant: violation for violation in reversed(report.violations)}
     lines = [
-        f"simulated: {report.node_count} nodes, {report.registry_size} registered at the end, "
+        f"simulated: {report.node_count} nodes, {report.group_count} groups, {report.registry_size} registered, "
         f"{report.banned_count} banned, trace {report.trace_digest[:12]}",
         "epoch seconds (/view): "
         + " ".join(f"{value:.1f}" + (f"/{view}" if view else "") for value, view in durations),
         f"median epoch {median:.2f} s, mean {report.mean_epoch_seconds:.2f} s",
-        f"  {median / report.roofline_epoch_seconds:.2f} x planned roofline of {report.roofline_epoch_seconds:.2f} s",
+        f"  {median / report.roofline_epoch_seconds:.2f} x link roofline of {report.roofline_epoch_seconds:.2f} s",
         f"  {median / (report.uplink_busy_seconds or np.nan):.2f} x sent bytes / uplink of "
         f"{report.uplink_busy_seconds:.2f} s",
         f"merged {report.merged_fraction:.1%}, credited {'n/a' if credited is None else f'{credited:.1%}'}",
@@ -151,7 +163,8 @@ def format_report(report: Report) -> str:
         "bytes sent per node and epoch:",
         *(f"  {name:24}{count:8.0f}" for name, count in report.sent_bytes_by_type.items()),
         *(_format_window(report.worst_window) if report.worst_window else ()),
-        f"violations: {len(report.violations)}",
-        *(f"  {time:.2f} s {name}: {text}" for name, time, text in report.violations[:MAX_PRINTED_VIOLATIONS]),
+        f"progress: {'; '.join(report.progress.failures) or 'yes'} ({report.progress.counted_epoch_count} epochs)",
+        f"violations: {dict(Counter(violation.invariant for violation in report.violations)) or 0}",
+        *(f"  {time:.2f} s {name}: {text}" for name, time, text in first_violations.values()),
     ]
     return "\n".join(lines)

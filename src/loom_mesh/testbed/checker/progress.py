@@ -1,0 +1,64 @@
+"""The progress verdict for real processes and for the simulator: updates merge, and dead nodes are evicted."""
+
+import math
+from collections.abc import Collection, Iterator, Sequence
+
+from msgspec import Struct
+
+from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.testbed.checker.pauses import EpochConditions
+
+MIN_MERGED_SHARE = 0.9
+MAX_UNAVAILABLE_SHARE = 0.2
+REPAIR_EPOCHS = 3
+EVICTION_TIMEOUT_EPOCHS = 24  # Three times the misses that an eviction takes.
+
+
+class ProgressVerdict(Struct, frozen=True):
+    counted_epoch_count: int
+    merged_share: float | None  # In the counted epochs.
+    failures: list[str]
+
+
+def count_merged_updates(genesis: Genesis, entry: LedgerEntry) -> tuple[float, int]:
+    """Return the updates in a block, each weighted by its share of merged slices, and the group count."""
+    slice_count = sum(decode_mask(item.contributors).bit_count() for item in entry.manifest if item)
+    return slice_count / math.prod(genesis.plan.fan_ins), len(entry.manifest)
+
+
+def judge_progress(
+    genesis: Genesis,
+    entries: Sequence[LedgerEntry],
+    conditions: dict[int, EpochConditions],
+    hostile_nodes: Collection[str],
+) -> ProgressVerdict:
+    """An epoch counts unless it or the two before it had too many hostile nodes, or over a fifth unavailable."""
+    disturbed_epochs = {
+        epoch + offset
+        for epoch, (registry, unavailable_count, _) in conditions.items()
+        if unavailable_count > MAX_UNAVAILABLE_SHARE * len(registry)
+        or sum(node in hostile_nodes for node in registry) > genesis.config.mesh.max_hostile_fraction * len(registry)
+        for offset in range(REPAIR_EPOCHS)
+    }
+    counts = [count_merged_updates(genesis, entry) for entry in entries if entry.block.epoch not in disturbed_epochs]
+    share = sum(merged for merged, _ in counts) / sum(total for _, total in counts) if counts else None
+    failures = list(_check_evictions(conditions))[:1]
+    if share is not None and share < MIN_MERGED_SHARE:
+        failures.append(f"{share:.1%} of the updates merged in {len(counts)} epochs, expected {MIN_MERGED_SHARE:.0%}")
+    return ProgressVerdict(len(counts), share, failures)
+
+
+def _check_evictions(conditions: dict[int, EpochConditions]) -> Iterator[str]:
+    """A block evicts a limited number, so each removal of a node that stopped no later restarts a node's timeout."""
+    stop_epochs: dict[str, int] = {}
+    deadlines: dict[str, int] = {}
+    for epoch, (registry, _, stopped_nodes) in sorted(conditions.items()):
+        removed_stop_epoch = min((stop_epochs[node] for node in stop_epochs.keys() - set(registry)), default=math.inf)
+        stop_epochs = {node: stop_epochs.get(node, epoch) for node in sorted(stopped_nodes)}
+        for node, stop_epoch in stop_epochs.items():
+            if stop_epoch == epoch or stop_epoch + REPAIR_EPOCHS >= removed_stop_epoch:
+                deadlines[node] = epoch + EVICTION_TIMEOUT_EPOCHS
+            elif epoch >= deadlines[node]:
+                yield f"{node} has been down since epoch {stop_epoch} and is still registered in epoch {epoch}"
