@@ -3,10 +3,11 @@
 import math
 import statistics
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 
 from loom_mesh.chain.planner import MAX_PARTS_PER_SLICE, Plan
-from loom_mesh.network.interface import Clock, Timer
+from loom_mesh.network.interface import Clock
+from loom_mesh.overlay.timers import Timers as Timers
 
 EPOCHS_PER_LATENCY = 2
 SAMPLE_COUNT = 7
@@ -48,7 +49,7 @@ class LatencyEstimator:
         self._min_seconds = max(MIN_LATENCY_SECONDS, 2 * transfer_bytes / plan.uplink_bytes_per_second)
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.expected_seconds = 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY
-        self._adopted_seconds = 0.0
+        self._adopted_seconds = self.task_seconds = 0.0
         self._planned_seconds, self._max_seconds = self.latency_seconds, math.inf
 
     @property
@@ -110,6 +111,7 @@ class LatencyEstimator:
     def record_training(self, seconds: float, is_chain_incomplete: bool = False) -> None:
         """Without recent samples, this node's own training time bounds the estimate from below."""
         # In a degraded mesh, samples consist of timeouts. Without a ceiling, those would lengthen each other.
+        self.task_seconds = seconds
         self._max_seconds = 1.5 * self._planned_seconds + 4 * seconds + MAX_PROPAGATION_SECONDS
         if len(self._samples) < MIN_SAMPLE_COUNT or is_chain_incomplete:
             self.expected_seconds = max(self.expected_seconds, 2.5 * seconds)
@@ -145,37 +147,3 @@ class RoundTripEstimator:
         samples = [seconds for expiry_time, seconds in self._samples if expiry_time > self._clock.time()]
         seconds = statistics.median_low(samples) if len(samples) >= MIN_SAMPLE_COUNT else 0
         return min(2 * max(seconds, self._get_jitter_seconds()), self._max_seconds)
-
-
-class Timers:
-    """Named timers that end together."""
-
-    def __init__(self, clock: Clock) -> None:
-        self._clock = clock
-        self._timers: dict[Hashable, tuple[float, Timer]] = {}
-        self.is_closed = False
-
-    def schedule(self, name: Hashable, delay: float, callback: Callable[[], object]) -> None:
-        """Start the timer `name`, unless it is already due earlier."""
-        deadline = self._clock.time() + delay
-        if self.is_closed or (name in self._timers and self._timers[name][0] <= deadline):
-            return
-        self.cancel(name)
-
-        def handle_expiry() -> None:
-            del self._timers[name]
-            callback()
-
-        self._timers[name] = deadline, self._clock.call_later(delay, handle_expiry)
-
-    def is_scheduled(self, name: Hashable) -> bool:
-        return name in self._timers
-
-    def cancel(self, name: Hashable) -> None:
-        if name in self._timers:
-            self._timers.pop(name)[1].cancel()
-
-    def close(self) -> None:
-        self.is_closed = True
-        for name in list(self._timers):
-            self.cancel(name)

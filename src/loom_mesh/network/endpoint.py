@@ -11,6 +11,7 @@ from collections.abc import Callable, Hashable, Sequence
 
 from loom_mesh.crypto.keys import derive_transport_key
 from loom_mesh.network import wire
+from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.cipher import CipherFactory, derive_ciphers
 from loom_mesh.network.interface import Address, Clock, Peer, Priority
 from loom_mesh.network.limits import TransportLimits
@@ -60,6 +61,7 @@ class Endpoint:
             get_wall_time or clock.time,
         )
         self._meter = Meter(clock, limits)
+        self.budget = TrafficBudget(limits.window_limit_bytes, self)
         self._pacer = Pacer(clock, limits, self._meter, self._send_fragment)
         self._repair_buffer = RepairBuffer(limits)
         self._reassembler = Reassembler(clock, limits, self._send_nack)
@@ -90,6 +92,9 @@ class Endpoint:
 
     def get_queued_bytes(self, lowest_priority: Priority) -> int:
         return self._pacer.get_queued_bytes(lowest_priority)
+
+    def count_unsent_bytes(self) -> int:
+        return self._pacer.get_queued_bytes(Priority.BACKGROUND)
 
     def get_inbound_progress(self, transport_key: bytes) -> int:
         session = self._sessions.get_session(transport_key)

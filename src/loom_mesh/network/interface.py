@@ -4,6 +4,8 @@ from collections.abc import Callable, Hashable
 from enum import IntEnum
 from typing import NamedTuple, Protocol, TypeAlias
 
+from loom_mesh.network.budget import TrafficBudget
+
 Address: TypeAlias = tuple[str, int]  # IPv4 or IPv6 literal, and UDP port.
 
 
@@ -41,6 +43,7 @@ class Transport(Protocol):
     sent_bytes: int  # Totals at IP level since the start of the process.
     received_bytes: int  # Authenticated datagrams only.
     uplink_bytes_per_second: float
+    budget: TrafficBudget
 
     def send_message(
         self, peer: Peer, payload: bytes, priority: Priority, *, tag: Hashable = None, introduce: bool = False

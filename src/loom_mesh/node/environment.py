@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from enum import Enum
 from typing import Protocol, TypeVar
 
 from loom_mesh.chain.genesis import Ticket
@@ -14,18 +13,10 @@ from loom_mesh.gossip.parts import get_part_size
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Address, Clock, Peer, Transport
 from loom_mesh.network.limits import TransportLimits
+from loom_mesh.overlay.effects import JobQueue as JobQueue
 from loom_mesh.storage.interface import Store
 
 Result = TypeVar("Result")
-
-
-class JobQueue(Enum):
-    """Each queue runs its jobs in order, on its own thread."""
-
-    TRAINING = "training"
-    MERGING = "merging"  # Short jobs on the finalization path.
-    SNAPSHOT = "snapshot"
-    AUDIT = "audit"  # At low priority.
 
 
 class JobRunner(Protocol):

@@ -1,0 +1,112 @@
+"""Divides one window of the traffic cap among accounts. docs/protocol.md shows why the cap then holds.
+
+All byte counts are at IP level. An account can always spend its outbound quota. Beyond that, it competes for the bytes
+that no quota and no reservation claims. Received bytes reduce only that remainder, so a flood blocks no quota.
+"""
+
+from collections import Counter
+from collections.abc import Hashable
+from enum import Enum, auto
+from typing import NamedTuple, Protocol
+
+
+class TrafficAccount(Enum):
+    CONSENSUS = auto()  # Proposals, votes, certificates and heartbeats.
+    EXCHANGE = auto()  # Attestations, sketches and deltas.
+    MEMBERSHIP = auto()  # Operations on their way to a leader.
+    POLLING = auto()
+    TRANSPORT = auto()  # The endpoint's own datagrams.
+    SYNC = auto()  # Serving nodes that are behind, and repair of old history.
+    RESYNC = auto()  # This node's downloads while it is behind.
+
+
+class Quota(NamedTuple):
+    outbound_bytes: int  # Sent, or requested by this node.
+    inbound_bytes: int  # The most that honest peers send without a request.
+
+
+class TrafficCounters(Protocol):
+    sent_bytes: int
+    received_bytes: int
+
+    def count_unsent_bytes(self) -> int: ...
+
+
+# Outbound and inbound shares of the limit, until `set_quota` replaces them.
+_DEFAULT_SHARES = {
+    TrafficAccount.CONSENSUS: (0.08, 0.12),
+    TrafficAccount.MEMBERSHIP: (0.02, 0.02),
+    TrafficAccount.POLLING: (0.02, 0.02),
+    TrafficAccount.TRANSPORT: (0.02, 0.02),
+}
+
+
+class TrafficBudget:
+    def __init__(self, limit_bytes: int, counters: TrafficCounters) -> None:
+        self._limit_bytes, self._counters = limit_bytes, counters
+        self._quotas = {
+            account: Quota(int(outbound * limit_bytes), int(inbound * limit_bytes))
+            for account, (outbound, inbound) in _DEFAULT_SHARES.items()
+        }
+        self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
+        self._reserved_bytes = self._lag_epoch_count = 0
+        self.window_index = -1
+        self.start_window()
+
+    def start_window(self) -> None:
+        """Open reservations and queued messages count against the new window too."""
+        self.window_index += 1
+        self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
+        self._requested_bytes = self._lag_epoch_count = 0
+        self._spent_bytes: Counter[TrafficAccount] = Counter()
+        for account, byte_count in self._reservations.values():
+            self._spent_bytes[account] += byte_count
+
+    def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
+        """Set what `account` is guaranteed in this window and in later ones."""
+        self._quotas[account] = Quota(outbound_bytes, inbound_bytes)
+
+    def set_lag(self, epoch_count: int) -> None:
+        """This window lasts until the node has caught up on `epoch_count` more epochs, each of which funds RESYNC."""
+        self._lag_epoch_count = epoch_count
+
+    def get_available_bytes(self, account: TrafficAccount) -> int:
+        counters, spent = self._counters, self._spent_bytes
+        received_bytes = counters.received_bytes - self._start_received_bytes
+        sent_bytes = counters.sent_bytes - self._start_sent_bytes + counters.count_unsent_bytes()
+        inbound_bytes, own_bytes, claimed_bytes = self._requested_bytes, 0, self._reserved_bytes
+        for other, quota in self._quotas.items():
+            inbound_bytes += quota.inbound_bytes
+            if other is account:
+                own_bytes = quota.outbound_bytes - spent[other]
+            else:
+                claimed_bytes += max(0, quota.outbound_bytes - spent[other])
+        window_count = 1 + self._lag_epoch_count if account is TrafficAccount.RESYNC else 1
+        free_bytes = window_count * self._limit_bytes - sent_bytes - max(received_bytes, inbound_bytes) - claimed_bytes
+        return max(0, own_bytes, free_bytes)
+
+    def try_spend(self, account: TrafficAccount, byte_count: int) -> bool:
+        """Charge a message that is about to be queued, if `account` can pay for it."""
+        quota = self._quotas.get(account)
+        is_within_quota = quota is not None and self._spent_bytes[account] + byte_count <= quota.outbound_bytes
+        if not is_within_quota and byte_count > self.get_available_bytes(account):
+            return False
+        self._spent_bytes[account] += byte_count
+        return True
+
+    def try_reserve(self, account: TrafficAccount, key: Hashable, byte_count: int) -> bool:
+        """Charge the largest reply to a request that is about to be sent. It replaces a reservation with `key`."""
+        self.release_reservation(key)
+        if not self.try_spend(account, byte_count):
+            return False
+        self._reservations[key] = account, byte_count
+        self._reserved_bytes += byte_count
+        return True
+
+    def release_reservation(self, key: Hashable, received_bytes: int = 0) -> None:
+        """Refund the reservation `key`, if it exists, less the `received_bytes` of its reply."""
+        if key in self._reservations:
+            account, byte_count = self._reservations.pop(key)
+            self._reserved_bytes -= byte_count
+            self._spent_bytes[account] += received_bytes - byte_count
+            self._requested_bytes += received_bytes

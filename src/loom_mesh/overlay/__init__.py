@@ -1,0 +1,1 @@
+"""What the state machines build on: effects, timing, signature aggregation, broadcast and bulk transfer."""

@@ -1,0 +1,127 @@
+"""How a state machine acts: it queues effects in an `Outbox`, and the node core applies them in order after the event.
+
+Events are the `handle_*` methods of a state machine. A timer or a job may call back only into the state machine that
+started it. To reach another one, a state machine emits its own subclass of `Effect`.
+"""
+
+from collections import deque
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import dataclass
+from enum import Enum
+from typing import Any, TypeVar
+
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.messages import Message
+
+Result = TypeVar("Result")
+
+
+class JobQueue(Enum):
+    """Each queue runs its jobs in order, on its own thread."""
+
+    TRAINING = "training"
+    MERGING = "merging"  # Short jobs on the finalization path.
+    SNAPSHOT = "snapshot"
+    AUDIT = "audit"  # At low priority.
+
+
+class Effect:
+    pass
+
+
+@dataclass(frozen=True)
+class SendMessage(Effect):
+    """A copy that `account` cannot pay for is dropped."""
+
+    receivers: tuple[int | Peer, ...]  # Node ids, or peers that may have none.
+    message: Message
+    account: TrafficAccount
+    priority: Priority
+    tag: Hashable
+
+
+@dataclass(frozen=True)
+class CancelMessages(Effect):
+    tag: Hashable
+
+
+@dataclass
+class StartTimer(Effect):
+    delay_seconds: float
+    callback: Callable[[], object] | None  # None once it is cancelled.
+
+    def cancel(self) -> None:
+        self.callback = None
+
+    def handle_expiry(self) -> None:
+        if self.callback:
+            self.callback()
+
+
+@dataclass(frozen=True)
+class SubmitJob(Effect):
+    queue: JobQueue
+    job: Callable[[], Any]
+    on_done: Callable[[Any], None]
+
+
+@dataclass(frozen=True)
+class RecordEvent(Effect):
+    name: str
+    fields: dict[str, object]
+
+
+class Outbox:
+    """It satisfies `Clock`."""
+
+    def __init__(self, get_time: Callable[[], float]) -> None:
+        self._get_time = get_time
+        self._effects: deque[Effect] = deque()
+
+    def take_effects(self) -> Iterator[Effect]:
+        """Remove and yield all effects, including those that are emitted meanwhile."""
+        while self._effects:
+            yield self._effects.popleft()
+
+    def emit(self, effect: Effect) -> None:
+        self._effects.append(effect)
+
+    def time(self) -> float:
+        return self._get_time()
+
+    def call_later(self, delay: float, callback: Callable[[], object], /) -> StartTimer:
+        timer = StartTimer(delay, callback)
+        self.emit(timer)
+        return timer
+
+    def send_message(
+        self,
+        node_ids: Iterable[int],
+        message: Message,
+        account: TrafficAccount,
+        priority: Priority = Priority.CONTROL,
+        tag: Hashable = None,
+    ) -> None:
+        """The core skips this node's own id."""
+        if receivers := tuple(dict.fromkeys(node_ids)):
+            self.emit(SendMessage(receivers, message, account, priority, tag))
+
+    def send_to_peer(
+        self,
+        peer: Peer,
+        message: Message,
+        account: TrafficAccount,
+        priority: Priority = Priority.CONTROL,
+        tag: Hashable = None,
+    ) -> None:
+        self.emit(SendMessage((peer,), message, account, priority, tag))
+
+    def cancel_messages(self, tag: Hashable) -> None:
+        self.emit(CancelMessages(tag))
+
+    def submit_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+        self.emit(SubmitJob(queue, job, on_done))
+
+    def record_event(self, name: str, **fields: object) -> None:
+        self.emit(RecordEvent(name, fields))

@@ -1,0 +1,66 @@
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
+
+LIMIT_BYTES = 100_000
+
+
+@pytest.fixture
+def counters():
+    return SimpleNamespace(sent_bytes=0, received_bytes=0, count_unsent_bytes=lambda: 0)
+
+
+@pytest.fixture
+def budget(counters):
+    budget = TrafficBudget(LIMIT_BYTES, counters)
+    for account in TrafficAccount:
+        budget.set_quota(account, 5000, 3000)
+    return budget
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_traffic_stays_within_the_limit_in_any_order_of_events(budget, counters, seed):
+    generator, reservations = random.Random(seed), {}
+    inbound_bytes = 3000 * len(TrafficAccount)
+    for key in range(2000):
+        account, byte_count = generator.choice(list(TrafficAccount)), generator.randrange(1, 2000)
+        match generator.randrange(4):
+            case 0 if budget.try_spend(account, byte_count):
+                counters.sent_bytes += byte_count
+            case 1 if budget.try_reserve(account, key, byte_count):
+                reservations[key] = byte_count
+            case 2 if reservations:
+                reply_key = generator.choice(list(reservations))
+                reply_bytes = generator.randint(0, reservations.pop(reply_key))
+                counters.received_bytes += reply_bytes
+                budget.release_reservation(reply_key, reply_bytes)
+            case 3:
+                counters.received_bytes += min(byte_count // 50, inbound_bytes)
+                inbound_bytes -= min(byte_count // 50, inbound_bytes)
+    total_bytes = counters.sent_bytes + counters.received_bytes + inbound_bytes + sum(reservations.values())
+    assert 0.99 * LIMIT_BYTES < total_bytes <= LIMIT_BYTES
+
+
+def test_flood_leaves_each_account_exactly_its_quota(budget, counters):
+    counters.received_bytes = 10 * LIMIT_BYTES
+    assert budget.try_spend(TrafficAccount.CONSENSUS, 5000)
+    assert not budget.try_spend(TrafficAccount.CONSENSUS, 1)
+
+
+def test_open_reservation_counts_against_the_next_window(budget):
+    available_bytes = budget.get_available_bytes(TrafficAccount.EXCHANGE)
+    assert budget.try_reserve(TrafficAccount.EXCHANGE, "part", 20_000)
+    budget.start_window()
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == available_bytes - 20_000
+    budget.release_reservation("part")
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == available_bytes
+
+
+def test_lag_funds_only_downloads_of_a_resync(budget):
+    available_bytes = budget.get_available_bytes(TrafficAccount.SYNC)
+    budget.set_lag(3)
+    assert budget.get_available_bytes(TrafficAccount.SYNC) == available_bytes
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == available_bytes + 3 * LIMIT_BYTES
