@@ -20,14 +20,14 @@ def send_requested(sender, receiver, payload, priority=Priority.BULK, **options)
     sender.endpoint.send_message(receiver.peer, payload, priority, **options)
 
 
-def test_small_message_costs_one_datagram_with_17_bytes_of_overhead(network):
+def test_small_message_costs_one_datagram_with_18_bytes_of_overhead(network):
     sender, receiver = network.add_host(), network.add_host()
     sender.endpoint.send_message(receiver.peer, b"plaintext!", Priority.CONTROL)
     network.advance_time(100)
     assert (receiver.payloads, receiver.senders) == ([b"plaintext!"], [sender.peer])
-    assert [len(packet.data) for packet in network.packets] == [27]
+    assert [len(packet.data) for packet in network.packets] == [28]
     assert b"plaintext" not in network.packets[0].data
-    assert sender.endpoint.sent_bytes == receiver.endpoint.received_bytes == 55
+    assert sender.endpoint.sent_bytes == receiver.endpoint.received_bytes == 56
 
 
 @pytest.mark.parametrize("introduce", [False, True])
@@ -56,7 +56,7 @@ def test_only_lost_fragments_are_resent(network, lost_indices):
     network.get_delays = lambda packet: (
         [] if packet.source == sender.address and len(sender.get_sent_packets()) - 1 in lost_indices else [0.05]
     )
-    payload = random.Random(1).randbytes(4900)
+    payload = random.Random(1).randbytes(4880)
     send_requested(sender, receiver, payload)
     network.advance_time(15)
     assert receiver.payloads == [payload]

@@ -17,7 +17,7 @@ OTHER_ADDRESS = ("192.0.2.1", 9)
 def inject_datagram(sender, receiver, kind, sequence, body, source=None):
     header = wire.encode_header(kind, sender.key, introduce=True)
     cipher, _ = derive_ciphers(sender.secret_key, receiver.key, sender.run_id)
-    data = wire.encrypt_datagram(cipher, header, sequence.to_bytes(4) + body)
+    data = wire.encrypt_datagram(cipher, header, sequence.to_bytes(wire.SEQUENCE_BYTES) + body)
     receiver.endpoint.receive_datagram(data, source or sender.address)
 
 
@@ -36,7 +36,7 @@ def test_datagram_is_bound_to_its_bytes_run_and_direction(network):
     sender.endpoint.receive_datagram(data[:1] + receiver.key[:4] + data[5:], receiver.address)
     for host in (sender, receiver, other_run):
         assert (host.payloads, host.endpoint.received_bytes) == ([], 0)
-    assert receiver.endpoint.get_window_bytes() == receiver.get_counter("sessions") == 0
+    assert receiver.endpoint.get_window_bytes() == 0
 
 
 @pytest.mark.parametrize("key", [bytes(32), b"short"])
@@ -111,7 +111,7 @@ def test_equal_fragments_and_messages_have_different_keystreams(network):
 def test_bytes_beyond_the_quota_are_dropped_and_grants_outlive_the_window(network):
     sender, receiver = network.add_host(), network.add_host()
     for _ in range(20):
-        sender.endpoint.send_message(receiver.peer, bytes(455), Priority.BULK)
+        sender.endpoint.send_message(receiver.peer, bytes(454), Priority.BULK)
     network.advance_time(10)
     assert (len(receiver.payloads), receiver.endpoint.get_window_bytes()) == (8, 4000)
     assert receiver.endpoint.received_bytes == 10_000
@@ -175,7 +175,7 @@ def test_random_authenticated_datagrams_leave_no_state_behind(network, seed):
         sender = generator.choice(senders)
         prefix = bytes(generator.choice([0, 0, 0, 1, 2, 3, 60, 255]) for _ in range(generator.randrange(14)))
         body = prefix + bytes(generator.choice([0, 0, 100 - len(prefix), 600 - len(prefix)]))
-        sequence = (step // 4 + generator.randrange(-8, 8)) % 2**32
+        sequence = (step // 4 + generator.randrange(-8, 8)) % 2**40
         inject_datagram(sender, receiver, generator.choice(list(Kind)), sequence, body)
         if step % 20 == 0:
             priority = generator.choice(list(Priority))

@@ -41,7 +41,7 @@ def test_priorities_preempt_between_fragments_and_keep_their_order(network):
     for label, priority in [(b"a", Priority.BACKGROUND), (b"b", Priority.BULK), (b"c", Priority.BULK)]:
         sender.endpoint.send_message(receiver.peer, label * 2000, priority)
     assert sender.endpoint.get_queued_bytes(Priority.URGENT) == 0
-    assert sender.endpoint.get_queued_bytes(Priority.BULK) == 2 * (2000 + 4 * 47)
+    assert sender.endpoint.get_queued_bytes(Priority.BULK) == 2 * (2000 + 4 * 48)
     sender.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
     network.advance_time(10)
     assert [payload[:1] for payload in receiver.payloads] == [b"v", b"b", b"c", b"a"]
@@ -54,7 +54,7 @@ def test_each_priority_stops_at_its_share_of_the_window(network):
     peer = network.add_host().peer
     for priority, limit_bytes in [(Priority.BACKGROUND, 20_000), (Priority.BULK, 76_000), (Priority.CONTROL, 80_000)]:
         for _ in range(200):
-            sender.endpoint.send_message(peer, bytes(455), priority)
+            sender.endpoint.send_message(peer, bytes(454), priority)
         network.advance_time(1)
         assert sender.endpoint.sent_bytes == sender.endpoint.get_window_bytes() == limit_bytes
     sender.endpoint.start_window()
@@ -99,7 +99,7 @@ def test_only_the_first_renewal_of_an_epoch_carries_the_used_bytes(network):
     endpoint, peer = network.add_host().endpoint, network.add_host().peer
     carried_bytes = []
     for _ in range(2):
-        endpoint.send_message(peer, bytes(455), Priority.CONTROL)
+        endpoint.send_message(peer, bytes(454), Priority.CONTROL)
         network.advance_time(61)
         carried_bytes.append(endpoint.get_carried_bytes())
     assert carried_bytes == [500, 0]
@@ -109,8 +109,8 @@ def test_only_a_few_requests_for_a_commit_certificate_pass_a_full_window(network
     network.get_delays = lambda packet: []
     endpoint, peer = network.add_host(uplink_bytes_per_second=1e6).endpoint, network.add_host().peer
     for priority, payload, expected_bytes in (
-        (Priority.CONTROL, bytes(455), 80_000),
-        (Priority.FINALIZATION, bytes(25), 80_700),
+        (Priority.CONTROL, bytes(454), 80_000),
+        (Priority.FINALIZATION, bytes(24), 80_700),
     ):
         for _ in range(200):
             endpoint.send_message(peer, payload, priority)
@@ -123,7 +123,7 @@ def test_full_window_blocks_votes_for_one_interval_although_renewal_is_disabled(
     endpoint, peer = network.add_host(uplink_bytes_per_second=1e6).endpoint, network.add_host().peer
     endpoint.set_renewal(None)
     for _ in range(200):
-        endpoint.send_message(peer, bytes(447), Priority.CONTROL)
+        endpoint.send_message(peer, bytes(446), Priority.CONTROL)
     network.advance_time(59)
     assert endpoint.get_queued_bytes(Priority.CONTROL) > 0
     network.advance_time(2)

@@ -1,4 +1,5 @@
 import asyncio
+import sys
 from contextlib import closing
 
 import pytest
@@ -43,3 +44,20 @@ def test_busy_port_is_named_and_unusable_destinations_count_as_loss(caplog):
         for address in [("localhost", port), ("::1", port), ("127.0.0.1", 70_000), ("\0", port)]:
             udp_socket.send_datagram(b"data", address)
         assert [record.levelname for record in caplog.records] == ["WARNING", "DEBUG", "DEBUG", "DEBUG"]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs 127.0.0.2 and IP_PKTINFO")
+@pytest.mark.parametrize("listen_host", ["", "0.0.0.0"])
+def test_reply_leaves_from_the_address_that_the_request_was_sent_to(listen_host):
+    async def get_reply_source(client, server, address):
+        queue, loop = asyncio.Queue(), asyncio.get_running_loop()
+        server.start_receiving(loop, server.send_datagram)
+        client.start_receiving(loop, lambda data, source: queue.put_nowait(source))
+        with closing(client), closing(server):
+            client.send_opener(address, hop_limit=2)
+            return await asyncio.wait_for(queue.get(), 30)
+
+    client, server = UdpSocket(("127.0.0.1", 0)), UdpSocket((listen_host, 0))
+    secondary_address = ("127.0.0.2", server.local_address[1])
+    with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
+        assert runner.run(get_reply_source(client, server, secondary_address)) == secondary_address

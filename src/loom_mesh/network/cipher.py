@@ -1,10 +1,9 @@
 """Pairwise keys without a handshake: static-static X25519, HKDF-SHA256 and AES-128-CCM-8 (RFC 6655).
 
-The keys outlive restarts, so a nonce can repeat if a clock is set back. In CCM, that reveals the XOR of two plaintexts,
-which are public data, and enables no forgery. There is no forward secrecy, and whoever holds a node's secret key can
-also impersonate any peer to that node.
+There is no forward secrecy, and whoever holds a node's secret key can also impersonate any peer to that node.
 """
 
+import hmac
 from collections.abc import Callable
 from typing import Protocol, TypeAlias
 
@@ -15,7 +14,8 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 TAG_BYTES = 8  # A forged datagram passes with probability 2**-64. Votes and blocks have their own signatures.
 NONCE_BYTES = 11
-_KEY_CONTEXT = b"loom-mesh transport 2"
+_KEY_CONTEXT = b"loom-mesh transport 3"
+_GENERATION_BYTES = 2  # These leading bytes of a nonce select the AES key.
 
 
 class Cipher(Protocol):
@@ -29,6 +29,28 @@ class Cipher(Protocol):
 CipherFactory: TypeAlias = Callable[[bytes, bytes, bytes], tuple[Cipher, Cipher]]  # See `derive_ciphers`.
 
 
+class RotatingCipher:
+    """One direction of one pair of nodes. Each generation of sequence numbers has its own AES key."""
+
+    __slots__ = ("_cipher", "_generation", "_secret")
+
+    def __init__(self, secret: bytes) -> None:
+        self._secret, self._generation = secret, b""
+        self._cipher: AESCCM
+
+    def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
+        return self._select_cipher(nonce).encrypt(nonce, data, associated_data)
+
+    def decrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
+        return self._select_cipher(nonce).decrypt(nonce, data, associated_data)
+
+    def _select_cipher(self, nonce: bytes) -> AESCCM:
+        if (generation := nonce[:_GENERATION_BYTES]) != self._generation:
+            self._generation = generation
+            self._cipher = AESCCM(hmac.digest(self._secret, generation, "sha256")[:16], TAG_BYTES)
+        return self._cipher
+
+
 def derive_ciphers(secret_key: bytes, peer_key: bytes, run_id: bytes) -> tuple[Cipher, Cipher]:
     """Return the ciphers for sending and for receiving. Raise ValueError if `peer_key` is malformed or of low order."""
     private_key = X25519PrivateKey.from_private_bytes(secret_key)
@@ -36,7 +58,7 @@ def derive_ciphers(secret_key: bytes, peer_key: bytes, run_id: bytes) -> tuple[C
     shared_secret = private_key.exchange(X25519PublicKey.from_public_bytes(peer_key))
 
     def derive_cipher(sender_key: bytes, receiver_key: bytes) -> Cipher:
-        key = HKDF(SHA256(), 16, run_id, _KEY_CONTEXT + sender_key + receiver_key).derive(shared_secret)
-        return AESCCM(key, TAG_BYTES)
+        context = _KEY_CONTEXT + sender_key + receiver_key
+        return RotatingCipher(HKDF(SHA256(), 32, run_id, context).derive(shared_secret))
 
     return derive_cipher(own_key, peer_key), derive_cipher(peer_key, own_key)

@@ -29,7 +29,7 @@ _RESYNC_INTERVAL_SECONDS = 1.0
 
 
 class Endpoint:
-    """`get_wall_time` seeds sequence numbers, so it should keep rising across restarts; the default is `clock.time`."""
+    """`get_wall_time` starts the sequence clock (see `sessions`); the default is `clock.time`."""
 
     def __init__(
         self,
@@ -49,6 +49,7 @@ class Endpoint:
         self.received_bytes = 0
         self.uplink_bytes_per_second = limits.uplink_bytes_per_second
         self._clock = clock
+        self._sequence_offset_seconds = (get_wall_time or clock.time)() - clock.time()
         self._token_key = hmac.digest(secret_key, b"loom-mesh address token" + run_id, "sha256")
         self._send_datagram = send_datagram
         self._on_message = on_message
@@ -58,7 +59,7 @@ class Endpoint:
         self._sessions = SessionTable(
             lambda peer_key: create_ciphers(secret_key, peer_key, run_id),
             find_transport_keys,
-            get_wall_time or clock.time,
+            self.get_sequence_time,
         )
         self._meter = Meter(clock, limits)
         self.budget = TrafficBudget(limits.window_limit_bytes, self)
@@ -134,6 +135,9 @@ class Endpoint:
             overhead_bytes = wire.IPV6_UDP_HEADER_BYTES + wire.compute_overhead_bytes(fragment_count, True) + 1
             self._meter.add_grant(session, byte_count + fragment_count * overhead_bytes)
 
+    def get_sequence_time(self) -> float:
+        return self._clock.time() + self._sequence_offset_seconds
+
     def get_statistics(self) -> dict[str, int]:
         """Return the event counters that are not zero, and the sizes of the endpoint's tables."""
         return {
@@ -152,7 +156,7 @@ class Endpoint:
 
     def receive_datagram(self, data: bytes, address: Address) -> None:
         byte_count = len(data) + wire.get_ip_header_bytes(address)
-        decrypted = self._sessions.decrypt_datagram(data)
+        decrypted = self._sessions.decrypt_datagram(data, address[0])
         if decrypted is None:
             self._counters["unauthenticated_bytes"] += byte_count
             return
@@ -331,6 +335,10 @@ class Endpoint:
         return OutboundMessage(session, address, kind, payload, priority, tag, introduce, count, overhead_bytes)
 
     def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
+        if index == 0 and not is_repair:
+            message.sequence = message.session.allocate_sequence(self.get_sequence_time())
+        if message.sequence is None:
+            return
         kind, body = message.kind, message.payload
         if message.fragment_count > 1:
             kind, body = wire.encode_fragment(body, index, message.fragment_count, is_repair)

@@ -21,6 +21,21 @@ class Clock(Protocol):
     def call_later(self, delay: float, callback: Callable[[], object], /) -> Timer: ...
 
 
+class DatagramSocket(Protocol):
+    """No method blocks or raises. A failure to send counts as packet loss."""
+
+    def send_datagram(self, data: bytes, address: Address) -> None: ...
+
+    def send_opener(self, address: Address, hop_limit: int) -> None:
+        """Send an empty datagram that creates a mapping in the local NAT, and expires before the remote one."""
+
+    def send_from_other_port(self, data: bytes, address: Address) -> None:
+        """Send from a port that the receiver has never sent to, so that only a public node receives the datagram."""
+
+    def list_local_addresses(self) -> list[Address]:
+        """Return the address of this socket before any NAT, for each address family that has a route."""
+
+
 class Peer(NamedTuple):
     transport_key: bytes  # X25519 public key.
     address: Address | None = None  # By default the address that the peer last sent from, if any.

@@ -31,7 +31,7 @@ class OutboundMessage:
     introduce: bool
     fragment_count: int
     overhead_bytes: int  # Per datagram, at IP level.
-    sequence: int = 0  # Allocated when the first fragment leaves, so that numbers rise in the order of sending.
+    sequence: int | None = None  # Allocated when the first fragment leaves, so that numbers rise in that order.
     next_index: int = 0
     repair_indices: tuple[int, ...] = ()
     repair_count: int = 0
@@ -147,8 +147,6 @@ class Pacer:
         if is_repair := bool(message.repair_indices):
             message.repair_indices = message.repair_indices[1:]
         else:
-            if index == 0:
-                message.sequence = message.session.allocate_sequence()
             message.next_index += 1
         message.last_send_time = now
         self._add_queued_bytes(message, -byte_count)

@@ -14,7 +14,7 @@ class RepairBuffer:
     def __init__(self, limits: TransportLimits) -> None:
         self.retained_bytes = 0
         self._limits = limits
-        self._messages: OrderedDict[tuple[Session, int], OutboundMessage] = OrderedDict()
+        self._messages: OrderedDict[tuple[Session, int | None], OutboundMessage] = OrderedDict()
 
     def retain_message(self, message: OutboundMessage) -> None:
         """Record that a fragment of `message` has just left, and release the messages that have been idle longest."""

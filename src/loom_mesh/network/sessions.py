@@ -1,11 +1,12 @@
 """Per-peer state, replay detection, and the bounded table that maps a datagram to its sender.
 
-Sequence numbers count the messages to one peer and are compared in serial arithmetic (RFC 1982). A session starts at a
-value taken from the sender's own clock, so numbers keep rising across restarts and no two clocks are ever compared.
-If that clock was set back, the receiver's RESYNC moves the sender ahead.
+Sequence numbers count the messages to one peer, are the nonces, and are compared in serial arithmetic (RFC 1982). They
+follow the sender's sequence clock: a session starts at its reading, and never leads it by more than
+`MAX_SEQUENCE_LEAD_SECONDS`. So no number repeats if each process starts that far ahead of the previous one's last
+reading. If the stored reading is lost and the wall clock was set back, the receiver's RESYNC moves the sender ahead.
 """
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -18,8 +19,12 @@ from loom_mesh.network.interface import Address
 
 MAX_KNOWN_SESSIONS = 16_384
 MAX_UNSOLICITED_SESSIONS = 256
+MAX_SEQUENCE_LEAD_SECONDS = 30
+MAX_INTRODUCTIONS_PER_SECOND = 256  # Each costs a key exchange of about 0.1 ms.
+MAX_INTRODUCTIONS_PER_HOST = 32  # In one second.
 _SEQUENCE_MODULUS = 1 << 8 * wire.SEQUENCE_BYTES
-_SEQUENCES_PER_SECOND = 64  # Exceeds the mean message rate to one peer; half the number space lasts 388 days.
+_SEQUENCES_PER_SECOND = 4096  # The number space lasts 8.5 years.
+_GENERATION_SEQUENCES = 1 << 24  # These share an AES key, so keys rotate every 68 minutes.
 _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
 
@@ -33,7 +38,8 @@ class Session:
     transport_key: bytes
     send_cipher: Cipher
     receive_cipher: Cipher
-    next_sequence: int
+    next_count: int  # On the scale of the sequence clock.
+    sequence_offset: int = 0  # What RESYNC datagrams have added.
     is_locally_initiated: bool = False
     highest_sequence: int = 0
     received_mask: int = 0  # Bit i: `highest_sequence - i` was received.
@@ -54,14 +60,20 @@ class Session:
     repair_seconds: float = 0.15  # From a NACK to the first fragment that it asked for.
     reorder_seconds: float = 0.02  # How long a skipped fragment may still arrive by itself.
 
-    def allocate_sequence(self) -> int:
-        sequence = self.next_sequence
-        self.next_sequence = (sequence + 1) % _SEQUENCE_MODULUS
-        return sequence
+    def allocate_sequence(self, sequence_time: float) -> int | None:
+        """Return None if messages have outrun the sequence clock."""
+        clock_count = int(sequence_time * _SEQUENCES_PER_SECOND)
+        count = max(self.next_count, clock_count - clock_count % _GENERATION_SEQUENCES)
+        if count >= clock_count + MAX_SEQUENCE_LEAD_SECONDS * _SEQUENCES_PER_SECOND:
+            return None
+        self.next_count = count + 1
+        return (count + self.sequence_offset) % _SEQUENCE_MODULUS
 
     def advance_sequence(self, used_sequence: int) -> None:
-        if _subtract_sequences(used_sequence, self.next_sequence) >= 0:
-            self.next_sequence = (used_sequence + 1) % _SEQUENCE_MODULUS
+        """Skip past the peer's replay window, so that another process with this key gets a RESYNC in turn."""
+        distance = _subtract_sequences(used_sequence, self.next_count + self.sequence_offset)
+        if distance >= 0:
+            self.sequence_offset += distance + 2 * _REPLAY_WINDOW
 
     def accept_sequence(self, sequence: int, address: Address) -> bool:
         """Record a message's sequence number. Return False if it was seen before or is too old to tell."""
@@ -92,6 +104,9 @@ class SessionTable:
         self._known: OrderedDict[bytes, Session] = OrderedDict()
         self._unsolicited: OrderedDict[bytes, Session] = OrderedDict()
         self._keys_by_prefix: dict[bytes, list[bytes]] = {}
+        self._evicted_count = int(get_sequence_time() * _SEQUENCES_PER_SECOND)  # Evicted sessions used lower counts.
+        self._introduction_second = self._introduction_count = 0
+        self._introductions_by_host: Counter[str] = Counter()
 
     def __len__(self) -> int:
         return len(self._known) + len(self._unsolicited)
@@ -115,7 +130,7 @@ class SessionTable:
             self._insert_session(session, is_known=True)
         return session
 
-    def decrypt_datagram(self, data: bytes) -> tuple[Session, bool, bytes] | None:
+    def decrypt_datagram(self, data: bytes, source_host: str) -> tuple[Session, bool, bytes] | None:
         """Return the sender's session, whether it is registered, and the plaintext; None if authentication fails."""
         if not data or data[0] >> 4 != wire.VERSION:
             return None
@@ -127,27 +142,44 @@ class SessionTable:
         registered_keys = self._find_transport_keys(prefix)
         candidates = (header[1:],) if introduce else (*registered_keys, *self._keys_by_prefix.get(prefix, ()))
         for transport_key in dict.fromkeys(candidates):
-            existing_session = self.get_session(transport_key)
-            session = existing_session or self._create_session(transport_key)
+            is_registered = transport_key in registered_keys
+            session = self.get_session(transport_key)
+            is_new = session is None
+            if is_new and (is_registered or self._try_count_introduction(source_host)):
+                session = self._create_session(transport_key)
             if session is None:
                 continue
+            if is_registered and transport_key not in self._known:
+                self._insert_session(session, is_known=True)  # Even for a forged datagram: one exchange per member.
             try:
                 plaintext = wire.decrypt_datagram(session.receive_cipher, header, data[header_bytes:])
             except InvalidTag:
                 continue
-            is_registered = transport_key in registered_keys
-            if existing_session is None or (is_registered and transport_key in self._unsolicited):
-                self._insert_session(session, is_known=is_registered)
+            if is_new and not is_registered:
+                self._insert_session(session, is_known=False)
             return session, is_registered, plaintext
         return None
+
+    def _try_count_introduction(self, source_host: str) -> bool:
+        if (second := int(self._get_sequence_time())) != self._introduction_second:
+            self._introduction_second, self._introduction_count = second, 0
+            self._introductions_by_host.clear()
+        if (
+            self._introduction_count >= MAX_INTRODUCTIONS_PER_SECOND
+            or self._introductions_by_host[source_host] >= MAX_INTRODUCTIONS_PER_HOST
+        ):
+            return False
+        self._introduction_count += 1
+        self._introductions_by_host[source_host] += 1
+        return True
 
     def _create_session(self, transport_key: bytes) -> Session | None:
         try:
             send_cipher, receive_cipher = self._create_ciphers(transport_key)
         except ValueError:
             return None
-        first_sequence = int(self._get_sequence_time() * _SEQUENCES_PER_SECOND) % _SEQUENCE_MODULUS
-        return Session(transport_key, send_cipher, receive_cipher, first_sequence)
+        first_count = int(self._get_sequence_time() * _SEQUENCES_PER_SECOND)
+        return Session(transport_key, send_cipher, receive_cipher, max(first_count, self._evicted_count))
 
     def _insert_session(self, session: Session, is_known: bool) -> None:
         key = session.transport_key
@@ -158,7 +190,8 @@ class SessionTable:
         )
         table[key] = session
         if len(table) > capacity:
-            evicted_key, _ = table.popitem(last=False)
+            evicted_key, evicted = table.popitem(last=False)
+            self._evicted_count = max(self._evicted_count, evicted.next_count)
             prefix = evicted_key[:KEY_PREFIX_BYTES]
             self._keys_by_prefix[prefix].remove(evicted_key)
             if not self._keys_by_prefix[prefix]:

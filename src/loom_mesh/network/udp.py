@@ -5,7 +5,10 @@ import contextlib
 import ipaddress
 import logging
 import socket
-from collections.abc import Callable
+import struct
+import sys
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
 from urllib.parse import urlsplit
 
 from loom_mesh.network.interface import Address
@@ -15,6 +18,10 @@ logger = logging.getLogger(__name__)
 _SOCKET_BUFFER_BYTES = 4 << 20  # The operating system may grant less.
 _MAX_UDP_PAYLOAD_BYTES = 65_535
 _MAX_DATAGRAMS_PER_WAKEUP = 256  # Timers still run during a flood.
+_MAX_REPLY_SOURCES = 16_384
+_ANCILLARY_BYTES = 64
+_IP_PKTINFO = 8  # Linux. Python 3.11 lacks the constant.
+_ROUTE_HOSTS = ("192.0.2.1", "2001:db8::1")  # Reserved for documentation. Nothing is sent to them.
 
 
 def parse_address(text: str, default_port: int | None = None) -> Address:
@@ -59,12 +66,17 @@ class UdpSocket:
         host = resolve_address(listen_address)[0] if host else "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
         self._error_log_level = logging.WARNING  # Only for the first failed send.
         self._is_ipv6 = ":" in host
+        # By remote host, the ancillary data that names the local address which that host last sent to.
+        self._reply_sources: OrderedDict[str, list[tuple[int, int, bytes]]] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._socket = socket.socket(socket.AF_INET6 if self._is_ipv6 else socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setblocking(False)
         options = [(socket.SOL_SOCKET, name, _SOCKET_BUFFER_BYTES) for name in (socket.SO_RCVBUF, socket.SO_SNDBUF)]
         if host == "::":
             options.append((socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0))
+        if sys.platform == "linux" and host in ("::", "0.0.0.0"):
+            ipv6_option = socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1
+            options.append(ipv6_option if self._is_ipv6 else (socket.IPPROTO_IP, _IP_PKTINFO, 1))
         for option in options:
             with contextlib.suppress(OSError):
                 self._socket.setsockopt(*option)
@@ -80,16 +92,42 @@ class UdpSocket:
         loop.add_reader(self._socket, self._read_datagrams, on_datagram)
 
     def send_datagram(self, data: bytes, address: Address) -> None:
-        """Send without blocking. A failure counts as packet loss."""
         host, port = address
         if self._is_ipv6 and ":" not in host:
             host = f"::ffff:{host}"
         try:
             socket.inet_pton(self._socket.family, host)  # A name that a peer supplied must not cause a DNS query.
-            self._socket.sendto(data, (host, port))
+            if sys.platform == "linux" and (source := self._reply_sources.get(address[0])):
+                self._socket.sendmsg([data], source, 0, (host, port))
+            else:
+                self._socket.sendto(data, (host, port))
         except (OSError, OverflowError, ValueError) as error:
+            self._reply_sources.pop(address[0], None)  # The machine may have lost that local address.
             logger.log(self._error_log_level, "cannot send %d bytes to %r: %s", len(data), address, error)
             self._error_log_level = logging.DEBUG
+
+    def send_opener(self, address: Address, hop_limit: int) -> None:
+        ipv6_option = socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS
+        level, name = ipv6_option if ":" in address[0] else (socket.IPPROTO_IP, socket.IP_TTL)
+        with contextlib.suppress(OSError):
+            default_limit = self._socket.getsockopt(level, name)
+            self._socket.setsockopt(level, name, hop_limit)
+            self.send_datagram(b"", address)
+            self._socket.setsockopt(level, name, default_limit)
+
+    def send_from_other_port(self, data: bytes, address: Address) -> None:
+        with contextlib.suppress(OSError), _connect_socket(address) as other_socket:
+            other_socket.send(data)
+
+    def list_local_addresses(self) -> list[Address]:
+        host, port = self.local_address
+        if not ipaddress.ip_address(host).is_unspecified:
+            return [self.local_address]
+        addresses = []
+        for route_host in _ROUTE_HOSTS[: 1 + self._is_ipv6]:
+            with contextlib.suppress(OSError), _connect_socket((route_host, port)) as route_socket:
+                addresses.append((route_socket.getsockname()[0], port))
+        return addresses
 
     def close(self) -> None:
         if self._loop is not None:
@@ -100,10 +138,30 @@ class UdpSocket:
     def _read_datagrams(self, on_datagram: Callable[[bytes, Address], object]) -> None:
         for _ in range(_MAX_DATAGRAMS_PER_WAKEUP):
             try:
-                data, source = self._socket.recvfrom(_MAX_UDP_PAYLOAD_BYTES)
+                if sys.platform == "linux":
+                    data, ancillary, _, source = self._socket.recvmsg(_MAX_UDP_PAYLOAD_BYTES, _ANCILLARY_BYTES)
+                else:
+                    (data, source), ancillary = self._socket.recvfrom(_MAX_UDP_PAYLOAD_BYTES), []
             except ConnectionError:  # Windows reports here that an earlier datagram met a closed port.
                 continue
             except OSError:
                 return
             host = source[0].removeprefix("::ffff:") if "." in source[0] else source[0]
+            if ancillary:
+                self._record_reply_source(host, *ancillary[0])
             on_datagram(data, (host, source[1]))
+
+    def _record_reply_source(self, remote_host: str, level: int, kind: int, packet_info: bytes) -> None:
+        """Keep the local address of an `in6_pktinfo` or `in_pktinfo`, and leave the interface to the routing table."""
+        layout = "16s4x" if self._is_ipv6 else "4x4s4x"
+        self._reply_sources[remote_host] = [(level, kind, struct.pack(layout, *struct.unpack(layout, packet_info)))]
+        if len(self._reply_sources) > _MAX_REPLY_SOURCES:
+            self._reply_sources.popitem(last=False)
+
+
+@contextlib.contextmanager
+def _connect_socket(address: Address) -> Iterator[socket.socket]:
+    """Connecting a UDP socket only selects its route and source address."""
+    with socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.connect(address)
+        yield udp_socket

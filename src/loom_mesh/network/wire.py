@@ -1,7 +1,7 @@
 """The datagram format. Integers are big-endian.
 
 header      version (4 bits), introduce (1 bit), kind (3 bits); the sender's key prefix, or whole key if introduce
-nonce       the message's sequence number (4 bytes); in a fragment, its index and the fragment count
+nonce       the message's sequence number (5 bytes); in a fragment, its index and the fragment count
 encrypted   a body that depends on the kind
 tag         8 bytes; authenticates the header too
 """
@@ -14,11 +14,11 @@ from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.cipher import NONCE_BYTES, TAG_BYTES, Cipher
 from loom_mesh.network.interface import Address
 
-VERSION = 3
+VERSION = 4
 INTRODUCE_FLAG = 0x08
 KIND_MASK = 0x07
 KEY_BYTES = 32
-SEQUENCE_BYTES = 4
+SEQUENCE_BYTES = 5
 TOKEN_BYTES = 8
 IPV4_UDP_HEADER_BYTES = 28
 IPV6_UDP_HEADER_BYTES = 48
