@@ -56,7 +56,7 @@ class Phase:
             node_id=node,
             clock=self.clock,
             plan=PLAN,
-            state=SimpleNamespace(epoch=0, incomplete_streak=0, has_many_absent_nodes=False, registry=self.nodes),
+            state=SimpleNamespace(epoch=0, degraded_epoch_count=0, has_many_absent_nodes=False, registry=self.nodes),
             timing=SimpleNamespace(hop_seconds=0.32, latency_seconds=32, has_long_epochs=False),
             round_trips=SimpleNamespace(get_min_timeout=lambda: 0),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=lambda _: SIGNATURE)),

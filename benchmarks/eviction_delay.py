@@ -98,7 +98,7 @@ def run_seed(config, scale, hours, seed):
     voter_count = sum(find_node_id(state, host) in state.registry for host in running)
     print(
         f"seed {seed}: {'live' if is_live else 'STALLED'} after {seconds / 3600:.1f} h and {state.epoch} epochs, "
-        f"{sum(bool(item.state.incomplete_streak) for item in monitor.chain.values())} incomplete, "
+        f"{sum(bool(item.state.degraded_epoch_count) for item in monitor.chain.values())} incomplete, "
         f"{len({item.state.assignments[0].era.start_epoch for item in monitor.chain.values()})} eras; "
         f"{len(state.registry)} registered, {voter_count} of them honest and running, "
         f"quorum {compute_quorum(len(state.registry))}; {count_false_evictions(simulation)} false evictions; "

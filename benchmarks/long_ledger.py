@@ -76,7 +76,7 @@ class SyntheticChain:
         for node_id in self.random.sample(state.registry, presence_count):
             yield self.sign_operation(Presence(node_id, epoch, ADDRESS, False, b""), self.keys[node_id].sign_message)
         for assignment in (merged.assignment for merged in state.recent[-1:]):
-            for group, members in enumerate(assignment.era.groups):
+            for group, members in enumerate(assignment.groups):
                 receipt = Receipt(epoch, group, encode_mask(2 ** len(members) - 1), b"")
                 yield self.sign_operation(
                     receipt, functools.partial(sign_with_update, hash_values("change", epoch, group))
@@ -93,7 +93,18 @@ class SyntheticChain:
             SliceEntry(tuple(draw(32) for _ in range(plan.parts_per_slice)), groups, Commitment(key, draw(32)))
             for key in update_keys
         )
-        block = Block(epoch, 0, state.block_hash, draw(48), hash_body(body), groups, hash_manifest(manifest), draw(32))
+        block = Block(
+            epoch,
+            0,
+            state.block_hash,
+            draw(48),
+            hash_body(body),
+            groups,
+            hash_manifest(manifest),
+            draw(32),
+            state.state_root,
+            state.history_root,
+        )
         topic, digest = Topic(Kind.COMMIT, epoch), hash_block(block)
         aggregate = self.aggregate_votes(topic, digest, state.registry, compute_quorum(len(state.registry)))
         return LedgerEntry(block, Certificate(topic, digest, aggregate), body, manifest)

@@ -54,6 +54,8 @@ def sign_successor(simulation, tip, template, has_snapshot):
         epoch=epoch,
         view=0,
         parent_hash=state.block_hash,
+        state_root=state.state_root,
+        history_root=state.history_root,
         beacon_signature=beacon_signature,
         weights_root=root,
     )

@@ -105,8 +105,8 @@ class StoredChain:
         """`contributors` lists the merged groups of each slice. `forged_group` trains on the other group's batch."""
         epoch, mesh = self.tip.state.epoch + 1, self.genesis.config.mesh
         base = self.tips[max(0, epoch - mesh.pipeline_depth)]
-        if base.state.get_assignment(epoch).era.start_epoch == epoch:
-            self._residuals = {}
+        start_epochs = base.state.get_assignment(epoch).residual_start_epochs
+        self._residuals = {group: item for group, item in self._residuals.items() if start_epochs[group] < epoch}
         updates = []
         for group in range(2):
             task = create_task(base.state, epoch, 1 - group if group == forged_group else group)
@@ -138,9 +138,9 @@ class StoredChain:
     def create_attested_receipt(self, epoch, group):
         """Credit all members of `group`."""
         assignment, update = self.tip.state.find_merged_epoch(epoch).assignment, self.updates[epoch][group]
-        statement, members = Statement(bytes(32), b"", create_commitment(update)), assignment.era.groups[group]
+        statement, members = Statement(bytes(32), b"", create_commitment(update)), assignment.groups[group]
         topic, bitmap = Topic(Kind.ATTEST, epoch, 0, group), encode_mask(2 ** len(members) - 1)
-        message = build_vote_message(self.genesis.run_id, topic, hash_statement(assignment.base_hash, statement))
+        message = build_vote_message(self.genesis.run_id, topic, hash_statement(statement) + assignment.task_id)
         votes = [self.keys[node_id].sign_message(message) for node_id in members]
         attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
         message = build_operation_message(self.genesis.run_id, Receipt(epoch, group, bitmap, b""))
@@ -153,7 +153,16 @@ class StoredChain:
         beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(run_id, epoch))
         slices = encode_mask(build_mask(index for index, item in enumerate(manifest) if item))
         block = Block(
-            epoch, 0, state.block_hash, beacon, hash_body(body), slices, hash_manifest(manifest), weights_root
+            epoch,
+            0,
+            state.block_hash,
+            beacon,
+            hash_body(body),
+            slices,
+            hash_manifest(manifest),
+            weights_root,
+            state.state_root,
+            state.history_root,
         )
         topic, digest = Topic(Kind.COMMIT, epoch), hash_block(block)
         votes = [key.sign_message(build_vote_message(run_id, topic, digest)) for key in self.keys]

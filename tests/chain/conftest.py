@@ -47,8 +47,10 @@ class ChainBuilder:
         key = key or self.keys[operation.node_id]
         return replace(operation, signature=key.sign_message(build_operation_message(self.genesis.run_id, operation)))
 
-    def create_certificate(self, topic, digest, committee, signers):
-        signature = self.scheme.combine_signatures([self.sign_vote(node_id, topic, digest) for node_id in signers])
+    def create_certificate(self, topic, digest, committee, signers, task_id=b""):
+        signature = self.scheme.combine_signatures(
+            [self.sign_vote(node_id, topic, digest + task_id) for node_id in signers]
+        )
         return Certificate(topic, digest, Aggregate(encode_mask(build_mask(map(committee.index, signers))), signature))
 
     def get_change_hash(self, epoch, group):
@@ -64,7 +66,18 @@ class ChainBuilder:
         if is_empty:
             bitmap, manifest = b"", (None,) * len(groups)
         beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(self.genesis.run_id, epoch))
-        block = Block(epoch, 0, state.block_hash, beacon, hash_body(body), bitmap, hash_manifest(manifest), bytes(32))
+        block = Block(
+            epoch,
+            0,
+            state.block_hash,
+            beacon,
+            hash_body(body),
+            bitmap,
+            hash_manifest(manifest),
+            bytes(32),
+            state.state_root,
+            state.history_root,
+        )
         topic, signers = Topic(Kind.COMMIT, epoch), state.registry[:signer_count]
         certificate = self.create_certificate(topic, hash_block(block), state.registry, signers)
         return LedgerEntry(block, certificate, body, manifest)

@@ -30,10 +30,10 @@ def create_receipt(chain, mask, change_hash):
 
 def create_attested_receipt(chain, mask, change_epoch=1, attested_topic=None, missing_signer_count=0):
     assignment = chain.state.find_merged_epoch(1).assignment
-    statement, members = Statement(bytes(32), b"\1", chain.create_commitment(change_epoch, 0)), assignment.era.groups[0]
+    statement, members = Statement(bytes(32), b"\1", chain.create_commitment(change_epoch, 0)), assignment.groups[0]
     attestation = chain.create_certificate(
         attested_topic or Topic(Kind.ATTEST, 1),
-        hash_statement(assignment.base_hash, statement),
+        hash_statement(statement) + assignment.task_id,
         members,
         members[: assignment.era.threshold - missing_signer_count],
     )
@@ -51,8 +51,8 @@ def create_verdicts(chain, case, is_valid):
 
 def create_forgery(chain, case):
     statement = Statement(bytes(32), b"\1", case.commitment)
-    topic, digest = Topic(Kind.ATTEST, case.epoch, 0, case.group), hash_statement(case.base_hash, statement)
-    return Forgery(statement, chain.create_certificate(topic, digest, case.members, case.members[:4]))
+    topic, digest = Topic(Kind.ATTEST, case.epoch, 0, case.group), hash_statement(statement)
+    return Forgery(statement, chain.create_certificate(topic, digest, case.members, case.members[:4], case.task_id))
 
 
 @pytest.fixture
@@ -66,7 +66,7 @@ def chain_with_jury(create_chain):
 
 
 def test_receipt_credits_each_listed_member_once(chain):
-    members = chain.append_block().recent[0].assignment.era.groups[0]
+    members = chain.append_block().recent[0].assignment.groups[0]
     receipts = [create_receipt(chain, mask, chain.get_change_hash(1, 0)) for mask in (0b011, 0b110, 0b011)]
     chain.append_block(*receipts)
     assert chain.append_block(*receipts).credits == tuple(int(node_id in members[:3]) for node_id in range(16))
@@ -80,7 +80,7 @@ def test_receipt_needs_the_change_hash_and_a_merged_update(chain):
 
 
 def test_omitted_update_is_credited_only_with_its_training_attestation(chain):
-    members = chain.append_block(is_empty=True).recent[0].assignment.era.groups[0]
+    members = chain.append_block(is_empty=True).recent[0].assignment.groups[0]
     receipt, other = create_attested_receipt(chain, 0b11), create_attested_receipt(chain, 0b11, change_epoch=2)
     invalid_receipts = [
         create_receipt(chain, 0b11, chain.get_change_hash(1, 0)),
@@ -129,9 +129,11 @@ def test_honest_votes_are_no_evidence_of_equivocation(chain):
 )
 def test_false_result_must_contradict_a_training_attestation(chain, stage, missing_signer_count, digest, is_offence):
     era, topic = chain.append_block().recent[0].assignment.era, Topic(Kind.ATTEST, 1, stage, 0)
-    members = era.groups[0]
-    attestation = chain.create_certificate(topic, DIGESTS[0], members, members[: era.threshold - missing_signer_count])
-    evidence = FalseResult(members[-1], digest, chain.sign_vote(members[-1], topic, digest), attestation)
+    members, task_id = era.groups[0], chain.state.recent[0].assignment.task_id
+    attestation = chain.create_certificate(
+        topic, DIGESTS[0], members, members[: era.threshold - missing_signer_count], task_id
+    )
+    evidence = FalseResult(members[-1], digest, chain.sign_vote(members[-1], topic, digest + task_id), attestation)
     assert chain.is_accepted(evidence) == is_offence
 
 

@@ -2,21 +2,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.genesis import Genesis, create_genesis
 
 
 def test_run_id_survives_a_json_round_trip(create_chain):
     genesis = create_chain(uplink_bits_per_second=20_000).genesis
     assert msgspec.json.decode(msgspec.json.encode(genesis), type=Genesis).run_id == genesis.run_id
-
-
-@pytest.mark.parametrize(("value", "is_same_run"), [(1, True), (2, False)])
-def test_setting_of_a_later_release_changes_the_run_id_only_if_it_is_set(chain, value, is_same_run):
-    later_type = msgspec.defstruct("MeshConfig", [("later_setting", int, 1)], bases=(MeshConfig,))
-    mesh = later_type(**msgspec.structs.asdict(chain.genesis.config.mesh), later_setting=value)
-    later_genesis = replace(chain.genesis, config=replace(chain.genesis.config, mesh=mesh))
-    assert (later_genesis.run_id == chain.genesis.run_id) == is_same_run
 
 
 @pytest.mark.parametrize(

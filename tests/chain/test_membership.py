@@ -1,13 +1,11 @@
-import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.genesis import create_ticket
-from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, MIN_REGISTRY_SIZE, RECENT_EPOCH_COUNT
-from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Receipt, Topic, UrgentAttendance
-from loom_mesh.chain.signing import build_operation_message
+from loom_mesh.chain.operations import MIN_REGISTRY_SIZE, RECENT_EPOCH_COUNT
+from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Topic
 from loom_mesh.consensus.operation_pool import MAX_SENDER_COUNT, OperationPool
-from loom_mesh.crypto.keys import sign_with_update
+
+MISS_COUNT = 8
 
 
 def create_join(chain, name, admission_key=None, address=("127.0.0.1", 2000)):
@@ -21,10 +19,10 @@ def create_presence(chain, node_id, is_leaving=False):
     return chain.sign_operation(Presence(node_id, chain.state.epoch, ("127.0.0.1", 3000), is_leaving, b""))
 
 
-def create_attendance(chain, absent, epoch=None, record_type=Attendance):
+def create_attendance(chain, absent, epoch=None):
     assignment = chain.state.find_merged_epoch(epoch or chain.state.epoch).assignment
     topic, present = Topic(Kind.HEARTBEAT, assignment.epoch), set(assignment.registry) - set(absent)
-    return record_type(assignment.epoch, chain.create_certificate(topic, b"", assignment.registry, present).aggregate)
+    return Attendance(assignment.epoch, chain.create_certificate(topic, b"", assignment.registry, present).aggregate)
 
 
 def test_join_needs_a_ticket_its_own_signature_and_a_unicast_address(chain):
@@ -79,36 +77,13 @@ def test_presence_expires(chain):
     assert not chain.is_accepted(presence)
 
 
-def test_eviction_takes_consecutive_misses_in_separate_blocks(chain):
-    for _ in range(MAX_MISSED_HEARTBEATS):
-        chain.append_block()
-    chain.append_block(*(create_attendance(chain, [3], epoch) for epoch in range(1, MAX_MISSED_HEARTBEATS + 1)))
-    for _ in range(MAX_MISSED_HEARTBEATS - 1):
-        assert 3 in chain.state.registry
-        chain.append_block(create_attendance(chain, [3]))
-    assert 3 not in chain.state.registry
-
-
-def append_urgent_attendance(chain, absent, age=0):
-    return chain.append_block(create_attendance(chain, absent, chain.state.epoch - age, UrgentAttendance))
-
-
-@pytest.mark.parametrize("record_type", [Attendance, UrgentAttendance])
-def test_leaders_evict_no_sooner_by_labelling_attendances_urgent(chain, record_type):
+def test_eviction_takes_consecutive_misses_under_distinct_leaders(create_chain):
+    chain, leaders = create_chain(24), []
     chain.append_block()
-    states = [chain.append_block(create_attendance(chain, [3, 4, 5], record_type=record_type)) for _ in range(6)]
-    assert [len(state.registry) for state in states] == [16, 16, 16, 15, 14, 13]
-
-
-def test_urgent_block_removes_a_leaving_node_besides_an_overdue_one(chain):
-    chain.append_block()
-    for _ in range(MAX_MISSED_HEARTBEATS + 1):
-        append_urgent_attendance(chain, [3, 4, 5, 6])
-    pool, registry = OperationPool(chain.rules), set(chain.state.registry)
-    pool.add_operation(b"root", create_attendance(chain, [3, 4, 5, 6], record_type=UrgentAttendance))
-    for node_id in (7, 8):
-        pool.add_operation(b"relay", create_presence(chain, node_id, is_leaving=True))
-    assert registry - set(chain.append_block(*pool.select_body(chain.state, ())).registry) == {5, 7}
+    while 3 in chain.state.registry:
+        leaders.append(chain.state.assignments[0].leader)
+        chain.append_block(*(create_attendance(chain, [3], item.assignment.epoch) for item in chain.state.recent[-2:]))
+    assert len(set(leaders[:-1])) + 1 == len(set(leaders)) == MISS_COUNT
 
 
 def test_body_holds_no_departure_beyond_the_removal_limit(chain):
@@ -116,24 +91,6 @@ def test_body_holds_no_departure_beyond_the_removal_limit(chain):
     for node_id in (3, 4, 5):
         pool.add_operation(b"relay", create_presence(chain, node_id, is_leaving=True))
     assert [len(chain.append_block(*pool.select_body(chain.state, ())).registry) for _ in range(3)] == [15, 14, 13]
-
-
-def test_urgent_attendances_evict_no_node_with_three_misses(chain):
-    chain.append_block()
-    for absent in ([], [3], [3], [3], [], [3], [3], [3]):
-        assert 3 in append_urgent_attendance(chain, absent).registry
-
-
-@pytest.mark.parametrize(("age", "gap"), [(1, 0), (0, 1)])
-def test_urgent_attendances_that_are_old_or_not_consecutive_count_as_plain_ones(chain, age, gap):
-    chain.append_block()
-    chain.append_block()
-    for _ in range(MAX_MISSED_HEARTBEATS):
-        assert 3 in chain.state.registry
-        append_urgent_attendance(chain, [3], age)
-        if gap:
-            chain.append_block()
-    assert 3 not in chain.state.registry
 
 
 def test_leader_clears_late_heartbeats_and_then_counts_the_newest_attendance(chain):
@@ -147,20 +104,6 @@ def test_leader_clears_late_heartbeats_and_then_counts_the_newest_attendance(cha
     assert (state.attendance_epoch, state.missed_heartbeats) == (3, {3: 1, 4: 1})
 
 
-@pytest.mark.parametrize(
-    ("record_type", "credited_count", "is_redrawn"),
-    [(UrgentAttendance, 5, True), (UrgentAttendance, 6, False), (UrgentAttendance, 0, False), (Attendance, 5, False)],
-)
-def test_long_epochs_redraw_a_group_whose_members_stop_earning_credit(chain, record_type, credited_count, is_redrawn):
-    era = chain.append_block().assignments[0].era
-    assert (len(era.groups[0]), era.threshold) == (8, 4)
-    receipt = Receipt(1, 0, encode_mask(2**credited_count - 1), b"")
-    signature = sign_with_update(chain.get_change_hash(1, 0), build_operation_message(chain.genesis.run_id, receipt))
-    chain.append_block(replace(receipt, signature=signature))
-    state = chain.append_block(create_attendance(chain, [], record_type=record_type))
-    assert (state.assignments[-1].era != era) == is_redrawn
-
-
 def test_body_holds_a_repeated_presence_once(chain):
     pool, first = OperationPool(chain.rules), create_presence(chain, 3)
     chain.append_block()
@@ -171,7 +114,7 @@ def test_body_holds_a_repeated_presence_once(chain):
 
 def test_heartbeat_or_presence_cancels_an_eviction(chain):
     chain.append_block()
-    for _ in range(MAX_MISSED_HEARTBEATS - 1):
+    for _ in range(MISS_COUNT - 1):
         chain.append_block(create_attendance(chain, [3, 4]))
     state = chain.append_block(create_attendance(chain, [3]), create_presence(chain, 3))
     assert (len(state.registry), state.missed_heartbeats) == (16, {})
@@ -186,7 +129,7 @@ def test_attendance_needs_a_quorum(chain):
 def test_nodes_that_keep_leaving_and_returning_block_neither_joins_nor_evictions(chain):
     chain.keys.append(chain.create_key("joiner"))
     chain.append_block(create_presence(chain, 0, is_leaving=True))
-    for _ in range(2 * MAX_MISSED_HEARTBEATS):
+    for _ in range(3 * MISS_COUNT):
         pool = OperationPool(chain.rules)
         for node_id in (0, 1):
             pool.add_operation(b"hostile", create_presence(chain, node_id, node_id in chain.state.registry))

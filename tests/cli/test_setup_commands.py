@@ -50,7 +50,7 @@ def test_bom_crlf_and_blank_lines_change_nothing(run_loom):
     [
         (b"[mesh]\nfinal_epochs = 3", "unknown field 'mesh.final_epochs'; did you mean 'final_epoch'?"),
         (b"zzz = 3", "unknown field 'zzz'; expected one of data, "),
-        (b"[mesh]\npipeline_depth = 3", "mesh.pipeline_depth=3 is invalid: expected `int` <= 2"),
+        (b"[mesh]\npipeline_depth = 4", "mesh.pipeline_depth=4 is invalid: expected `int` <= 3"),
         (b"[model]\nwidth = '128'", "model.width='128' is invalid: expected `int`, got `str`"),
         (b"[model]\nwidth = 100", "model: width=100 must be a multiple of twice head_count=4"),
         (b"[data]\nsource = 'files'", "data.source='files' is invalid: expected 'directory' or 'shards'"),

@@ -75,7 +75,7 @@ def test_new_node_helps_a_bare_quorum_to_replace_a_leader():
 def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(cap_share, max_view):
     simulation = start_mesh(LARGE_CAP, training_seconds=120)
     assignment, events = simulation.monitor.latest_state.assignments[0], simulation.monitor.records.events
-    first, second = ([node for node in group if node != assignment.leader] for group in assignment.era.groups)
+    first, second = ([node for node in group if node != assignment.leader] for group in assignment.groups)
     for node_id in (first[0], first[1], second[0]):
         simulation.stop_process(simulation.hosts[node_id])
     assert simulation.run_until(lambda: any(item.name == "proposed" and item.fields["epoch"] == 4 for item in events))

@@ -81,7 +81,19 @@ class ScriptedMesh(Mesh):
         checkpoint = apply_manifest(self.learner, self.learner.create_initial_checkpoint(), 1, manifest, {})
         beacon = self.hosts[self.assignment.get_leader(view)].settings.key.sign_message(build_beacon_message(run_id, 1))
         weights_root = compute_weights_root(self.learner, checkpoint, plan.chunk_bytes)
-        return Block(1, view, run_id, beacon, b"", b"", hash_manifest(manifest), weights_root)
+        state = self.rules.create_initial_state()
+        return Block(
+            1,
+            view,
+            run_id,
+            beacon,
+            b"",
+            b"",
+            hash_manifest(manifest),
+            weights_root,
+            state.state_root,
+            state.history_root,
+        )
 
     def _sign_vote(self, host, topic, digest):
         return host.settings.key.sign_message(build_vote_message(self.genesis.run_id, topic, digest))

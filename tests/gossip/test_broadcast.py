@@ -32,7 +32,7 @@ class FloodMesh:
         return SimpleNamespace(
             node_id=node_id,
             clock=self._clock,
-            state=SimpleNamespace(incomplete_streak=0, has_many_absent_nodes=False, registry=members),
+            state=SimpleNamespace(degraded_epoch_count=0, has_many_absent_nodes=False, registry=members),
             timing=SimpleNamespace(hop_seconds=0.5, latency_seconds=32),
             round_trips=SimpleNamespace(get_min_timeout=lambda: 0),
             plan=SimpleNamespace(datagram_bytes=1000, uplink_bytes_per_second=2000),

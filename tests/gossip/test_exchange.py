@@ -50,7 +50,7 @@ def test_slice_consists_of_parts_of_one_attested_merge(contributor_masks, is_com
     exchange, topic = core._sessions[assignment.epoch].exchange, Topic(Kind.ATTEST, assignment.epoch, 1, 0)
     for index, mask in enumerate(contributor_masks):
         result = build_result(plan, 1, [bytes([mask]) * 100], mask, None)
-        digest = hash_statement(assignment.base_hash, result.statement)
+        digest = hash_statement(result.statement) + assignment.task_id
         signers = attesters[index * threshold : (index + 1) * threshold]
         votes = [simulation.hosts[node_id].process.core.context.sign_vote(topic, digest) for node_id in signers]
         bitmap = encode_mask(2**threshold - 1 << index * threshold)

@@ -3,7 +3,7 @@ import itertools
 import pytest
 
 from loom_mesh.chain.records import Kind, Topic
-from loom_mesh.chain.state import Assignment, Era
+from loom_mesh.chain.state import Assignment, Era, Roster
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.flood_graph import FloodGraph
 from loom_mesh.gossip.matching import Matching
@@ -69,16 +69,19 @@ def test_a_range_has_two_distinct_aggregators_and_more_on_retries():
 @pytest.mark.parametrize("seed", range(3))
 def test_every_node_has_one_primary_source_in_each_other_group(seed):
     groups, registry = ((0, 1, 2, 3, 4), (5, 6, 7, 8, 9, 10), (11, 12, 13, 14, 15)), tuple(range(20))
-    matching = Matching(Assignment(1, 0, b"", bytes([seed]), Era(1, groups, 3), registry, registry, 0), 4)
-    for group, members in enumerate(groups):
+    era, candidates = Era(1, b"", groups, 3, 16), Roster(registry, registry)
+    assignment = Assignment(1, 0, b"", bytes([seed]), era, (1, 1, 1), registry, candidates, registry, 0)
+    matching = Matching(assignment, 4)
+    for group, members in enumerate(assignment.groups):
         pairs = [
             (source, receiver)
             for source, target in itertools.product(members, range(len(groups)))
             for receiver in matching.list_receivers(source, ItemId(1, 0, group, seed), target, True)[0]
         ]
         assert sorted(receiver for _, receiver in pairs) == sorted(set(registry) - set(members))
-        era = Era(1, groups, 3)
-        assert all(source in matching.list_sources(receiver, era.find_group(receiver)) for source, receiver in pairs)
+        assert all(
+            source in matching.list_sources(receiver, assignment.find_group(receiver)) for source, receiver in pairs
+        )
 
 
 @pytest.mark.parametrize("node_count", [32, 64, 512, 4000, 10_000])

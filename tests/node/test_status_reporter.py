@@ -36,7 +36,7 @@ def test_joiner_explains_missing_credit_only_after_it_has_synced():
     recent = simulation.hosts[-1].process.core.tip.state.recent
     registries = {merged.assignment.epoch: merged.assignment.registry for merged in recent}
     for epoch, reason in status.credit_refusals.items():
-        assert ("groups were drawn" if status.node_id in registries[epoch] else "was not registered") in reason
+        assert ("did not run the task" if status.node_id in registries[epoch] else "was not registered") in reason
 
 
 def test_download_of_blocks_is_no_stall():

@@ -47,20 +47,6 @@ def test_task_on_a_proposal_that_fails_is_repeated_on_the_finalized_block(monkey
     assert (report.violations, report.merged_fraction, report.banned_count) == ([], 1, 0)
 
 
-@pytest.mark.parametrize(("view_count", "start_count"), [(0, 1), (1, 1), (2, 2)])
-def test_sequential_task_precedes_the_proposal_and_restarts_only_on_another_delta(monkeypatch, view_count, start_count):
-    drop_prepare_votes(monkeypatch, epoch=3, view_count=view_count)
-    config = create_small_config({"pipeline_depth": 1, "group_count": 1})
-    simulation = run_simulation(config)
-    start_times = list_event_times(simulation, "task_started", 4)
-    assert min(start_times) < min(list_event_times(simulation, "proposed", 3))
-    assert all(simulation.monitor.chain[3].entry.manifest) == (view_count < 2)
-    # A node without recent evidence that its base is current starts only once that base is final.
-    assert start_count - 1 / 3 < len(start_times) / config.node_count <= start_count
-    assert len(list_event_times(simulation, "task_finished", 4)) == config.node_count
-    assert (simulation.monitor.records.violations, simulation.monitor.latest_state.banned) == ([], ())
-
-
 def test_merged_work_is_credited_after_a_restart_of_all_nodes():
     simulation = Simulation(create_small_config())
     assert simulation.run_to_epoch(6)

@@ -5,7 +5,7 @@ import random
 import msgspec
 import pytest
 
-from loom_mesh.chain.records import Join, Recovery
+from loom_mesh.chain.records import Join, Presence
 from loom_mesh.consensus.hotstuff import VoteLog
 from loom_mesh.network.messages import PollReply, SyncMessage, decode_message
 from loom_mesh.node.vote_store import LOG_KEY, VoteStore
@@ -73,7 +73,7 @@ def test_nonce_is_not_reused_after_a_second_loss_of_the_log(restart_with_empty_d
     restart_with_empty_disk(simulation, host)
     assert wait_for_vote(simulation, host)
     bodies = [item.entry.body for epoch, item in simulation.monitor.chain.items() if epoch]
-    (used_nonce,) = {item.nonce for body in bodies for item in body if isinstance(item, Recovery)}
+    (used_nonce,) = {item.nonce for body in bodies for item in body if isinstance(item, Presence) and item.nonce}
     del host.disk.records[LOG_KEY]
     votes = VoteStore(host.process.core.archive, host.settings.key.transport_key)
     assert votes.get_recovery_nonce(random.Random(0)) not in (None, used_nonce)

@@ -35,9 +35,9 @@ class Replayer(Generic[Result]):
         The sketches and residuals are the chain's only if the preceding calls covered all earlier epochs of the era.
         """
         state, checkpoint = self._read_tip(get_base_epoch(self._genesis, epoch))
-        if state.get_assignment(epoch).era.start_epoch == epoch:
-            self._previous = {}
-        for group in range(self._genesis.plan.group_count):
+        for group, start_epoch in enumerate(state.get_assignment(epoch).residual_start_epochs):
+            if start_epoch == epoch:
+                self._previous.pop(group, None)
             if only_group in (None, group):
                 task = create_task(state, epoch, group)
                 self._previous[group] = self._compute_update(checkpoint, task, self._previous.get(group))
@@ -73,6 +73,6 @@ def replay_case(archive: Archive, learner: Learner, case: AuditCase, is_cancelle
     """Return whether the update of `case` is valid. Raises ChainError if the archive lacks a base checkpoint."""
     genesis, cursor = archive.rules.genesis, TipCursor(archive, learner)
     replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
-    for epoch in range(case.era_start_epoch, case.epoch + 1):
+    for epoch in range(case.residual_start_epoch, case.epoch + 1):
         updates = dict(replayer.iterate_updates(epoch, case.group))
     return case.group in updates and create_commitment(updates[case.group]) == case.commitment

@@ -116,7 +116,7 @@ def replay_update(
     if (commitment := merged.get_commitment(group)) is None:
         committed_groups = list(filter(merged.get_commitment, range(len(merged.commitments))))
         raise ValueError(f"{epoch=} has no credited update of {group=}; it has those of groups {committed_groups}")
-    epochs = range(merged.assignment.era.start_epoch if include_sketch else epoch, epoch + 1)
+    epochs = range(merged.assignment.residual_start_epochs[group] if include_sketch else epoch, epoch + 1)
     learner = create_learner()
     base_epoch = get_base_epoch(source.rules.genesis, epochs[0])
     tip = load_verified_tip(source, learner, base_epoch, track_progress)

@@ -1,56 +1,71 @@
-"""Draws replica groups, relays and leaders from the beacon."""
+"""Draws eras and assignments from the beacon.
+
+A leader knows its own beacon value, and k colluding leaders in a row know k of them. The candidates of a draw are
+therefore the registry of `LAG_EPOCHS` blocks earlier. See journal/frozen-draws.md.
+"""
 
 import itertools
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import shuffle_nodes
-from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.state import Assignment, ChainState, Era
-from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_threshold
+from loom_mesh.chain.state import Assignment, ChainState, Era, Roster
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_frozen_threshold
 from loom_mesh.crypto.hashing import hash_values
 
-MAX_INCOMPLETE_STREAK = 2
-CREDIT_LAG_EPOCHS = 2  # In long epochs, the chain then also holds the claims of members that finished late.
+LAG_EPOCHS = 16
+ERA_CHANGE_DIVISOR = 5  # An era ends once this fraction of its attesters has left, or of the candidates is new.
+MAX_OMISSION_COUNT = 3  # Distinct leaders that omit a group's updates consecutively before its residual is reset.
 
 
-def draw_era(genesis: Genesis, start_epoch: int, registry: tuple[int, ...], beacon: bytes) -> Era:
-    order = shuffle_nodes(registry, "groups", beacon)
+def _toggle_nodes(first: Roster, second: Roster) -> Roster:
+    return Roster(*(tuple(sorted(set(a) ^ set(b))) if b else a for a, b in zip(first, second, strict=True)))
+
+
+def advance_candidates(parent: ChainState, state: ChainState) -> ChainState:
+    changes = (*parent.roster_changes, _toggle_nodes(parent.roster, state.roster))
+    candidates = _toggle_nodes(parent.candidates, changes[0]) if len(changes) > LAG_EPOCHS else parent.candidates
+    return replace(state, candidates=candidates, roster_changes=changes[-LAG_EPOCHS:])
+
+
+def select_candidates(state: ChainState) -> Roster:
+    """Return the frozen candidates. A list of which no node remains gives way to the current one."""
+    pairs = zip(state.candidates, state.roster, strict=True)
+    nodes, public_nodes = (current if set(current).isdisjoint(frozen) else frozen for frozen, current in pairs)
+    return Roster(nodes, public_nodes or nodes)
+
+
+def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
+    seed, registry = hash_values("era", state.beacon, start_epoch), set(state.registry)
+    order = shuffle_nodes(select_candidates(state).nodes, "groups", seed)
     group_count = genesis.plan.group_count
     bounds = [len(order) * group // group_count for group in range(group_count + 1)]
-    groups = tuple(order[start:end] for start, end in itertools.pairwise(bounds))
+    groups = tuple(tuple(filter(registry.__contains__, order[start:end])) for start, end in itertools.pairwise(bounds))
     attester_count = min(MAX_ATTESTER_COUNT, max(map(len, groups)))
-    return Era(start_epoch, groups, compute_threshold(len(order), attester_count, genesis.config.mesh))
-
-
-def _has_few_working_members(state: ChainState, era: Era) -> bool:
-    """Return whether two thirds of a group's margin earn no credit.
-
-    With long tasks, a member that restarts or falls behind stays registered, but has no time to recompute the residual.
-    """
-    merged = state.find_merged_epoch(state.epoch - CREDIT_LAG_EPOCHS)
-    if merged is None or merged.assignment.epoch < era.start_epoch:
-        return False
-    for group, bitmap in enumerate(merged.credited):
-        size = len(era.get_attesters(group))
-        credited_count = (decode_mask(bitmap) % 2**size).bit_count()
-        if credited_count and 3 * (size - credited_count) > 2 * (size - era.threshold):
-            return True
-    return False
+    threshold = compute_frozen_threshold(order, registry, attester_count, genesis.config.mesh)
+    return Era(start_epoch, seed, groups, threshold, len(order))
 
 
 def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bool:
-    """Return whether `epoch` needs new groups: by age, by repeated failure, or because half of a margin has left."""
-    if epoch - era.start_epoch >= genesis.config.mesh.era_epochs:
-        return True
-    # An empty block usually follows an outage, in which the groups have lost their residuals.
-    max_streak = MAX_INCOMPLETE_STREAK if any(state.merged_contributors) and not state.urgent_streak else 1
-    if min(state.incomplete_streak, state.epoch - era.start_epoch + 1) >= max_streak:
-        return True
-    if state.urgent_streak and _has_few_working_members(state, era):
-        return True
-    registry = set(state.registry)
-    committees = map(era.get_attesters, range(len(era.groups)))
-    return any(2 * len(set(members) - registry) > max(0, len(members) - era.threshold) for members in committees)
+    """No rule concerns a single group, because its hostile members could then force new draws."""
+    attesters = {node_id for group in range(era.group_count) for node_id in era.get_attesters(group)}
+    return (
+        epoch - era.start_epoch >= genesis.config.mesh.era_epochs
+        or ERA_CHANGE_DIVISOR * len(attesters.difference(state.registry)) >= len(attesters)
+        or ERA_CHANGE_DIVISOR * abs((count := len(select_candidates(state).nodes)) - era.candidate_count) >= count
+    )
+
+
+def record_omissions(parent: ChainState, leader: int, is_merged: Iterable[object]) -> dict[int, tuple[int, ...]]:
+    """An omission does not count while a reset of the group's residual is pending."""
+    latest, omissions = parent.assignments[-1], {}
+    for group, (has_merged, start_epoch) in enumerate(zip(is_merged, latest.residual_start_epochs, strict=False)):
+        if not has_merged and start_epoch <= parent.epoch + 1:
+            previous = parent.omitting_leaders.get(group, ()) if start_epoch <= parent.epoch else ()
+            omissions[group] = tuple(dict.fromkeys((*previous, leader)))
+    return omissions
 
 
 def list_failed_leaders(parent: ChainState, view: int) -> tuple[int, ...]:
@@ -60,15 +75,44 @@ def list_failed_leaders(parent: ChainState, view: int) -> tuple[int, ...]:
     return tuple(dict.fromkeys((*failed, *parent.failed_leaders)))[:limit]
 
 
-def draw_assignment(state: ChainState, epoch: int, era: Era, batch_seed: bytes) -> tuple[Assignment, int]:
-    """Return the assignment of `epoch`, whose base is `state`, and the leader of the epoch after it."""
-    seed = hash_values("epoch", state.beacon, epoch)
-    reachable = [node_id for node_id in state.registry if state.accounts[node_id].address] or list(state.registry)
-    excluded = {*state.missed_heartbeats, *state.banned}
-    active = [node_id for node_id in reachable if node_id not in excluded]
-    # A hostile leader can omit a third of the heartbeats; that must not concentrate the roles on few nodes.
+def count_required_leaders(state: ChainState, limit: int) -> int:
+    """Return `limit`, or fewer distinct leaders if they include an honest one for certain."""
+    return min(limit, (len(select_candidates(state).public_nodes) + 2) // 3)
+
+
+def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignment) -> tuple[int, ...]:
+    limit = count_required_leaders(state, MAX_OMISSION_COUNT)
+    return tuple(
+        epoch if len(state.omitting_leaders.get(group, ())) >= limit else start_epoch
+        for group, start_epoch in enumerate(previous.residual_start_epochs)
+    )
+
+
+def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment | None) -> ChainState:
+    """Draw the assignment after `previous`, whose base is `state`, and the leader of the epoch after that."""
+    epoch = previous.epoch + 1 if previous else 1
+    if previous is None or is_era_over(genesis, state, previous.era, epoch):
+        era = draw_era(genesis, state, epoch)
+        residual_start_epochs = (epoch,) * era.group_count
+    else:
+        era, residual_start_epochs = previous.era, _list_residual_start_epochs(state, epoch, previous)
+    seed, candidates = hash_values("epoch", state.beacon, epoch), select_candidates(state)
+    reachable = state.roster.public_nodes or state.registry
+    active = [node_id for node_id in reachable if node_id not in state.missed_heartbeats]
     relays = shuffle_nodes(active if 2 * len(active) > len(reachable) else reachable, "relays", seed)
-    leader = state.next_leader if state.next_leader in relays else relays[len(relays) // 2]
-    assignment = Assignment(epoch, state.epoch, state.block_hash, seed, era, state.registry, relays, leader, batch_seed)
-    candidates = sorted(set(relays).difference(state.failed_leaders)) or relays
-    return assignment, shuffle_nodes(candidates, "leader", seed)[0]
+    leaders = list(filter(set(state.registry).__contains__, shuffle_nodes(candidates.public_nodes, "leader", seed)))
+    leader = state.next_leader if state.next_leader in state.registry else leaders[-1]
+    next_leader = next((node_id for node_id in leaders if node_id not in state.failed_leaders), leaders[0])
+    assignment = Assignment(
+        epoch,
+        state.epoch,
+        state.block_hash,
+        seed,
+        era,
+        residual_start_epochs,
+        state.registry,
+        candidates,
+        relays,
+        leader,
+    )
+    return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)

@@ -2,11 +2,12 @@
 
 from msgspec.structs import replace
 
+from loom_mesh.chain.assignment import select_candidates
 from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.records import Verdict
 from loom_mesh.chain.state import AuditCase, AuditState, ChainState
-from loom_mesh.chain.thresholds import compute_threshold
+from loom_mesh.chain.thresholds import compute_frozen_threshold
 
 AUDITOR_COUNT = 2
 JURY_SIZE = 32
@@ -30,14 +31,17 @@ def record_verdict(audits: AuditState, verdict: Verdict) -> AuditState | None:
 
 
 def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_jury: bool) -> AuditCase:
-    candidates = sorted(set(state.registry) - set(case.members)) or state.registry
-    order = shuffle_nodes(candidates, "auditors", state.beacon, case.epoch, case.group)
-    auditors = order[: JURY_SIZE if is_jury else AUDITOR_COUNT]
+    candidates, registry = select_candidates(state).nodes, set(state.registry)
+    outsiders = sorted(set(candidates) - set(case.members))
+    eligible = candidates if registry.isdisjoint(outsiders) else outsiders
+    order = shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.group)
+    auditors = tuple(filter(registry.__contains__, order[: JURY_SIZE if is_jury else AUDITOR_COUNT]))
+    threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
     return replace(
         case,
         auditors=auditors,
         is_jury=is_jury,
-        threshold=compute_threshold(len(state.registry), len(auditors), config) if is_jury else len(auditors),
+        threshold=max(1, threshold),
         valid_count=0,
         invalid_count=0,
         deadline_epoch=state.epoch + 2 * config.era_epochs,
@@ -50,10 +54,12 @@ def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
     merged = state.find_merged_epoch(state.epoch - 1)
     if merged is None:
         return []
-    assignment, era = merged.assignment, merged.assignment.era
+    assignment, start_epochs = merged.assignment, merged.assignment.residual_start_epochs
     limit = config.audit_fraction * SAMPLING_RESOLUTION
     return [
-        AuditCase(assignment.epoch, group, era.start_epoch, assignment.base_hash, commitment, era.groups[group])
+        AuditCase(
+            assignment.epoch, group, start_epochs[group], assignment.task_id, commitment, assignment.groups[group]
+        )
         for group, commitment in enumerate(merged.commitments)
         if commitment and draw_integer(SAMPLING_RESOLUTION, "audit", state.beacon, group) < limit
     ]

@@ -3,38 +3,18 @@
 import functools
 import ipaddress
 from collections.abc import Sequence
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan, create_plan
-from loom_mesh.chain.records import Digest, Identity, Index, NodeAddress, PublicKey, Signature
-from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, Reachability
+from loom_mesh.chain.records import Digest, Identity, Index, NodeAddress, Profile, PublicKey, Signature
+from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
-
-# Fields of the first release. A later release appends fields, each with a permanent default that keeps the earlier
-# behavior. Such a field is not hashed while it has that default, so a stored genesis keeps its `run_id`.
-ORIGINAL_FIELD_COUNTS = {
-    "Genesis": 6,
-    "RunConfig": 6,
-    "ModelConfig": 6,
-    "DataConfig": 5,
-    "TrainingConfig": 9,
-    "MeshConfig": 15,
-    "Plan": 18,
-}
-
-
-def _remove_appended_defaults(value: Struct, document: dict[str, Any]) -> None:
-    for index, field in enumerate(msgspec.structs.fields(value)):
-        item = getattr(value, field.name)
-        if index >= ORIGINAL_FIELD_COUNTS[type(value).__name__] and item == field.default:
-            del document[field.encode_name]
-        elif isinstance(item, Struct):
-            _remove_appended_defaults(item, document[field.encode_name])
 
 
 class Member(Struct, frozen=True, forbid_unknown_fields=True):
@@ -44,6 +24,11 @@ class Member(Struct, frozen=True, forbid_unknown_fields=True):
     address: NodeAddress | None
     possession_proof: Signature
     version: Literal[1] = 1
+    reachability: Reachability = 0  # By default it follows from `address`.
+    uplink_bytes_per_second: Index = 0
+
+    def create_profile(self) -> Profile:
+        return Profile(self.reachability or (PUBLIC if self.address else OUTBOUND_ONLY), self.uplink_bytes_per_second)
 
 
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -52,14 +37,12 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     admission_key: PublicKey
     members: tuple[Member, ...]
     seed: bytes
-    version: Literal[2] = 2  # Also the version of every record and message of the run.
+    version: Literal[3] = 3  # Also the version of every record and message of the run.
 
     @functools.cached_property
     def run_id(self) -> bytes:
         """The hash of checkpoint 0. Every signature of the run is bound to it."""
-        document = msgspec.to_builtins(self, builtin_types=[bytes], order="deterministic")
-        _remove_appended_defaults(self, document)
-        return hash_bytes(msgspec.msgpack.encode(("genesis", document)))
+        return hash_values("genesis", self)
 
 
 class Ticket(Struct, frozen=True, forbid_unknown_fields=True):

@@ -3,11 +3,13 @@
 A body is published before its parent block is final, so an operation that is invalid or no longer applies is skipped.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.audit_cases import record_verdict
+from loom_mesh.chain.assignment import count_required_leaders
+from loom_mesh.chain.audit_cases import JURY_SIZE, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
 from loom_mesh.chain.genesis import Genesis, build_admission_message, is_valid_address
 from loom_mesh.chain.records import (
@@ -24,22 +26,33 @@ from loom_mesh.chain.records import (
     Presence,
     Receipt,
     Topic,
-    UrgentAttendance,
     Verdict,
     hash_statement,
     strip_attestation,
 )
-from loom_mesh.chain.signing import Verifier, build_operation_message
+from loom_mesh.chain.signing import Verifier, bind_task, build_operation_message
 from loom_mesh.chain.state import Account, Assignment, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.keys import verify_update_signature
 from loom_mesh.crypto.signatures import SignatureScheme
 
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
-MAX_MISSED_HEARTBEATS = 4
+MAX_ATTENDANCE_LEADER_COUNT = 64
 REGISTRY_CHANGE_DIVISOR = 16  # A block adds, and removes, at most this fraction of the registry, or one node.
 MIN_REGISTRY_SIZE = 4
 MAX_REGISTRY_SIZE = 2**15
+# A block's further operations of a kind are skipped unverified, which bounds the time to apply it.
+MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
+    Join: 64,
+    Presence: 64,
+    Attendance: 3,
+    Receipt: 512,
+    AttestedReceipt: 64,
+    Equivocation: 4,
+    FalseResult: 16,
+    Verdict: JURY_SIZE,
+    Forgery: 2,
+}
 
 
 class StateEditor:
@@ -56,13 +69,25 @@ class StateEditor:
         self._credits = list(state.credits)
         self._missed = dict(state.missed_heartbeats)
         self._attendance_epoch = state.attendance_epoch
-        self._urgent_streak = 0
+        self._operation_counts: Counter[type[Operation]] = Counter()
         self._recent = {merged.assignment.epoch: merged for merged in state.recent}
         self._audits = state.audits
         self._change_limit = max(1, len(state.registry) // REGISTRY_CHANGE_DIVISOR)
 
+    def apply_body(self, operations: Iterable[Operation]) -> None:
+        """Invalid operations count towards the limit of their kind too."""
+        for operation in operations:
+            if not self.apply_operation(operation):
+                self._operation_counts[type(operation)] += 1
+
     def apply_operation(self, operation: Operation) -> bool:
-        """Return whether `operation` is valid and changed the state."""
+        """Return whether `operation` is within the limit of its kind, is valid, and changed the state."""
+        kind = type(operation)
+        is_applied = self._operation_counts[kind] < MAX_OPERATION_COUNTS[kind] and self._dispatch_operation(operation)
+        self._operation_counts[kind] += is_applied
+        return is_applied
+
+    def _dispatch_operation(self, operation: Operation) -> bool:
         match operation:
             case Join():
                 return self._apply_join(operation)
@@ -87,22 +112,27 @@ class StateEditor:
 
     def can_remove_departure(self, is_eviction_overdue: bool) -> bool:
         """Return whether the block would remove one more leaving node, without delaying an overdue eviction."""
-        extra_count = min(1, self._urgent_streak)
-        if is_eviction_overdue and len(self._leaving) >= extra_count:
-            return False
         removal_count = len((self._banned & self._registry).union(self._leaving))
-        return removal_count < self._get_removal_limit(extra_count)
+        return not is_eviction_overdue and removal_count < self._get_removal_limit()
 
-    def _get_removal_limit(self, extra_count: int) -> int:
-        return max(0, min(self._change_limit + extra_count, len(self._registry) - MIN_REGISTRY_SIZE))
+    def _get_removal_limit(self) -> int:
+        return max(0, min(self._change_limit, len(self._registry) - MIN_REGISTRY_SIZE))
 
-    def build_state(self) -> ChainState:
+    def _list_absent_nodes(self, leaders: tuple[int, ...]) -> list[int]:
+        """Return the nodes whose misses enough distinct leaders have counted, the longest absent first."""
+        miss_count = self._genesis.config.mesh.eviction_miss_count
+        overdue = sorted((-count, node_id) for node_id, count in self._missed.items() if count >= miss_count)
+        leader_count = count_required_leaders(self._state, miss_count) if overdue else 0
+        return [node_id for _, node_id in overdue if len(set(leaders[: self._missed[node_id]])) >= leader_count]
+
+    def build_state(self, leader: int) -> ChainState:
         """Remove banned, leaving and absent nodes at the bounded rate, and return the edited state."""
-        absent = sorted(node_id for node_id, count in self._missed.items() if count >= MAX_MISSED_HEARTBEATS)
-        removals = list(dict.fromkeys([*sorted(self._banned & self._registry), *self._leaving, *absent]))
-        # Any leader can label an attendance urgent, so the label must not permit an earlier or further eviction.
-        limit = self._get_removal_limit(min(1, self._urgent_streak, len(self._leaving)))
-        registry = self._registry.difference(removals[:limit])
+        leaders = self._state.attendance_leaders
+        if self._attendance_epoch > self._state.attendance_epoch:
+            leaders = (leader, *leaders)[:MAX_ATTENDANCE_LEADER_COUNT]
+        removals = dict.fromkeys([*sorted(self._banned), *self._leaving, *self._list_absent_nodes(leaders)])
+        registered = [node_id for node_id in removals if node_id in self._registry]
+        registry = self._registry.difference(registered[: self._get_removal_limit()])
         return replace(
             self._state,
             accounts=tuple(self._accounts),
@@ -113,7 +143,7 @@ class StateEditor:
             attendance_epoch=self._attendance_epoch,
             recent=tuple(self._recent.values()),
             audits=self._audits,
-            urgent_streak=self._urgent_streak,
+            attendance_leaders=leaders,
         )
 
     def _can_register(self) -> bool:
@@ -143,7 +173,7 @@ class StateEditor:
         ):
             return False
         self._registry.add(len(self._accounts))
-        self._accounts.append(Account(join.identity, join.address, self._state.epoch))
+        self._accounts.append(Account(join.identity, join.address, self._state.epoch, join.profile, join.nonce))
         self._credits.append(0)
         return True
 
@@ -159,7 +189,8 @@ class StateEditor:
             and self._is_signed_by_author(presence)
         ):
             return False
-        self._accounts[node_id] = Account(self._accounts[node_id].identity, presence.address, presence.epoch)
+        identity, nonce = self._accounts[node_id].identity, presence.nonce or self._accounts[node_id].nonce
+        self._accounts[node_id] = Account(identity, presence.address, presence.epoch, presence.profile, nonce)
         if presence.is_leaving:
             self._leaving.append(node_id)
         else:
@@ -183,8 +214,6 @@ class StateEditor:
         self._missed = {node_id: count for node_id, count in self._missed.items() if node_id not in present}
         if counts_misses:
             self._attendance_epoch = attendance.epoch
-            if isinstance(attendance, UrgentAttendance) and attendance.epoch == self._state.epoch:
-                self._urgent_streak = self._state.urgent_streak + 1
             for node_id in committee:
                 if node_id not in present and self._accounts[node_id].presence_epoch < attendance.epoch:
                     self._missed[node_id] = self._missed.get(node_id, 0) + 1
@@ -194,7 +223,7 @@ class StateEditor:
         merged, group = self._recent.get(receipt.epoch), receipt.group
         if merged is None or group >= len(merged.commitments):
             return False
-        members = merged.assignment.era.groups[group]
+        members = merged.assignment.groups[group]
         listed, credited = decode_mask(receipt.members), decode_mask(merged.credited[group])
         message = build_operation_message(self._genesis.run_id, strip_attestation(receipt))
         if listed >> len(members) or not listed & ~credited:
@@ -214,14 +243,14 @@ class StateEditor:
         # The next state must still hold the epoch, because verification reads the commitment from there.
         if not isinstance(receipt, AttestedReceipt) or self._state.epoch + 1 - receipt.epoch >= RECENT_EPOCH_COUNT:
             return None
-        topic, era = Topic(Kind.ATTEST, receipt.epoch, 0, receipt.group), assignment.era
-        attestation = Certificate(topic, hash_statement(assignment.base_hash, receipt.statement), receipt.attestation)
-        is_valid = self._verifier.verify_certificate(attestation, era.get_attesters(receipt.group), era.threshold)
-        return receipt.statement.commitment if is_valid else None
+        topic = Topic(Kind.ATTEST, receipt.epoch, 0, receipt.group)
+        attestation = Certificate(topic, hash_statement(receipt.statement), receipt.attestation)
+        return receipt.statement.commitment if self._verifier.verify_attestation(assignment, attestation) else None
 
     def _apply_equivocation(self, evidence: Equivocation) -> bool:
         return (
             evidence.topic.kind in (Kind.PROPOSE, Kind.PREPARE, Kind.COMMIT)
+            and evidence.node_id not in self._banned
             and evidence.digests[0] != evidence.digests[1]
             and all(
                 self._verifier.verify_vote([evidence.node_id], evidence.topic, digest, signature)
@@ -233,13 +262,13 @@ class StateEditor:
     def _apply_false_result(self, evidence: FalseResult) -> bool:
         topic = evidence.attestation.topic
         merged = self._recent.get(topic.epoch)
-        if merged is None or (topic.kind, topic.index) != (Kind.ATTEST, 0) or topic.group >= len(merged.commitments):
+        if merged is None or topic.index or evidence.node_id in self._banned:
             return False
-        era = merged.assignment.era
+        signed_digest = evidence.digest + merged.assignment.task_id
         return (
             evidence.digest != evidence.attestation.digest
-            and self._verifier.verify_vote([evidence.node_id], topic, evidence.digest, evidence.signature)
-            and self._verifier.verify_certificate(evidence.attestation, era.get_attesters(topic.group), era.threshold)
+            and self._verifier.verify_vote([evidence.node_id], topic, signed_digest, evidence.signature)
+            and self._verifier.verify_attestation(merged.assignment, evidence.attestation)
             and self._ban_nodes([evidence.node_id])
         )
 
@@ -248,6 +277,7 @@ class StateEditor:
         if audits is None or not self._is_signed_by_author(verdict):
             return False
         self._audits = audits
+        self._missed.pop(verdict.node_id, None)
         return True
 
     def _apply_forgery(self, evidence: Forgery) -> bool:
@@ -255,8 +285,8 @@ class StateEditor:
         return any(
             attestation.topic == Topic(Kind.ATTEST, case.epoch, 0, case.group)
             and evidence.statement.commitment == case.commitment
-            and attestation.digest == hash_statement(case.base_hash, evidence.statement)
-            and self._verifier.verify_certificate(attestation, case.members, 1)
+            and attestation.digest == hash_statement(evidence.statement)
+            and self._verifier.verify_certificate(bind_task(attestation, case.task_id), case.members, 1)
             and self._ban_nodes(select_members(decode_mask(attestation.aggregate.signers), case.members))
             for case in self._audits.alarms
         )

@@ -65,8 +65,6 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     exchanged_payload_bytes: int  # Slice bytes that a node receives in one epoch, and sends on average.
     roofline_epoch_seconds: float  # Time that a typical uplink needs for an average node's bytes.
     nominal_epoch_seconds: float  # While finalization pauses, the traffic allowance renews after this time.
-    # One group at depth 1. Its batches are drawn one block earlier, so a task starts before its base is proposed.
-    is_sequential: bool = False
 
     @property
     def min_epoch_seconds(self) -> float:
@@ -236,7 +234,6 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         exchanged_payload_bytes=exchanged_bytes,
         roofline_epoch_seconds=uplink_bytes / uplink,
         nominal_epoch_seconds=cap_bytes / uplink,
-        is_sequential=group_count == mesh.pipeline_depth == 1,
     )
 
 

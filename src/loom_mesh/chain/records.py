@@ -6,6 +6,7 @@ from typing import Annotated, NamedTuple, TypeAlias
 import msgspec
 from msgspec import Meta, Struct
 
+from loom_mesh.chain.reachability import PUBLIC, Reachability
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
 MAX_BITMAP_BYTES = 4096
@@ -29,6 +30,13 @@ class Identity(Record, frozen=True):
     public_key: PublicKey
     transport_key: Digest
     name: Annotated[str, Meta(max_length=32)]
+
+
+class Profile(Record, frozen=True):
+    """What a node declares about its machine. A hostile node's profile is only a claim."""
+
+    reachability: Reachability = PUBLIC
+    uplink_bytes_per_second: Index = 0  # 0 stands for the planned rate.
 
 
 class Kind(IntEnum):
@@ -90,7 +98,9 @@ class Join(Record, frozen=True, tag=0):
     identity: Identity
     address: NodeAddress | None
     admission: Signature
-    signature: Signature  # By the joiner, over its identity and address. It also proves possession of the key.
+    signature: Signature  # By the joiner, over all other fields. It also proves possession of the key.
+    profile: Profile = Profile()
+    nonce: RecoveryNonce = b""  # From a node without a vote log. A block that holds it is newer than that loss.
 
 
 class Presence(Record, frozen=True, tag=1):
@@ -101,6 +111,8 @@ class Presence(Record, frozen=True, tag=1):
     address: NodeAddress | None
     is_leaving: bool
     signature: Signature
+    profile: Profile = Profile()
+    nonce: RecoveryNonce = b""
 
 
 class Attendance(Record, frozen=True, tag=2):
@@ -108,10 +120,6 @@ class Attendance(Record, frozen=True, tag=2):
 
     epoch: Index
     aggregate: Aggregate
-
-
-class UrgentAttendance(Attendance, frozen=True, tag=10):
-    """Sent when epochs are long. No signature covers the type, so it affects only departures and new eras."""
 
 
 class Receipt(Record, frozen=True, tag=3):
@@ -166,31 +174,8 @@ class Forgery(Record, frozen=True, tag=7):
     attestation: Certificate
 
 
-class RecoveryJoin(Join, frozen=True, tag=8):
-    """From a node without a vote log. Its random `nonce` proves to it that the block is newer than that loss."""
-
-    nonce: RecoveryNonce
-
-
-class RecoveryPresence(Presence, frozen=True, tag=9):
-    """See RecoveryJoin."""
-
-    nonce: RecoveryNonce
-
-
-Recovery: TypeAlias = RecoveryJoin | RecoveryPresence
 Operation: TypeAlias = (
-    Join
-    | Presence
-    | Attendance
-    | UrgentAttendance
-    | Receipt
-    | AttestedReceipt
-    | Equivocation
-    | FalseResult
-    | Verdict
-    | Forgery
-    | Recovery
+    Join | Presence | Attendance | Receipt | AttestedReceipt | Equivocation | FalseResult | Verdict | Forgery
 )
 Body: TypeAlias = tuple[Operation, ...]
 
@@ -204,6 +189,8 @@ class Block(Record, frozen=True):
     slices: Bitmap  # The entries of the manifest that are present.
     manifest_digest: Digest
     weights_root: Digest  # Root of the blob tree over the serialized checkpoint.
+    state_root: Digest  # Of the state after the parent block, whose registry certifies this one.
+    history_root: Digest  # Of the mountain range over the hashes of all earlier epochs, from epoch 0.
 
 
 class LedgerEntry(Record, frozen=True):
@@ -233,5 +220,5 @@ def list_part_digests(manifest: Manifest) -> list[bytes]:
     return [digest for entry in manifest if entry for digest in entry.digests]
 
 
-def hash_statement(base_hash: bytes, statement: Statement) -> bytes:
-    return hash_values("statement", base_hash, statement)
+def hash_statement(statement: Statement) -> bytes:
+    return hash_values("statement", statement)

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.records import Certificate, Join, Presence, Receipt, Topic, Verdict
-from loom_mesh.chain.state import Account
+from loom_mesh.chain.records import Certificate, Join, Kind, Presence, Receipt, Topic, Verdict
+from loom_mesh.chain.state import Account, Assignment
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
 
@@ -18,6 +18,11 @@ def build_vote_message(run_id: bytes, topic: Topic, digest: bytes) -> bytes:
 
 def build_operation_message(run_id: bytes, operation: Join | Presence | Receipt | Verdict) -> bytes:
     return hash_values("operation", run_id, msgspec.structs.replace(operation, signature=b""))
+
+
+def bind_task(attestation: Certificate, task_id: bytes) -> Certificate:
+    """Return `attestation` with the digest that its signers signed. The task id is signed, but never sent."""
+    return msgspec.structs.replace(attestation, digest=attestation.digest + task_id)
 
 
 @dataclass(frozen=True)
@@ -41,3 +46,13 @@ class Verifier:
             return False
         signers = select_members(mask, committee)
         return self.verify_vote(signers, certificate.topic, certificate.digest, certificate.aggregate.signature)
+
+    def verify_attestation(self, assignment: Assignment, attestation: Certificate) -> bool:
+        topic, era = attestation.topic, assignment.era
+        return (
+            (topic.kind, topic.epoch) == (Kind.ATTEST, assignment.epoch)
+            and topic.group < era.group_count
+            and self.verify_certificate(
+                bind_task(attestation, assignment.task_id), era.get_attesters(topic.group), era.threshold
+            )
+        )

@@ -1,21 +1,31 @@
 """The state that the finalized blocks determine, apart from the weights. A node's id indexes `accounts`."""
 
 import functools
+import itertools
+from typing import NamedTuple
 
+import msgspec
 from msgspec import field
+from msgspec.structs import replace
 
-from loom_mesh.chain.records import Commitment, Identity, NodeAddress, Record
+from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.records import Commitment, Identity, NodeAddress, Profile, Record
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.crypto.mountain_range import hash_peaks
 
 DEGRADED_ABSENT_FRACTION = 0.2
+ACCOUNTS_PER_PAGE = 64  # The state root covers one digest per page, so a block rehashes only the pages that it edits.
 
 
 class Account(Record, frozen=True):
     identity: Identity
     address: NodeAddress | None
     presence_epoch: int  # Epoch of the last Presence applied; older ones are replays.
+    profile: Profile = Profile()
+    nonce: bytes = b""  # The latest recovery nonce.
 
 
 AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.
@@ -29,19 +39,31 @@ def _extend_index(index: AccountIndex, accounts: tuple[Account, ...], first_id: 
     return index
 
 
+class Roster(NamedTuple):
+    """Ascending node ids."""
+
+    nodes: tuple[int, ...]
+    public_nodes: tuple[int, ...]
+
+
 class Era(Record, frozen=True):
-    start_epoch: int  # Residuals are zero at the start of this epoch.
+    """Groups, attesters and the threshold stay as drawn, whoever joins or leaves."""
+
+    start_epoch: int
+    seed: bytes  # For schedules that are stable during the era.
     groups: tuple[tuple[int, ...], ...]  # Each in random order.
     threshold: int
+    candidate_count: int
+
+    @property
+    def group_count(self) -> int:
+        return len(self.groups)
 
     def get_attesters(self, group: int) -> tuple[int, ...]:
         return self.groups[group][:MAX_ATTESTER_COUNT]
 
-    def find_group(self, node_id: int | None) -> int | None:
-        return next((group for group, members in enumerate(self.groups) if node_id in members), None)
 
-
-class Assignment(Record, frozen=True):
+class Assignment(Record, frozen=True, dict=True):
     """Who does what in one epoch. The block of the epoch's base checkpoint fixes it."""
 
     epoch: int
@@ -49,16 +71,53 @@ class Assignment(Record, frozen=True):
     base_hash: bytes
     seed: bytes
     era: Era
+    residual_start_epochs: tuple[int, ...]  # By group. The residual is zero at the start of that epoch.
     registry: tuple[int, ...]
-    relays: tuple[int, ...]  # Reachable nodes that sent their last heartbeat, in random order.
+    candidates: Roster  # Frozen before `seed` could be known. Some may have left `registry`.
+    relays: tuple[int, ...]  # Public nodes that sent their last heartbeat, in random order.
     leader: int  # Leader of view 0.
-    early_batch_seed: bytes = b""  # In a sequential run, from the beacon of the base's parent.
+
+    @functools.cached_property
+    def task_id(self) -> bytes:
+        """`base_hash` commits to the weights and the whole chain state, and so to every input of the epoch's tasks."""
+        return hash_values("task", self.base_hash, self.epoch)
+
+    @functools.cached_property
+    def groups(self) -> tuple[tuple[int, ...], ...]:
+        """The era's groups, each followed by its newcomers. Those train and earn credit, but do not attest."""
+        groups = [list(members) for members in self.era.groups]
+        for node_id in sorted(set(self.registry).difference(*groups)):
+            groups[node_id % len(groups)].append(node_id)
+        return tuple(map(tuple, groups))
+
+    @functools.cached_property
+    def _leaders(self) -> tuple[int, ...]:
+        """Nodes that are no candidates yet lead only after every candidate has failed."""
+        (drawn,) = self.draw_committees(1, len(self.candidates.public_nodes), "leaders", is_public=True)
+        return tuple(dict.fromkeys((self.leader, *drawn, *self.relays)))
+
+    def find_group(self, node_id: int | None) -> int | None:
+        return next((group for group, members in enumerate(self.groups) if node_id in members), None)
 
     def get_leader(self, view: int) -> int:
-        return self.leader if view == 0 else self.relays[(len(self.relays) // 2 + view) % len(self.relays)]
+        return self._leaders[view % len(self._leaders)] if view else self.leader
+
+    def draw_committees(
+        self, count: int, size: int, *purpose: object, is_public: bool = False
+    ) -> list[tuple[int, ...]]:
+        """Shuffle and cut the candidates, then delete those that have left, so that a departure shifts nobody.
+
+        The committees are disjoint until the candidates run out. One can be smaller than `size`, or empty.
+        """
+        candidates = self.candidates.public_nodes if is_public else self.candidates.nodes
+        order, is_registered = (
+            itertools.cycle(shuffle_nodes(candidates, self.seed, *purpose)),
+            set(self.registry).__contains__,
+        )
+        return [tuple(filter(is_registered, itertools.islice(order, min(size, len(candidates))))) for _ in range(count)]
 
     def derive_batch_seed(self, group: int) -> bytes:
-        return hash_values("batch", self.early_batch_seed or self.seed, group)
+        return hash_values("batch", self.seed, group)
 
 
 class MergedEpoch(Record, frozen=True):
@@ -77,8 +136,8 @@ class MergedEpoch(Record, frozen=True):
 class AuditCase(Record, frozen=True):
     epoch: int
     group: int
-    era_start_epoch: int
-    base_hash: bytes
+    residual_start_epoch: int
+    task_id: bytes
     commitment: Commitment
     members: tuple[int, ...]
     auditors: tuple[int, ...] = ()  # Those that have given no verdict yet.
@@ -100,30 +159,69 @@ class AuditState(Record, frozen=True):
 class ChainState(Record, frozen=True, dict=True):
     epoch: int
     block_hash: bytes
+    history_peaks: tuple[bytes, ...]  # Of the mountain range over the hashes of epochs 0 to `epoch`.
     beacon: bytes
     accounts: tuple[Account, ...]
     registry: tuple[int, ...]  # Ascending. It certifies block `epoch + 1`.
+    candidates: Roster  # The roster before `roster_changes`.
+    roster_changes: tuple[Roster, ...]  # The nodes that each of the latest blocks added or removed.
     banned: tuple[int, ...]
     credits: tuple[int, ...]  # By node id: the number of updates credited.
     missed_heartbeats: dict[int, int]  # Consecutive misses of registered nodes, if any.
     attendance_epoch: int  # Epoch of the latest heartbeats on the chain.
+    attendance_leaders: tuple[int, ...]  # Of the latest blocks that counted misses, the newest first.
     assignments: tuple[Assignment, ...]  # Epochs `epoch + 1` to `epoch + pipeline_depth`.
     next_leader: int  # Leader of the first epoch without an assignment; it collects operations now.
     failed_leaders: tuple[int, ...]  # The latest leaders whose views timed out. They do not lead view 0.
     recent: tuple[MergedEpoch, ...]
     merged_contributors: tuple[bytes, ...]  # By slice of this epoch's delta, a bitmap of groups.
-    incomplete_streak: int  # Consecutive blocks that lack some group's update.
+    omitting_leaders: dict[int, tuple[int, ...]]  # By group, the leaders of the consecutive blocks without it.
     audits: AuditState
-    urgent_streak: int = 0  # Consecutive blocks that counted an UrgentAttendance of their parent's epoch.
 
     @functools.cached_property
     def _account_index(self) -> AccountIndex:
         return _extend_index({}, self.accounts, 0)
 
-    def inherit_index(self, parent: "ChainState") -> "ChainState":
-        """Return this state, with the account index of `parent` extended instead of rebuilt."""
+    @functools.cached_property
+    def _page_digests(self) -> list[bytes]:
+        return self._hash_pages(None)
+
+    def _hash_pages(self, parent: "ChainState | None") -> list[bytes]:
+        digests = []
+        for index, start in enumerate(range(0, len(self.accounts), ACCOUNTS_PER_PAGE)):
+            page = slice(start, start + ACCOUNTS_PER_PAGE)
+            if parent and parent.accounts[page] == self.accounts[page]:
+                digests.append(parent._page_digests[index])
+            else:
+                digests.append(hash_values("accounts", self.accounts[page]))
+        return digests
+
+    def inherit_caches(self, parent: "ChainState") -> "ChainState":
+        """Return this state, with the account index and page digests of `parent` updated instead of rebuilt."""
         self.__dict__["_account_index"] = _extend_index(parent._account_index, self.accounts, len(parent.accounts))
+        self.__dict__["_page_digests"] = self._hash_pages(parent)
         return self
+
+    @functools.cached_property
+    def state_root(self) -> bytes:
+        """The next block holds it."""
+        return hash_values("state", msgspec.msgpack.encode(replace(self, accounts=())), self._page_digests)
+
+    @property
+    def history_root(self) -> bytes:
+        """The next block holds it."""
+        return hash_peaks(self.history_peaks)
+
+    @functools.cached_property
+    def roster(self) -> Roster:
+        public_nodes = (node for node in self.registry if is_public(self.accounts[node].profile.reachability))
+        return Roster(self.registry, tuple(public_nodes))
+
+    @property
+    def degraded_epoch_count(self) -> int:
+        """The number of consecutive latest blocks that lack many updates, up to the length of `recent`."""
+        shares = (merged.commitments.count(None) / len(merged.commitments) for merged in reversed(self.recent))
+        return len(list(itertools.takewhile(DEGRADED_ABSENT_FRACTION.__lt__, shares)))
 
     @property
     def has_many_absent_nodes(self) -> bool:

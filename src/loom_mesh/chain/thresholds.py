@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Collection, Set
 from fractions import Fraction
 
 from loom_mesh.chain.config import MeshConfig
@@ -39,8 +40,26 @@ def compute_tail_probability(node_count: int, marked_count: int, sample_size: in
     return Fraction(tails[max(0, min(at_least, sample_size + 1))], tails[0])
 
 
-def compute_threshold(node_count: int, group_size: int, config: MeshConfig) -> int:
-    """Return the fewest signers that meet the forgery bound; `group_size + 1` if no number does."""
-    tails = _count_tail_draws(node_count, count_hostile_nodes(node_count, config), group_size)
+def _find_threshold(node_count: int, hostile_count: int, group_size: int, config: MeshConfig) -> int:
+    tails = _count_tail_draws(node_count, hostile_count, group_size)
     limit = math.floor(Fraction(str(config.max_forgery_probability)) * tails[0])
     return next(count for count, draws in enumerate(tails) if draws <= limit)
+
+
+def compute_threshold(node_count: int, group_size: int, config: MeshConfig) -> int:
+    """Return the fewest signers that meet the forgery bound; `group_size + 1` if no number does."""
+    return _find_threshold(node_count, count_hostile_nodes(node_count, config), group_size, config)
+
+
+def compute_frozen_threshold(
+    candidates: Collection[int], registry: Set[int], group_size: int, config: MeshConfig
+) -> int:
+    """As `compute_threshold`, for a draw among the `candidates` that remain in `registry`.
+
+    Hostile candidates may choose which of them leave once they know the seed, so all of them count as remaining.
+    """
+    remaining_count = sum(node_id in registry for node_id in candidates)
+    honest_count = remaining_count - count_hostile_nodes(remaining_count, config)
+    hostile_count = count_hostile_nodes(len(candidates), config)
+    threshold = _find_threshold(honest_count + hostile_count, hostile_count, group_size, config)
+    return min(threshold, count_hostile_nodes(len(registry), config) + 1)

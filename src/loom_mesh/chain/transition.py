@@ -5,16 +5,17 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.assignment import draw_assignment, draw_era, is_era_over, list_failed_leaders
+from loom_mesh.chain.assignment import advance_candidates, append_assignment, list_failed_leaders, record_omissions
 from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.operations import RECENT_EPOCH_COUNT, StateEditor
 from loom_mesh.chain.records import Block, BlockContent, Body, Kind, LedgerEntry, Manifest, Operation, Topic, hash_block
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Account, AuditState, ChainState, Era, MergedEpoch
+from loom_mesh.chain.state import Account, AuditState, ChainState, MergedEpoch, Roster
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.crypto.mountain_range import append_leaf
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
 
 
@@ -37,11 +38,6 @@ def hash_manifest(manifest: Manifest) -> bytes:
     return hash_bytes(msgspec.msgpack.encode(manifest))
 
 
-def _append_assignment(state: ChainState, epoch: int, era: Era, batch_seed: bytes = b"") -> ChainState:
-    assignment, next_leader = draw_assignment(state, epoch, era, batch_seed)
-    return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)
-
-
 class ChainRules:
     """The rules of one run."""
 
@@ -57,29 +53,37 @@ class ChainRules:
         state = ChainState(
             epoch=0,
             block_hash=genesis.run_id,
+            history_peaks=(genesis.run_id,),
             beacon=hash_values("initial beacon", genesis.seed),
-            accounts=tuple(Account(member.identity, member.address, -1) for member in genesis.members),
+            accounts=tuple(
+                Account(member.identity, member.address, -1, member.create_profile()) for member in genesis.members
+            ),
             registry=tuple(range(len(genesis.members))),
+            candidates=Roster((), ()),
+            roster_changes=(),
             banned=(),
             credits=(0,) * len(genesis.members),
             missed_heartbeats={},
             attendance_epoch=0,
+            attendance_leaders=(),
             assignments=(),
             next_leader=-1,
             failed_leaders=(),
             recent=(),
             merged_contributors=(b"",) * genesis.plan.group_count,
-            incomplete_streak=0,
+            omitting_leaders={},
             audits=AuditState(),
         )
-        era = draw_era(genesis, 1, state.registry, state.beacon)
-        for epoch in range(1, genesis.config.mesh.pipeline_depth + 1):
-            state = _append_assignment(state, epoch, era)
+        state = replace(state, candidates=state.roster)
+        for _ in range(genesis.config.mesh.pipeline_depth):
+            state = append_assignment(genesis, state, state.assignments[-1] if state.assignments else None)
         return state
 
     def is_valid_header(self, state: ChainState, block: Block) -> bool:
         """Check the fields that need neither the slices nor the weights."""
         if block.epoch != state.epoch + 1 or block.parent_hash != state.block_hash:
+            return False
+        if (block.state_root, block.history_root) != (state.state_root, state.history_root):
             return False
         leader = state.assignments[0].get_leader(block.view)
         message = build_beacon_message(self.genesis.run_id, block.epoch)
@@ -90,6 +94,8 @@ class ChainRules:
         block, certificate, epoch = entry.block, entry.certificate, state.epoch + 1
         if block.epoch != epoch or block.parent_hash != state.block_hash:
             raise ChainError(epoch, f"the block does not extend parent {state.block_hash.hex()}")
+        if (block.state_root, block.history_root) != (state.state_root, state.history_root):
+            raise ChainError(epoch, "the state_root or history_root of the block differs from the computed one")
         if block.body_digest != hash_body(entry.body) or block.manifest_digest != hash_manifest(entry.manifest):
             raise ChainError(epoch, "the body or manifest does not match its digest in the block")
         if (certificate.topic, certificate.digest) != (
@@ -101,15 +107,14 @@ class ChainRules:
         if not self.create_verifier(state).verify_certificate(certificate, state.registry, quorum):
             raise ChainError(epoch, f"the certificate is not a valid signature of {quorum=} registered nodes")
 
-    def _apply_operations(self, state: ChainState, operations: Iterable[Operation]) -> ChainState:
+    def _apply_operations(self, state: ChainState, operations: Iterable[Operation], view: int) -> ChainState:
         editor = StateEditor(self.genesis, self.scheme, state)
-        for operation in operations:
-            editor.apply_operation(operation)
-        return editor.build_state().inherit_index(state)
+        editor.apply_body(operations)
+        return editor.build_state(state.assignments[0].get_leader(view))
 
     def create_editor(self, state: ChainState, pending: Iterable[Operation]) -> StateEditor:
         """Return an editor that tells which operations would still apply after a block with `pending`."""
-        return StateEditor(self.genesis, self.scheme, self._apply_operations(state, pending))
+        return StateEditor(self.genesis, self.scheme, self._apply_operations(state, pending, 0).inherit_caches(state))
 
     def apply_entry(self, parent: ChainState, entry: LedgerEntry) -> ChainState:
         """Return the state after a verified entry."""
@@ -124,24 +129,20 @@ class ChainRules:
 
     def _compute_state(self, parent: ChainState, content: BlockContent) -> ChainState:
         block, mesh = content.block, self.genesis.config.mesh
-        state = self._apply_operations(parent, content.body)
+        state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
         commitments = tuple(item.commitment if item else None for item in content.manifest)
         merged = MergedEpoch(parent.assignments[0], commitments, (b"",) * len(commitments))
         state = replace(
             state,
             epoch=block.epoch,
             block_hash=hash_block(block),
+            history_peaks=append_leaf(parent.history_peaks, block.epoch, hash_block(block)),
             beacon=hash_values("beacon value", parent.beacon, block.beacon_signature),
             assignments=parent.assignments[1:],
             failed_leaders=list_failed_leaders(parent, block.view),
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
             merged_contributors=tuple(item.contributors if item else b"" for item in content.manifest),
-            incomplete_streak=0 if all(commitments) else parent.incomplete_streak + 1,
+            omitting_leaders=record_omissions(parent, merged.assignment.get_leader(block.view), commitments),
         )
         state = replace(state, audits=advance_audits(state, mesh))
-        epoch, era = block.epoch + mesh.pipeline_depth, parent.assignments[-1].era
-        if is_era_over(self.genesis, replace(state, registry=parent.registry), era, epoch):
-            # The parent's registry was final before this block's beacon value was published.
-            era = draw_era(self.genesis, epoch, parent.registry, state.beacon)
-        batch_seed = hash_values("early batch", parent.beacon) if self.genesis.plan.is_sequential else b""
-        return _append_assignment(state, epoch, era, batch_seed).inherit_index(parent)
+        return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

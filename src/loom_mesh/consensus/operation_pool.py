@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import build_admission_message
-from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, StateEditor
-from loom_mesh.chain.records import Attendance, Body, Join, Operation, Presence, Receipt, Recovery
+from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.records import Attendance, Body, Join, Operation, Presence, Receipt
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 
@@ -33,10 +33,11 @@ def _get_presence_epoch(state: ChainState, operation: Operation) -> int:
 def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
     return (
         isinstance(operation, Presence)
-        and not (operation.is_leaving or isinstance(operation, Recovery))
+        and not (operation.is_leaving or operation.nonce)
         and operation.node_id not in state.missed_heartbeats
         and operation.node_id in state.registry
         and operation.address == state.accounts[operation.node_id].address
+        and operation.profile == state.accounts[operation.node_id].profile
     )
 
 
@@ -96,7 +97,9 @@ class OperationPool:
         free_bytes = self._rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
         body, subjects = [], set()
         # Departures are removed first, so nodes that keep leaving and returning could block evictions.
-        is_overdue = max(state.missed_heartbeats.values(), default=0) > MAX_MISSED_HEARTBEATS
+        is_overdue = (
+            max(state.missed_heartbeats.values(), default=0) > 2 * self._rules.genesis.config.mesh.eviction_miss_count
+        )
         for operation in _sort_by_urgency(state, editor, self._list_operations()):
             if isinstance(operation, Presence) and operation.is_leaving and not editor.can_remove_departure(is_overdue):
                 continue  # The chain would consume it without effect. Relays repeat it for the next block.

@@ -120,7 +120,7 @@ class Flood:
         return (
             # In a large mesh, the further announcements cause many duplicates, so one failed leader is not enough.
             failed_view_count > (len(self._relays) > MAX_SMALL_RELAY_COUNT)
-            or context.state.incomplete_streak > 0
+            or context.state.degraded_epoch_count > 0
             or context.state.has_many_absent_nodes
             or context.clock.time() - self._start_time > OVERDUE_LATENCY_SHARE * context.timing.latency_seconds
         )

@@ -14,7 +14,6 @@ from loom_mesh.chain.records import (
     Operation,
     Receipt,
     Topic,
-    UrgentAttendance,
     hash_block,
 )
 from loom_mesh.chain.signing import build_operation_message
@@ -33,8 +32,6 @@ from loom_mesh.gossip.timing import Timers
 from loom_mesh.learning.interface import Update
 from loom_mesh.network.messages import Contribution, Keepalive, Proposal
 
-HEARTBEAT_INTERVAL_EPOCHS = 2
-MAX_USUAL_ABSENT_SHARE = 0.05  # Above this, every epoch has heartbeats, so that evictions come sooner.
 MAX_ATTENDANCE_AGE_EPOCHS = 7
 KEEPALIVE_SECONDS = 25  # Below the 30 seconds after which common NATs forget a UDP mapping.
 # Shares of the traffic cap for one epoch's repeated keepalives to its sources of parts. They limit only small models.
@@ -69,8 +66,6 @@ class EpochSession:
         # Near a bare quorum, evictions are urgent, and heartbeats lost at dead aggregators would prevent them.
         self._is_attendance_overdue = assignment.epoch - context.state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
         self._is_degraded = self._is_attendance_overdue or context.state.has_many_absent_nodes
-        has_absences = len(context.state.missed_heartbeats) > MAX_USUAL_ABSENT_SHARE * len(assignment.registry)
-        self._needs_heartbeat = self._is_degraded or has_absences or assignment.epoch % HEARTBEAT_INTERVAL_EPOCHS == 0
         self._create_aggregation(Topic(Kind.HEARTBEAT, assignment.epoch), assignment.registry, assignment.relays)
         if not context.timing.has_long_epochs:
             self.send_heartbeat()
@@ -141,8 +136,7 @@ class EpochSession:
 
     def send_heartbeat(self) -> None:
         """Sends at most one. In long epochs it follows the commit, so that the next block holds recent heartbeats."""
-        if self._needs_heartbeat or self._context.timing.has_long_epochs:
-            self._aggregations[Kind.HEARTBEAT].cast_vote(b"")
+        self._aggregations[Kind.HEARTBEAT].cast_vote(b"")
 
     def submit_update(self, group: int, update: Update) -> None:
         exchange = self.exchange
@@ -179,11 +173,7 @@ class EpochSession:
             if (aggregate := aggregation.build_root_aggregate(b"")) is None:
                 continue
             if kind == Kind.HEARTBEAT:
-                # Near the threshold, only some nodes send a heartbeat in every epoch.
-                if self._context.timing.peers_have_long_epochs:
-                    operations.append(UrgentAttendance(self.assignment.epoch, aggregate))
-                elif self._needs_heartbeat:
-                    operations.append(Attendance(self.assignment.epoch, aggregate))
+                operations.append(Attendance(self.assignment.epoch, aggregate))
             else:
                 operations.append(self._sign_receipt(aggregate.signers))
         return operations
@@ -191,7 +181,7 @@ class EpochSession:
     def list_training_attestations(self) -> list[Forgery]:
         """Return the records that would name the signers if an audit found one of the epoch's updates invalid."""
         parts = {item.group: part for item, part in self.exchange.parts.items() if item.stage == 0}
-        return [Forgery(part.statement, build_attestation(self.assignment, part)) for part in parts.values()]
+        return [Forgery(part.statement, build_attestation(part)) for part in parts.values()]
 
     def relay_early_proposal(self, proposal: Proposal, is_origin: bool = False) -> None:
         """Forward the first proposal although its parent is not final here yet, and keep it until then."""

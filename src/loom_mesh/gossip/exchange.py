@@ -63,8 +63,8 @@ class Exchange:
         self._earliest_end_time = -math.inf
         self.end_time = math.inf  # Of the wait for the delta.
         self.matching = Matching(assignment, context.plan.parts_per_slice)
-        self.group = assignment.era.find_group(context.node_id)
-        self.members = () if self.group is None else assignment.era.groups[self.group]
+        self.group = assignment.find_group(context.node_id)
+        self.members = () if self.group is None else assignment.groups[self.group]
         self._attesters = () if self.group is None else assignment.era.get_attesters(self.group)
         self.group_relays = list(filter(set(self.members).__contains__, reversed(assignment.relays)))
         self.flood = Flood(context, self.members, self.group_relays)
@@ -155,7 +155,7 @@ class Exchange:
         self._results[stage] = result
         is_last_merge = stage == self._last_stage > 0
         self._restart_idle_timer(DELTA_DEADLINE if is_last_merge and self._context.timing.has_long_epochs else 1.5)
-        self._aggregations[stage].cast_vote(hash_statement(self._assignment.base_hash, result.statement))
+        self._aggregations[stage].cast_vote(hash_statement(result.statement))
         self._publish_result(stage)
 
     def find_aggregation(self, topic: Topic) -> Aggregation | None:
@@ -175,15 +175,15 @@ class Exchange:
             attestation.topic.group == self.group
             and stage <= self._last_stage
             and stage not in self._attestations
-            and self._context.verifier.verify_certificate(attestation, self._attesters, self._assignment.era.threshold)
+            and self._context.verifier.verify_attestation(self._assignment, attestation)
         ):
             self._accept_attestation(attestation, is_origin=False)
 
     def _create_aggregation(self, stage: int) -> Aggregation:
         topic = Topic(Kind.ATTEST, self._epoch, stage, self.group or 0)
         tree = AggregationTree(len(self._attesters), self.group_relays, topic)
-        threshold = self._assignment.era.threshold
-        return Aggregation(self._context, topic, self._attesters, tree, threshold, self._accept_attestation)
+        threshold, task_id = self._assignment.era.threshold, self._assignment.task_id
+        return Aggregation(self._context, topic, self._attesters, tree, threshold, self._accept_attestation, task_id)
 
     def _list_inputs(self, stage: int) -> list[ItemId]:
         plan, fan_ins = self._context.plan, self._context.plan.fan_ins
@@ -203,7 +203,9 @@ class Exchange:
 
     def _get_deadline(self, latency_share: float) -> float:
         context = self._context
-        return latency_share * context.timing.latency_seconds * compute_deadline_factor(context.state.incomplete_streak)
+        return (
+            latency_share * context.timing.latency_seconds * compute_deadline_factor(context.state.degraded_epoch_count)
+        )
 
     def _check_vote(self, node_id: int, digest: bytes, signature: bytes) -> None:
         attestation = self._attestations.get(0)
@@ -212,7 +214,9 @@ class Exchange:
             and digest != attestation.digest
             and len(digest) == len(attestation.digest)
             and node_id not in self.evidence
-            and self._context.verifier.verify_vote([node_id], attestation.topic, digest, signature)
+            and self._context.verifier.verify_vote(
+                [node_id], attestation.topic, digest + self._assignment.task_id, signature
+            )
         ):
             self.evidence[node_id] = FalseResult(node_id, digest, signature, attestation)
 
@@ -257,11 +261,7 @@ class Exchange:
 
     def _publish_result(self, stage: int) -> None:
         result, attestation = self._results.get(stage), self._attestations.get(stage)
-        if (
-            result
-            and attestation
-            and attestation.digest == hash_statement(self._assignment.base_hash, result.statement)
-        ):
+        if result and attestation and attestation.digest == hash_statement(result.statement):
             for index in self._rotate_indices(len(result.parts), stage):
                 item = ItemId(self._epoch, stage, attestation.topic.group, index)
                 self._add_part(
@@ -324,7 +324,7 @@ class Exchange:
             if len(self._attested_groups) == self._context.plan.group_count:
                 # If the holders have no traffic allowance left, only the next view can end the epoch.
                 delay = SPREAD_DEADLINE * timing.transfer_latency_seconds
-                factor = compute_deadline_factor(self._context.state.incomplete_streak)
+                factor = compute_deadline_factor(self._context.state.degraded_epoch_count)
                 self._timers.schedule("spread", delay * factor, self._end_wait)
 
     def _schedule_deadlines(self, stage: int) -> None:
@@ -335,7 +335,7 @@ class Exchange:
                 decode_mask(part.statement.contributors) for part in self.parts.values() if part.item.stage == stage
             ]
             missing = [group for group in missing if any(mask >> group & 1 for mask in masks)]
-        elif self._context.state.incomplete_streak:
+        elif self._context.state.degraded_epoch_count:
             missing = list(filter(self._can_attest, missing))
         proceed = self._end_wait if stage == self._last_stage else functools.partial(self._merge_outputs, stage)
         is_next = self._epoch == self._context.state.epoch + 1
@@ -366,7 +366,7 @@ class Exchange:
         for item in items:
             holders: Sequence[int] = self._assignment.relays
             if item.stage < self._last_stage:
-                holders = list(filter(self._context.is_reachable, self._assignment.era.groups[item.group]))
+                holders = list(filter(self._context.is_reachable, self._assignment.groups[item.group]))
             self._distributor.pursue_item(item, holders)
 
     def _merge_outputs(self, stage: int) -> None:

@@ -15,7 +15,7 @@ RANK_COUNT = 3
 class Matching:
     def __init__(self, assignment: Assignment, parts_per_slice: int) -> None:
         self._parts_per_slice = parts_per_slice
-        self._seed, self._groups = assignment.seed, assignment.era.groups
+        self._seed, self._groups = assignment.seed, assignment.groups
         self._followers = sorted(set(assignment.registry).difference(itertools.chain(*self._groups)))
 
     def _get_shift(self, source_group: int, target_group: int, part_index: int, rank: int) -> int:

@@ -66,16 +66,14 @@ def merge_parts(learner: Learner, plan: Plan, group: int, inputs: Sequence[Part]
     return build_result(plan, stage, slices, functools.reduce(operator.or_, masks), commitment)
 
 
-def build_attestation(assignment: Assignment, part: Part) -> Certificate:
+def build_attestation(part: Part) -> Certificate:
     topic = Topic(Kind.ATTEST, part.item.epoch, part.item.stage, part.item.group)
-    return Certificate(topic, hash_statement(assignment.base_hash, part.statement), part.attestation)
+    return Certificate(topic, hash_statement(part.statement), part.attestation)
 
 
 def verify_part(verifier: Verifier, plan: Plan, assignment: Assignment, part: Part) -> bool:
-    item, era = part.item, assignment.era
+    item = part.item
     leaf, part_count = _hash_slices(part.slices), count_parts(plan, item.stage)
     if not verify_merkle_proof(part.statement.output_root, leaf, item.part_index, part_count, part.proof):
         return False
-    return verifier.verify_certificate(
-        build_attestation(assignment, part), era.get_attesters(item.group), era.threshold
-    )
+    return verifier.verify_attestation(assignment, build_attestation(part))

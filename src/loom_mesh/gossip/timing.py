@@ -29,9 +29,9 @@ MAX_RETRIES_PER_WINDOW = 8
 MAX_GROWTH_EXPONENT = 8
 
 
-def compute_deadline_factor(incomplete_streak: int) -> float:
+def compute_deadline_factor(degraded_epoch_count: int) -> float:
     """Incomplete blocks give no latency sample, so deadlines grow while they last."""
-    return INCOMPLETE_GROWTH ** min(incomplete_streak, MAX_GROWTH_EXPONENT)
+    return INCOMPLETE_GROWTH ** min(degraded_epoch_count, MAX_GROWTH_EXPONENT)
 
 
 def compute_backoff_seconds(plan: Plan, stalled_seconds: float) -> float:

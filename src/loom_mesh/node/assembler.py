@@ -13,6 +13,7 @@ from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import (
     Block,
+    BlockContent,
     Body,
     Certificate,
     LedgerEntry,
@@ -77,7 +78,6 @@ class BlockAssembler:
         self._part_digests: dict[ItemId, bytes] = {}
         self._entries: list[SliceEntry | None] = [None] * context.plan.group_count
         self._target: _Target | None = None
-        self._may_predict = context.plan.is_sequential
         self._successor: BlockAssembler | None = None
         self._checkpoints: dict[Manifest, tuple[Checkpoint, bytes]] = {}  # The latest one; only jobs use it.
         self.assembled: AssembledBlock | None = None
@@ -109,22 +109,6 @@ class BlockAssembler:
 
         self._environment.jobs.submit_job(JobQueue.MERGING, job, handle_result)
 
-    def predict_block(self, on_predicted: Callable[[AssembledBlock], None]) -> None:
-        """Once the delta is complete, compute the checkpoint that an honest leader will propose, in a blank block."""
-        if not self._may_predict or self._target:
-            return
-        self._collect_session_data()
-        if not all(self._entries):
-            return
-        self._may_predict, manifest = False, tuple(self._entries)
-
-        def handle_result(result: tuple[Checkpoint, bytes]) -> None:
-            if not (self._timers.is_closed or self.assembled):
-                on_predicted(AssembledBlock(self._create_block(0, b"", (), manifest), (), manifest, result[0]))
-
-        job = functools.partial(self._compute_checkpoint, manifest)
-        self._environment.jobs.submit_job(JobQueue.MERGING, job, handle_result)
-
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         self._collect_session_data()
         if view and self._session and self._session.exchange.has_spread_failed():
@@ -144,7 +128,8 @@ class BlockAssembler:
     def build_successor(self, digest: bytes, session: EpochSession, on_built: Callable[[Block], None]) -> None:
         """Build the next epoch's first block, once, if the block `digest` is assembled."""
         if self._successor is None and self.assembled and hash_block(self.assembled.block) == digest:
-            parent = Tip(replace(self._parent.state, epoch=self._epoch, block_hash=digest), self.assembled.checkpoint)
+            state = self._context.rules.apply_block(self._parent.state, BlockContent(*self.assembled[:3]))
+            parent = Tip(state, self.assembled.checkpoint)
             self._successor = BlockAssembler(self._context, self._environment, parent, session, self._fetcher)
             self._successor.build_block(0, False, on_built)
 
@@ -208,6 +193,8 @@ class BlockAssembler:
             slices=encode_mask(build_mask(index for index, entry in enumerate(manifest) if entry)),
             manifest_digest=hash_manifest(manifest),
             weights_root=b"",
+            state_root=self._parent.state.state_root,
+            history_root=self._parent.state.history_root,
         )
 
     def _tolerate_block(self, target: _Target, callbacks: list[BlockCallback]) -> None:

@@ -183,7 +183,6 @@ class NodeCore:
             return
         consensus, session = self._consensus, self._sessions.get(epoch)
         if self._assembler:
-            self._assembler.predict_block(self._train_on_block)
             self._assembler.continue_assembly()
         if consensus and session and session.exchange.is_delta_ready:
             consensus.start_proposing()
@@ -324,7 +323,7 @@ class NodeCore:
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
         session = self._sessions.get(state.epoch)
-        if session and is_live and is_latest and not (state.incomplete_streak or session.exchange.is_interrupted):
+        if session and is_live and is_latest and not (state.degraded_epoch_count or session.exchange.is_interrupted):
             self.context.timing.record_latency(
                 (self.context.clock.time() - session.start_time)
                 * EPOCHS_PER_LATENCY

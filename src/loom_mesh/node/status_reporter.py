@@ -65,7 +65,7 @@ class StatusReporter:
             is_caught_up=phase != "syncing",
             is_registered=node_id in state.registry,
             registry_size=len(state.registry),
-            group=state.assignments[0].era.find_group(node_id),
+            group=state.assignments[0].find_group(node_id),
             view=view,
             leader_id=state.assignments[0].get_leader(view),
             votes_held=consensus.count_votes() if consensus else 0,
@@ -132,14 +132,12 @@ class StatusReporter:
         return f"no {missing} in view {view} of epoch {epoch}: {consensus.quorum} nodes must be reachable"
 
     def _explain_refusal(self, merged: MergedEpoch) -> str | None:
-        node_id, era, epoch = self._context.node_id, merged.assignment.era, merged.assignment.epoch
+        node_id, assignment, epoch = self._context.node_id, merged.assignment, merged.assignment.epoch
         if node_id in self._context.state.banned:
             return "this node is banned"
-        if node_id not in merged.assignment.registry:
+        if node_id not in assignment.registry or (group := assignment.find_group(node_id)) is None:
             return "this node was not registered: it had not joined yet, had left, or was evicted for absence"
-        if node_id is None or (group := era.find_group(node_id)) is None:
-            return "this node registered after the groups were drawn; it gets a group in the next era"
-        if decode_mask(merged.credited[group]) >> era.groups[group].index(node_id) & 1:
+        if decode_mask(merged.credited[group]) >> assignment.groups[group].index(node_id) & 1:
             return None
         if (commitment := merged.get_commitment(group)) is None:
             return f"the update of group {group} was not merged, and the chain holds no attestation of it"

@@ -4,7 +4,8 @@ import contextlib
 import math
 from collections.abc import Iterable
 
-from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS, RECENT_EPOCH_COUNT
+from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import (
     Attendance,
     AttestedReceipt,
@@ -15,9 +16,8 @@ from loom_mesh.chain.records import (
     Join,
     Operation,
     Presence,
+    Profile,
     Receipt,
-    RecoveryJoin,
-    RecoveryPresence,
     strip_attestation,
 )
 from loom_mesh.chain.state import ChainState
@@ -51,6 +51,7 @@ class Submitter:
         self._archive = archive
         self._registration_epoch = -1
         self._has_left = False
+        self.profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
 
     def add_equivocation(self, evidence: Equivocation) -> None:
         self._equivocations[evidence.node_id] = evidence
@@ -67,7 +68,9 @@ class Submitter:
     def submit_departure(self) -> None:
         context, state, self._has_left = self._context, self._context.state, True
         if context.node_id in state.registry:
-            presence = Presence(context.node_id, state.epoch, self._settings.advertised_address, True, b"")
+            presence = Presence(
+                context.node_id, state.epoch, self._settings.advertised_address, True, b"", self.profile
+            )
             self._send_registration(state, context.sign_operation(presence), len(state.registry))
 
     def submit_registration(self, state: ChainState) -> None:
@@ -87,20 +90,19 @@ class Submitter:
         if node_id is None:
             if settings.ticket:
                 identity = Identity(context.key.public_key, context.key.transport_key, settings.name)
-                join_fields = identity, address, settings.ticket.admission, b""
-                join = RecoveryJoin(*join_fields, nonce) if nonce else Join(*join_fields)
+                join = Join(identity, address, settings.ticket.admission, b"", self.profile, nonce or b"")
                 self._send_registration(state, context.sign_operation(join), math.inf)
             return
+        miss_limit, account = context.config.eviction_miss_count // 2, state.accounts[node_id]
         if node_id not in state.registry:
             author_count = len(state.accounts) - len({*state.registry, *state.banned})
-        elif state.missed_heartbeats.get(node_id, 0) >= MAX_MISSED_HEARTBEATS // 2:
-            author_count = sum(count >= MAX_MISSED_HEARTBEATS // 2 for count in state.missed_heartbeats.values())
-        elif nonce or state.accounts[node_id].address != address:
+        elif state.missed_heartbeats.get(node_id, 0) >= miss_limit:
+            author_count = sum(count >= miss_limit for count in state.missed_heartbeats.values())
+        elif nonce or (account.address, account.profile) != (address, self.profile):
             author_count = len(state.registry)
         else:
             return
-        fields = node_id, state.epoch, address, False, b""
-        presence = RecoveryPresence(*fields, nonce) if nonce else Presence(*fields)
+        presence = Presence(node_id, state.epoch, address, False, b"", self.profile, nonce or b"")
         self._send_registration(state, context.sign_operation(presence), author_count)
 
     def submit_operations(self, new_operations: Iterable[Operation]) -> None:

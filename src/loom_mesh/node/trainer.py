@@ -24,7 +24,7 @@ MIN_SUSPENSION_SECONDS = 60  # A busy event loop can delay a timer by less, whil
 
 
 class _Step(NamedTuple):
-    era_start_epoch: int
+    residual_start_epoch: int
     epoch: int
     group: int
 
@@ -84,7 +84,7 @@ class Trainer:
         self._cancel_conflicting_task(tip)
         if current := self._current:
             current.tentative_base = None
-            if current.step.era_start_epoch < tip.state.assignments[0].era.start_epoch:
+            if current.step.residual_start_epoch < tip.state.assignments[0].era.start_epoch:
                 current.cancellation.set()
 
     def add_tentative_tip(self, tip: Tip) -> None:
@@ -105,7 +105,7 @@ class Trainer:
         if not is_replay:
             context.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
         tip = self._tentative_tip if base_epoch > context.state.epoch else self._tips.get(base_epoch)
-        residual = self._residual if step.epoch > step.era_start_epoch else None
+        residual = self._residual if step.epoch > step.residual_start_epoch else None
         computation = self._current = _Computation(
             step, tip if tip is self._tentative_tip else None, is_replay, context.clock.time()
         )
@@ -171,7 +171,7 @@ class Trainer:
     def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
         context, seconds = self._context, self._task_seconds
         task_share = get_task_share(step.epoch, context.config.pipeline_depth)
-        context.timing.record_training(seconds / task_share, context.state.incomplete_streak > 1)
+        context.timing.record_training(seconds / task_share, context.state.degraded_epoch_count > 1)
         if is_replay:
             context.record_event("residual_replayed", epoch=step.epoch)
             return
@@ -188,16 +188,16 @@ class Trainer:
         )
         last_era = assignments[-1].era
         for assignment in assignments:
-            era, group = assignment.era, assignment.era.find_group(context.node_id)
+            era, group = assignment.era, assignment.find_group(context.node_id)
             if group is None or not self._finished_epoch < assignment.epoch <= (config.final_epoch or assignment.epoch):
                 continue
-            epoch = max(era.start_epoch, self._finished_epoch + 1)
+            epoch = max(assignment.residual_start_epochs[group], self._finished_epoch + 1)
             is_last_era = era.start_epoch == last_era.start_epoch
             end_epoch = era.start_epoch + config.era_epochs if is_last_era else last_era.start_epoch
             backlog_seconds = (assignment.epoch - epoch) * self._task_seconds
             remaining_count = max(0, end_epoch - config.pipeline_depth - assignment.epoch)
             # After an incomplete block the era may be about to end, which resets the residual anyway.
-            is_worthwhile = backlog_seconds < remaining_count * spare_seconds and not context.state.incomplete_streak
+            is_worthwhile = backlog_seconds < remaining_count * spare_seconds and not context.state.degraded_epoch_count
             if epoch == assignment.epoch or is_worthwhile:
-                return _Step(era.start_epoch, epoch, group)
+                return _Step(assignment.residual_start_epochs[group], epoch, group)
         return None

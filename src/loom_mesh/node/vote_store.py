@@ -10,7 +10,7 @@ import random
 import msgspec
 
 from loom_mesh.chain.bitmaps import has_member
-from loom_mesh.chain.records import RECOVERY_NONCE_BYTES, LedgerEntry, Recovery
+from loom_mesh.chain.records import RECOVERY_NONCE_BYTES, Join, LedgerEntry, Presence
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.hotstuff import VoteLog
 from loom_mesh.storage.archive import Archive
@@ -59,7 +59,7 @@ class VoteStore:
     def inspect_entry(self, parent: ChainState, entry: LedgerEntry) -> None:
         """Start a log if `entry` holds the nonce. Discard the log if `entry` holds a vote that the log lacks."""
         if self._log is None:
-            if any(isinstance(item, Recovery) and item.nonce == self._recovery_nonce for item in entry.body):
+            if any(isinstance(item, Join | Presence) and item.nonce == self._recovery_nonce for item in entry.body):
                 # A first proposal can precede its parent's commit.
                 self.write_log(VoteLog(entry.block.epoch + 1, proposed_view=0))
         elif self._log.epoch < entry.block.epoch and has_member(

@@ -131,7 +131,7 @@ class Archive:
         retained = {*served[-RETAINED_SNAPSHOT_COUNT:], stored[-1]}
         # Residuals and pending audits are replayed from the start of their eras.
         depth, state = self.rules.genesis.config.mesh.pipeline_depth, tip.state
-        oldest_cases = sorted(case.era_start_epoch - depth for case in state.audits.pending)[:1]
+        oldest_cases = sorted(case.residual_start_epoch - depth for case in state.audits.pending)[:1]
         previous_bases = [merged.assignment.era.start_epoch - depth for merged in state.recent[:1]]
         for base_epoch in (self._get_era_base_epoch(state), *previous_bases, *oldest_cases):
             retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])

@@ -59,6 +59,8 @@ def unpack_entry(rules: ChainRules, parent: ChainState, data: bytes) -> LedgerEn
         packed.slices,
         hash_manifest(packed.manifest),
         packed.weights_root,
+        parent.state_root,
+        parent.history_root,
     )
     certificate = Certificate(Topic(Kind.COMMIT, epoch, packed.commit_view), hash_block(block), packed.aggregate)
     entry = LedgerEntry(block, certificate, packed.body, packed.manifest)

@@ -176,7 +176,7 @@ class Poller:
         return (
             not self._recency.is_base_current(state.epoch)
             and self._ledger.state.epoch == state.epoch != context.config.final_epoch
-            and state.assignments[-1].era.find_group(context.node_id) is not None
+            and state.assignments[-1].find_group(context.node_id) is not None
         )
 
     def _handle_timer(self, due_time: float, previous_latency: float) -> None:

@@ -39,7 +39,7 @@ class Recency:
         known_epoch, time = observation or self._observation
         context = self._context
         # An estimate that is too short must not stop training permanently.
-        growth = compute_deadline_factor(context.state.incomplete_streak)
+        growth = compute_deadline_factor(context.state.degraded_epoch_count)
         epoch_seconds = growth * min(self._latencies, default=context.timing.expected_seconds) / EPOCHS_PER_LATENCY
         return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * epoch_seconds
 

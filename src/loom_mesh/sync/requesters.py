@@ -6,7 +6,6 @@ forgiven slowly, so a key that requests without end delays the others once, and 
 
 from dataclasses import dataclass
 
-from loom_mesh.chain.operations import MAX_MISSED_HEARTBEATS
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Subscription
@@ -117,7 +116,9 @@ class RequesterQueue:
         state = self._context.state
         node_id = state.find_node_id(transport_key)
         registries = (state.registry, *(merged.assignment.registry for merged in state.recent[:1]))
-        is_absent = node_id is not None and state.missed_heartbeats.get(node_id, 0) >= MAX_MISSED_HEARTBEATS
+        is_absent = (
+            node_id is not None and state.missed_heartbeats.get(node_id, 0) >= self._context.config.eviction_miss_count
+        )
         return not is_absent and all(node_id in registry for registry in registries)
 
     def charge_bytes(self, transport_key: bytes, byte_count: int, uses_allowance: bool) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from loom_mesh.chain.beacon import draw_integer
-from loom_mesh.chain.records import Aggregate, Operation, Topic
+from loom_mesh.chain.records import Aggregate, Kind, Operation, Topic
 from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
 from loom_mesh.network.interface import Peer
@@ -61,7 +61,12 @@ class Behavior:
         return node_id is not None and state.accounts[node_id].identity.name in self.config.colluder_names
 
     def create_vote(self, topic: Topic, digest: bytes, committee_index: int) -> Contribution:
-        return Contribution(topic, digest, 0, committee_index, Aggregate(b"\1", self.context.sign_vote(topic, digest)))
+        state, task_id = self.context.state, b""
+        if topic.kind == Kind.ATTEST:
+            assignments = (*state.assignments, *(merged.assignment for merged in state.recent))
+            task_id = next((item.task_id for item in assignments if item.epoch == topic.epoch), b"")
+        aggregate = Aggregate(b"\1", self.context.sign_vote(topic, digest + task_id))
+        return Contribution(topic, digest, 0, committee_index, aggregate)
 
 
 class OperationSender(Behavior):

@@ -55,7 +55,7 @@ class SketchForgery(Behavior):
         topic, attesters = Topic(Kind.ATTEST, assignment.epoch, 0, group), assignment.era.get_attesters(group)
         if self._signed_epoch < topic.epoch and context.node_id in attesters:
             statement = build_result(context.plan, 0, update.slices, 1 << group, create_commitment(update)).statement
-            digest = hash_statement(assignment.base_hash, statement)
+            digest = hash_statement(statement)
             roots = AggregationTree(len(attesters), session.exchange.group_relays, topic).list_aggregators(1, 0, 0)
             context.send_message(roots, self.create_vote(topic, digest, attesters.index(context.node_id)))
 

@@ -163,7 +163,7 @@ def _summarize_credit(history: History, chain: RecordedChain) -> Report:
     credited = {
         (state.accounts[node_id].identity.name, epoch)
         for epoch, merged in merged_epochs.items()
-        for bitmap, members in zip(merged.credited, merged.assignment.era.groups, strict=True)
+        for bitmap, members in zip(merged.credited, merged.assignment.groups, strict=True)
         for node_id in select_members(decode_mask(bitmap), members)
     }
     tasks = [task for task in history.select_honest(TaskFinished) if task.epoch <= state.epoch - CREDIT_DELAY_EPOCHS]

@@ -51,7 +51,7 @@ def compute_credited_fraction(mesh: Mesh) -> float | None:
     monitor, credited = mesh.monitor, defaultdict[int, set[int]](set)
     latest = {merged.assignment.epoch: merged for item in monitor.chain.values() for merged in item.state.recent}
     for epoch, merged in latest.items():
-        for bitmap, members in zip(merged.credited, merged.assignment.era.groups, strict=True):
+        for bitmap, members in zip(merged.credited, merged.assignment.groups, strict=True):
             credited[epoch].update(select_members(decode_mask(bitmap), members))
     state = monitor.latest_state
     outcomes = [
