@@ -125,6 +125,14 @@ def test_killed_node_recovers(nodes, tmp_path, disk_state):
     assert store_path.with_name("store.corrupt-1").exists() == (disk_state == "corrupt")
 
 
+def test_node_reopens_a_store_that_is_damaged_while_it_runs(nodes):
+    for path in nodes[0].directory.store_path.glob(f"{DATABASE_NAME}*"):
+        if not path.name.endswith("-shm"):
+            os.truncate(path, 5000)
+    assert_first_node_trains_and_votes(nodes)
+    assert [event["pid"] for event in nodes[0].read_events("started")] == [nodes[0].process.pid] * 2
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
 def test_node_resumes_when_its_disk_accepts_writes_again(nodes):
     import resource

@@ -1,4 +1,5 @@
 import contextlib
+import os
 import random
 import shutil
 import sqlite3
@@ -6,12 +7,13 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
+from pathlib import Path
 
 import pytest
 
 from loom_mesh.storage import disk
 from loom_mesh.storage.disk import DATABASE_NAME, CorruptStoreError, DiskStore, UnsupportedFormatError
-from loom_mesh.storage.interface import StorageError
+from loom_mesh.storage.interface import VOTE_LOG_KEY, StorageError
 from loom_mesh.storage.memory import MemoryStore
 
 LARGE_BLOB = random.Random(0).randbytes(disk.MAX_INLINE_BLOB_BYTES + 1)
@@ -174,3 +176,47 @@ def test_damaged_files_never_yield_a_wrong_value_and_can_be_rewritten(tmp_path):
             write_values(store)
             assert read_values(store) == expected_values, trial
         shutil.rmtree(directory.parent)
+
+
+def test_flipped_bit_after_a_crash_never_rolls_the_vote_log_back(tmp_path):
+    with DiskStore(tmp_path / "running") as store:
+        for value in (b"first vote", b"second", b"third"):
+            store.write_batch({VOTE_LOG_KEY: value})
+        crashed = shutil.copytree(store.directory, tmp_path / "crashed")
+    for path in filter(Path.is_file, crashed.iterdir()):
+        data = path.read_bytes()
+        for offset in range(0, len(data), 1 + len(data) // 24):
+            directory = shutil.copytree(crashed, tmp_path / "trial" / "store")
+            (directory / path.name).write_bytes(data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :])
+            with DiskStore(directory) as store:
+                assert store.read_record(VOTE_LOG_KEY) in (b"third", None), (path.name, offset)
+                assert store.read_record(VOTE_LOG_KEY) or directory.with_name("store.corrupt-1").exists()
+            shutil.rmtree(directory.parent)
+
+
+def test_truncated_log_asks_for_reopening(directory):
+    with DiskStore(directory) as store:
+        for index in range(40):
+            store.write_batch({str(index): bytes(4000)})
+        os.truncate(directory / f"{DATABASE_NAME}-wal", 20_000)
+        assert store.read_record("39") is None
+        assert store.is_corrupt
+    with DiskStore(directory) as store:
+        store.write_batch({"key": b"value"})
+        assert store.read_record("key") == b"value"
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_reader_needs_no_writable_disk(tmp_path, has_crashed):
+    resource = pytest.importorskip("resource")
+    with DiskStore(tmp_path / "stopped") as store:
+        store.write_batch({"key": b"value"})
+        shutil.copytree(store.directory, tmp_path / "crashed")
+    original_limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, original_limits[1]))
+    try:
+        with DiskStore(tmp_path / ("crashed" if has_crashed else "stopped"), read_only=True) as store:
+            value = store.read_record("key")
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, original_limits)
+    assert value == b"value"

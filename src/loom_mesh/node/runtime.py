@@ -31,13 +31,13 @@ from loom_mesh.node.jobs import ThreadJobRunner
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.options import NodeOptions
-from loom_mesh.storage.disk import DiskStore
-from loom_mesh.storage.interface import StorageError
+from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 
 logger = logging.getLogger(__name__)
 
 _LEAVE_TIMEOUT_SECONDS = 3.0
 _JOB_EXIT_TIMEOUT_SECONDS = 5.0
+_REOPEN_DELAY_SECONDS = 1.0
 _STATISTICS_INTERVAL_EPOCHS = 16
 _GIL_SWITCH_SECONDS = 0.0005  # After each system call, the event loop may wait this long for a job's thread.
 
@@ -67,13 +67,15 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
         key = NodeKey(read_key_file(directory.key_path))
         rules = components.rules or ChainRules(read_genesis(directory))
         ticket = read_ticket(directory)
-        try:
+        while True:
             with directory.open_store() as store:
                 bind_store(store, rules.genesis)
-                process = _NodeProcess(options, components, directory, store)
-                process.run_until_stopped(rules, key, ticket)
-        except StorageError as error:
-            raise OSError(str(error)) from error
+                try:
+                    return _NodeProcess(options, components, directory, store).run_until_stopped(rules, key, ticket)
+                except CorruptStoreError as error:
+                    # Synced writes may be lost, so the core must derive its state from the disk again.
+                    logger.warning("%s; reopening it", error)
+            time.sleep(_REOPEN_DELAY_SECONDS)
 
 
 class _NodeProcess:
@@ -170,8 +172,7 @@ class _NodeProcess:
             logger.warning("%s; the node casts no vote until a retry succeeds", fields["reason"])
         self._components.on_event(name, fields)
         if self._store.is_corrupt:
-            message = f"the store in {self._store.directory} is corrupt; restart the node to replace it"
-            self._stop_with_failure(OSError(message))
+            self._stop_with_failure(CorruptStoreError(f"the store in {self._store.directory} is damaged"))
         if name == "finalized":
             self._handle_finalization(cast(int, fields["epoch"]))
 

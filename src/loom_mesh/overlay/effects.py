@@ -22,6 +22,7 @@ class JobQueue(Enum):
 
     TRAINING = "training"
     MERGING = "merging"  # Short jobs on the finalization path.
+    STORAGE = "storage"  # Synced writes, for which votes wait.
     SNAPSHOT = "snapshot"
     AUDIT = "audit"  # At low priority.
 

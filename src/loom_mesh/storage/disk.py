@@ -17,7 +17,8 @@ from threading import Lock
 from typing import Any, Self
 
 from loom_mesh.storage.files import open_atomic_file, sync_directory, sync_file, write_atomic_file
-from loom_mesh.storage.interface import StorageError
+from loom_mesh.storage.interface import VOTE_LOG_KEY, StorageError
+from loom_mesh.storage.record_mirror import read_mirror, write_mirror
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ _SCHEMA = f"""
     PRAGMA application_id = {APPLICATION_ID_BASE + FORMAT_VERSION};
     COMMIT;
 """
+_LOST_DATA_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, sqlite3.SQLITE_IOERR_FSYNC)
 _LIST_SCHEMA = "SELECT CAST(sql AS BLOB) FROM sqlite_master ORDER BY name"
 
 
@@ -53,7 +55,9 @@ class DiskStore:
 
     def __init__(self, directory: Path, *, read_only: bool = False) -> None:
         self.directory = directory
-        self.is_corrupt = False  # Set when SQLite finds structural damage while open. Reopening recovers.
+        self.is_corrupt = (
+            False  # Set when SQLite finds damage while open, or fails to read or sync. Reopening recovers.
+        )
         self._read_only = read_only
         self._files_directory = directory / "files"
         self._write_lock, self._read_lock, self._blob_file_lock = Lock(), Lock(), Lock()
@@ -62,6 +66,13 @@ class DiskStore:
         with self._translate_errors("open"):
             try:
                 self._open_connections(read_only)
+            except sqlite3.OperationalError:
+                if not read_only:
+                    raise
+                # On a full or read-only disk, SQLite cannot create the shared index of its log. No node runs there,
+                # since that index would exist, so the reader needs no lock and can index the log in its own memory.
+                has_log = (directory / f"{DATABASE_NAME}-wal").exists()
+                self._open_connections(read_only, "&vfs=unix-none" if has_log else "&immutable=1")
             except CorruptStoreError as error:
                 if read_only:
                     raise
@@ -96,8 +107,13 @@ class DiskStore:
             with self._write_lock, self._writer:
                 self._writer.executemany("REPLACE INTO records VALUES (?, ?, ?)", record_rows)
                 self._writer.executemany("REPLACE INTO blobs VALUES (?, ?)", blob_rows)
+        if VOTE_LOG_KEY in records:
+            with self._guard_write():
+                write_mirror(self.directory / VOTE_LOG_KEY, records[VOTE_LOG_KEY])
 
     def read_record(self, key: str) -> bytes | None:
+        if key == VOTE_LOG_KEY and (mirrored := read_mirror(self.directory / key)):
+            return mirrored
         for checksum, value in self._query_rows("SELECT checksum, value FROM records WHERE key = ?", key):
             if isinstance(value, bytes) and checksum == _compute_checksum(key, value):
                 return value
@@ -208,19 +224,19 @@ class DiskStore:
         try:
             yield
         except (OSError, sqlite3.Error) as error:
-            self.is_corrupt |= _is_corruption(error)
+            self.is_corrupt |= _is_corruption(error) or getattr(error, "sqlite_errorcode", 0) in _LOST_DATA_CODES
             message = f"cannot {action} the store in {self.directory}: {error}"
             with contextlib.suppress(OSError):  # SQLite reports some writes to a full disk as a plain I/O error.
                 message += f" ({shutil.disk_usage(self.directory.parent).free >> 20} MiB free)"
             raise StorageError(message) from error
 
-    def _open_connections(self, read_only: bool) -> None:
+    def _open_connections(self, read_only: bool, lockless_options: str = "") -> None:
         if not read_only:
             self._files_directory.mkdir(parents=True, exist_ok=True)
             self._verify_write_version()
         with contextlib.ExitStack() as cleanup:
-            self._writer = cleanup.enter_context(contextlib.closing(self._open_connection(read_only)))
-            self._reader = cleanup.enter_context(contextlib.closing(self._open_connection(read_only=True)))
+            self._writer = cleanup.enter_context(contextlib.closing(self._open_connection(read_only, lockless_options)))
+            self._reader = cleanup.enter_context(contextlib.closing(self._open_connection(True, lockless_options)))
             try:
                 is_new = self._verify_format()
                 if not read_only:
@@ -233,10 +249,12 @@ class DiskStore:
                 raise
             cleanup.pop_all()
 
-    def _open_connection(self, read_only: bool) -> sqlite3.Connection:
+    def _open_connection(self, read_only: bool, lockless_options: str) -> sqlite3.Connection:
         uri = (self.directory / DATABASE_NAME).absolute().as_uri() + ("?mode=ro" if read_only else "")
-        connection = sqlite3.connect(uri, uri=True, check_same_thread=False)
+        connection = sqlite3.connect(uri + lockless_options, uri=True, check_same_thread=False)
         connection.text_factory = bytes
+        if lockless_options:
+            connection.execute("PRAGMA locking_mode = EXCLUSIVE")
         return connection
 
     def _verify_write_version(self) -> None:
@@ -271,6 +289,8 @@ class DiskStore:
         ((result,),) = self._writer.execute("PRAGMA integrity_check(1)")
         if result != b"ok":
             raise CorruptStoreError(f"the store in {self.directory} is corrupt: {result.decode(errors='replace')!r}")
+        if not read_mirror(self.directory / VOTE_LOG_KEY) and (vote_log := self.read_record(VOTE_LOG_KEY)):
+            write_mirror(self.directory / VOTE_LOG_KEY, vote_log)
         query = "SELECT digest FROM blobs WHERE value IS NULL UNION ALL SELECT file_id FROM snapshots"
         referenced_names = {row[0].hex() for row in self._writer.execute(query) if isinstance(row[0], bytes)}
         for path in self._files_directory.iterdir():

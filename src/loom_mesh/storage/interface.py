@@ -3,9 +3,11 @@
 from collections.abc import Iterable, Mapping
 from typing import Protocol
 
+VOTE_LOG_KEY = "vote_log"  # An older value of this record could make the node sign twice, so it has a second copy.
 
-class StorageError(Exception):
-    """A write failed, for example on a full disk. Nothing of it was stored, and it may be retried."""
+
+class StorageError(OSError):
+    """A write failed, for example on a full disk. It is stored whole or not at all, and it may be retried."""
 
 
 class Store(Protocol):

@@ -1,0 +1,30 @@
+"""A second copy of one record, outside SQLite, which silently drops every commit after a damaged frame of its log."""
+
+import os
+from hashlib import sha256
+from pathlib import Path
+
+from loom_mesh.storage.files import sync_directory, sync_file
+
+_DIGEST_BYTES = 32
+_LENGTH_BYTES = 4
+
+
+def write_mirror(path: Path, value: bytes) -> None:
+    """Overwrite the file in place, which takes one sync. A torn write reads as None."""
+    is_new = not path.exists()
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags & ~os.O_TRUNC, 0o666)) as file:
+        file.write(sha256(value).digest() + len(value).to_bytes(_LENGTH_BYTES) + value)
+        sync_file(file)
+    if is_new:
+        sync_directory(path.parent)
+
+
+def read_mirror(path: Path) -> bytes | None:
+    try:
+        data = path.read_bytes()
+    except OSError:
+        return None
+    start = _DIGEST_BYTES + _LENGTH_BYTES
+    value = data[start : start + int.from_bytes(data[_DIGEST_BYTES:start])]
+    return value if sha256(value).digest() == data[:_DIGEST_BYTES] else None
