@@ -2,14 +2,17 @@
 
 import argparse
 import hashlib
+from collections.abc import Mapping
 
 from loom_mesh.api.client import MeshClient
-from loom_mesh.audit.ledger import load_verified_tip
+from loom_mesh.audit.ledger import ChainSource, load_verified_tip
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
-from loom_mesh.cli.sources import open_source, select_epoch
+from loom_mesh.cli.sources import open_any_source, select_epoch
+from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.file_store import is_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model
+from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.node.learner_setup import create_learner
 
 
@@ -21,15 +24,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_source(arguments.source, arguments.run_id) as source:
-        genesis, epoch = source.rules.genesis, select_epoch(source, arguments.epoch)
-        if is_url(arguments.source) and epoch > 0:  # A download needs no training data, unlike applying the deltas.
-            client = MeshClient(arguments.source, genesis.run_id.hex())
-            weights, checkpoint_hash = client.fetch_weights(epoch), client.fetch_checkpoint(epoch).hash
-        else:
-            learner = create_learner(genesis, arguments.training_data, arguments.device)
-            tip = load_verified_tip(source, learner, epoch, create_progress_bar)
-            weights, checkpoint_hash = dict(learner.get_weights(tip.checkpoint)), tip.state.block_hash.hex()
+    with open_any_source(arguments.source, arguments.run_id) as source:
+        epoch = select_epoch(source, arguments.epoch)
+        weights, checkpoint_hash = _load_weights(source, arguments, epoch)
+    genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
     config = genesis.config
     export_model(weights, config.model, config.data, arguments.output_directory, arguments.training_data)
     with (arguments.output_directory / WEIGHTS_FILE_NAME).open("rb") as file:
@@ -43,3 +41,18 @@ def run_command(arguments: argparse.Namespace) -> int:
         ]
     )
     return 0
+
+
+def _load_weights(
+    source: ChainSource | ReleasedRun, arguments: argparse.Namespace, epoch: int
+) -> tuple[Mapping[str, FloatArray], str]:
+    """Return the verified weights of `epoch` and its checkpoint hash."""
+    if isinstance(source, ReleasedRun):
+        checkpoint_hash = source.load_ledger(epoch).block_hash.hex()
+        return ReleasedReplayer(source, arguments.training_data, arguments.device).load_weights(epoch), checkpoint_hash
+    if is_url(arguments.source) and epoch > 0:  # A download needs no training data, unlike applying the deltas.
+        client = MeshClient(arguments.source, source.rules.genesis.run_id.hex())
+        return client.fetch_weights(epoch), client.fetch_checkpoint(epoch).hash
+    learner = create_learner(source.rules.genesis, arguments.training_data, arguments.device)
+    tip = load_verified_tip(source, learner, epoch, create_progress_bar)
+    return learner.get_weights(tip.checkpoint), tip.state.block_hash.hex()

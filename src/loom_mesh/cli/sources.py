@@ -13,6 +13,9 @@ from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
 from loom_mesh.learning.data.file_store import is_url
+from loom_mesh.migration.records import RELEASED_VERSION
+from loom_mesh.migration.records import Genesis as ReleasedGenesis
+from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
@@ -20,24 +23,41 @@ from loom_mesh.storage.disk import CorruptStoreError
 
 
 @contextlib.contextmanager
-def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
+def open_any_source(location: str, run_id: str | None) -> Iterator[ChainSource | ReleasedRun]:
     with contextlib.ExitStack() as resources:
-        source: ChainSource
+        source: ChainSource | ReleasedRun
         if is_url(location):
             source = RemoteArchive(location)
         else:
             directory = DataDirectory(parse_path(location))
             if not directory.genesis_path.is_file():
                 raise ValueError(f"source={location!r} is neither an http:// URL nor a directory with a genesis.json")
-            rules = ChainRules(read_json(directory.genesis_path, Genesis))
-            store = resources.enter_context(directory.open_store(read_only=True))
-            source = Archive(rules, store)
-            if source.read_latest_epoch() == 0 and store.is_corrupt:
-                raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
-        actual_run_id = source.rules.genesis.run_id.hex()
+            source = resources.enter_context(open_stored_run(directory))
+        actual_run_id = (source if isinstance(source, ReleasedRun) else source.rules).genesis.run_id.hex()
         if run_id is not None and run_id.lower() != actual_run_id:
             raise ChainError(0, f"{location} holds run {actual_run_id}, expected {run_id=}")
         yield source
+
+
+@contextlib.contextmanager
+def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
+    with open_any_source(location, run_id) as source:
+        if isinstance(source, ReleasedRun):
+            raise ValueError(f"{location} holds a run of genesis version {RELEASED_VERSION}; `loom verify` replays it")
+        yield source
+
+
+@contextlib.contextmanager
+def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
+    with directory.open_store(read_only=True) as store:
+        run: Archive | ReleasedRun
+        if directory.read_genesis_header().version == RELEASED_VERSION:
+            run = ReleasedRun(read_json(directory.genesis_path, ReleasedGenesis), store)
+        else:
+            run = Archive(ChainRules(read_json(directory.genesis_path, Genesis)), store)
+        if run.read_latest_epoch() == 0 and store.is_corrupt:
+            raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
+        yield run
 
 
 def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_count: int) -> LearnerFactory:
@@ -47,7 +67,7 @@ def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_coun
     )
 
 
-def select_epoch(source: ChainSource, epoch: int | None) -> int:
+def select_epoch(source: ChainSource | ReleasedRun, epoch: int | None) -> int:
     """Return `epoch` if the source has finalized it, or the latest epoch for None."""
     finalized_epoch = source.read_latest_epoch()
     if epoch is not None and epoch > finalized_epoch:

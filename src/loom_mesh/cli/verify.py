@@ -4,12 +4,13 @@ import argparse
 import time
 
 from loom_mesh.audit.ledger import ChainSource
-from loom_mesh.audit.verify import Failure, check_snapshots, verify_chain
+from loom_mesh.audit.verify import Failure, Verification, check_snapshots, verify_chain
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count
 from loom_mesh.cli.resources import select_worker_count
-from loom_mesh.cli.sources import bind_learner, open_source, select_epoch
+from loom_mesh.cli.sources import bind_learner, open_any_source, select_epoch
+from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.storage.archive import Archive
 
 
@@ -19,29 +20,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    start_time = time.monotonic()
-    with open_source(arguments.source, arguments.run_id) as source:
-        genesis, last_epoch = source.rules.genesis, select_epoch(source, arguments.last_epoch)
+    start_time, worker_count = time.monotonic(), 1
+    with open_any_source(arguments.source, arguments.run_id) as source:
+        last_epoch = select_epoch(source, arguments.last_epoch)
         if last_epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to verify")
-        if isinstance(source, Archive):
-            check_snapshots(source, last_epoch)
-        worker_count = arguments.workers or select_worker_count(
-            genesis, arguments.device, last_epoch * genesis.plan.group_count
-        )
-        with create_progress_bar("Replaying", range(last_epoch)) as progress_bar:
-            result = verify_chain(
-                source,
-                bind_learner(source, arguments, worker_count),
-                last_epoch=last_epoch,
-                worker_count=worker_count,
-                on_epoch=lambda _: progress_bar.update(),
-            )
-        if result.failures:
-            raise _create_error(source, result.failures)
+        if isinstance(source, ReleasedRun):
+            run_id, result = source.genesis.run_id, _verify_released_run(source, arguments, last_epoch)
+        else:
+            genesis = source.rules.genesis
+            task_count = last_epoch * genesis.plan.group_count
+            worker_count = arguments.workers or select_worker_count(genesis, arguments.device, task_count)
+            run_id, result = genesis.run_id, _verify_run(source, arguments, last_epoch, worker_count)
     print_fields(
         [
-            ("Run id", genesis.run_id.hex()),
+            ("Run id", run_id.hex()),
             ("Checkpoint", f"epoch {result.last_epoch}, hash {result.last_hash.hex()}"),
             ("Verified", f"{result.last_epoch} certificates and weights roots"),
             ("Replayed", f"{result.update_count} updates and {result.slice_count} merged slices, bit-exactly"),
@@ -49,6 +42,32 @@ def run_command(arguments: argparse.Namespace) -> int:
         ]
     )
     return 0
+
+
+def _verify_run(source: ChainSource, arguments: argparse.Namespace, last_epoch: int, worker_count: int) -> Verification:
+    if isinstance(source, Archive):
+        check_snapshots(source, last_epoch)
+    with create_progress_bar("Replaying", range(last_epoch)) as progress_bar:
+        result = verify_chain(
+            source,
+            bind_learner(source, arguments, worker_count),
+            last_epoch=last_epoch,
+            worker_count=worker_count,
+            on_epoch=lambda _: progress_bar.update(),
+        )
+    if result.failures:
+        raise _create_error(source, result.failures)
+    return result
+
+
+def _verify_released_run(run: ReleasedRun, arguments: argparse.Namespace, last_epoch: int) -> Verification:
+    epochs = ReleasedReplayer(run, arguments.training_data, arguments.device).replay_epochs(last_epoch)
+    result = Verification(last_epoch, run.genesis.run_id)
+    for _, replayed in zip(create_progress_bar("Replaying", range(last_epoch)), epochs, strict=True):
+        result.last_hash = replayed.block_hash
+        result.update_count += replayed.update_count
+        result.slice_count += replayed.slice_count
+    return result
 
 
 def _create_error(source: ChainSource, failures: list[Failure]) -> ChainError:

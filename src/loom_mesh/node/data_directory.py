@@ -19,6 +19,12 @@ class RuntimeInfo(msgspec.Struct, frozen=True):
     api_url: str | None
 
 
+class GenesisHeader(msgspec.Struct, frozen=True):
+    """The fields of a genesis of any version that say how to open its run."""
+
+    version: int = 0
+
+
 class DataDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -28,6 +34,12 @@ class DataDirectory:
         self.store_path = path / "store"
         self.event_log_path = path / "events.jsonl"
         self.runtime_info_path = path / "runtime.json"
+
+    def read_genesis_header(self) -> GenesisHeader:
+        try:
+            return msgspec.json.decode(self.genesis_path.read_text(encoding="utf-8-sig"), type=GenesisHeader)
+        except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+            return GenesisHeader()  # Reading the whole genesis reports the cause.
 
     def read_runtime_info(self) -> RuntimeInfo | None:
         try:

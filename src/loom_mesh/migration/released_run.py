@@ -1,0 +1,164 @@
+"""Verifies a stored run of genesis version 2, and rebuilds the weights of any of its epochs."""
+
+import math
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.crypto.keys import derive_update_key
+from loom_mesh.exact.backends import select_backend
+from loom_mesh.exact.interface import FloatArray
+from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.exported_weights import load_exported_weights
+from loom_mesh.migration.learner.checkpoint import SketchCheckpoint
+from loom_mesh.migration.learner.initialization import create_initial_weights
+from loom_mesh.migration.learner.interface import SketchLayout, Task, WeightedSlice
+from loom_mesh.migration.learner.learner import SketchLearner, Update
+from loom_mesh.migration.ledger import Ledger
+from loom_mesh.migration.records import Commitment, Genesis, LedgerEntry
+from loom_mesh.storage.interface import Store
+
+
+class ReplayedEpoch(NamedTuple):
+    block_hash: bytes
+    update_count: int
+    slice_count: int
+
+
+class ReleasedRun:
+    """Reads raise ChainError for data that is missing, corrupt or not certified."""
+
+    def __init__(self, genesis: Genesis, store: Store) -> None:
+        self.genesis, self.store = genesis, store
+
+    def read_latest_epoch(self) -> int:
+        return msgspec.msgpack.decode(self.store.read_record("latest_epoch") or b"\0", type=int)
+
+    def read_entry(self, epoch: int) -> LedgerEntry:
+        try:
+            return msgspec.msgpack.decode(self.store.read_record(f"entry/{epoch}") or b"", type=LedgerEntry)
+        except msgspec.DecodeError:
+            raise ChainError(epoch, "the block or its certificate is missing or corrupt") from None
+
+    def read_blob(self, epoch: int, digest: bytes) -> bytes:
+        if (blob := self.store.read_blob(digest)) is None:
+            advice = "if this node synced from a later snapshot, use another node's directory"
+            raise ChainError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt; {advice}")
+        return blob
+
+    def read_snapshot(self, epoch: int) -> Iterator[bytes]:
+        return read_chunks(self.read_entry(epoch).block.weights_root, lambda digest: self.read_blob(epoch, digest))
+
+    def load_ledger(self, epoch: int) -> Ledger:
+        ledger = Ledger(self.genesis)
+        while ledger.epoch < epoch:
+            ledger.append_entry(self.read_entry(ledger.epoch + 1))
+        return ledger
+
+
+class ReleasedReplayer:
+    def __init__(self, run: ReleasedRun, data_location: str | None, device: str) -> None:
+        self._run, self._data_location = run, data_location
+        self._config, self._plan = config, plan = run.genesis.config, run.genesis.plan
+        slice_sizes = plan.sketch_slice_bytes, plan.delta_slice_bytes
+        layout = SketchLayout(plan.group_count, config.mesh.pipeline_depth, *slice_sizes, not plan.fan_ins)
+        dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
+        self._learner = SketchLearner(config.model, config.training, layout, dataset, select_backend(device))
+
+    def load_weights(self, epoch: int) -> Mapping[str, FloatArray]:
+        """Return the weights that the stored block of `epoch` names. `load_ledger` verifies that block."""
+        checkpoint = next(self._iterate_intact_snapshots(epoch), None) or self._create_initial_checkpoint()
+        while checkpoint.epoch < epoch:
+            checkpoint = self._apply_delta(checkpoint, self._run.read_entry(checkpoint.epoch + 1))
+        return checkpoint.weights
+
+    def replay_epochs(self, last_epoch: int) -> Iterator[ReplayedEpoch]:
+        """Verify every certificate, weights root, stored snapshot, credited update and merge."""
+        ledger, depth = Ledger(self._run.genesis), self._config.mesh.pipeline_depth
+        bases = [(self._create_initial_checkpoint(), [0] * self._plan.group_count)] * depth
+        updates: dict[int, Update] = {}
+        replayed: dict[int, dict[int, Commitment]] = {}
+        for epoch in range(1, last_epoch + 1):
+            ledger.append_entry(entry := self._run.read_entry(epoch))
+            masks = [decode_mask(item.contributors) if item else 0 for item in entry.manifest]
+            bases.append((self._apply_delta(bases[-1][0], entry), masks))
+            if epoch in self._run.store.list_snapshots():
+                sum(map(len, self._run.read_snapshot(epoch)))
+            (base, base_masks), record = bases.pop(0), ledger.epochs[epoch]
+            for group in range(self._plan.group_count):
+                seed = hash_values("batch", record.batch_seed, group)
+                task = Task(epoch, group, seed, tuple(bool(mask >> group & 1) for mask in base_masks))
+                residual = updates[group].residual if epoch > record.era.start_epoch else None
+                updates[group] = self._learner.compute_update(base, task, residual)
+            replayed = {recent: commitments for recent, commitments in replayed.items() if recent in ledger.epochs}
+            replayed[epoch] = {group: _create_commitment(update) for group, update in updates.items()}
+            _compare_commitments(ledger, replayed)
+            self._compare_merges(entry, masks, updates)
+            update_count = sum(any(mask >> group & 1 for mask in masks) for group in updates)
+            yield ReplayedEpoch(ledger.block_hash, update_count, sum(item is not None for item in entry.manifest))
+
+    def _create_initial_checkpoint(self) -> SketchCheckpoint:
+        config = self._config
+        return self._learner.create_initial_checkpoint(
+            load_exported_weights(config.model, config.data, config.initial_weights_hash, self._data_location)
+            if config.initial_weights_hash
+            else create_initial_weights(config.model, config.training)
+        )
+
+    def _iterate_intact_snapshots(self, last_epoch: int) -> Iterator[SketchCheckpoint]:
+        for epoch in reversed(self._run.store.list_snapshots()):
+            try:
+                if epoch <= last_epoch:
+                    yield self._learner.codec.decode_checkpoint(b"".join(self._run.read_snapshot(epoch)))
+            except ChainError:
+                continue
+
+    def _read_slice(self, entry: LedgerEntry, index: int) -> WeightedSlice | None:
+        if (item := entry.manifest[index]) is None:
+            return None
+        payload = b"".join(self._run.read_blob(entry.block.epoch, digest) for digest in item.digests)
+        return WeightedSlice(payload, decode_mask(item.contributors).bit_count())
+
+    def _apply_delta(self, parent: SketchCheckpoint, entry: LedgerEntry) -> SketchCheckpoint:
+        block, slices = entry.block, [self._read_slice(entry, index) for index in range(len(entry.manifest))]
+        checkpoint = self._learner.apply_delta(parent, block.epoch, slices)
+        encoding = self._learner.codec.encode_checkpoint(checkpoint)
+        if hash_bytes(build_index_blobs(encoding, self._plan.chunk_bytes)[-1]) != block.weights_root:
+            raise ChainError(block.epoch, f"the weights do not match weights_root={block.weights_root.hex()}")
+        return checkpoint
+
+    def _compare_merges(self, entry: LedgerEntry, masks: list[int], updates: Mapping[int, Update]) -> None:
+        epoch, fan_ins = entry.block.epoch, self._plan.fan_ins
+
+        def merge_stage(index: int, stage: int, group: int) -> WeightedSlice | None:
+            if stage == 0:
+                payload = updates[group].slices[index if fan_ins else 0]
+                return WeightedSlice(payload, 1) if masks[index] >> group & 1 else None
+            stride = math.prod(fan_ins[stage:])
+            outputs = (merge_stage(index, stage - 1, group + digit * stride) for digit in range(fan_ins[stage - 1]))
+            if not (inputs := [output for output in outputs if output]):
+                return None
+            return WeightedSlice(self._learner.merge_slices(epoch, index, inputs), sum(item.weight for item in inputs))
+
+        for index in range(len(masks)):
+            if merge_stage(index, len(fan_ins), 0 if fan_ins else index) != self._read_slice(entry, index):
+                raise ChainError(epoch, f"delta slice {index} is not the merge of its contributors' sketches")
+
+
+def _create_commitment(update: Update) -> Commitment:
+    sketch_hash = hash_values("sketch", list(map(hash_bytes, update.slices)), update.residual_hash)
+    return derive_update_key(update.change_hash), sketch_hash
+
+
+def _compare_commitments(ledger: Ledger, replayed: Mapping[int, Mapping[int, Commitment]]) -> None:
+    """A later block can credit an omitted update, so all recent epochs are compared."""
+    for epoch, commitments in replayed.items():
+        record = ledger.epochs[epoch]
+        for group, commitment in (record.commitments | record.omitted_commitments).items():
+            if commitments[group] != commitment:
+                raise ChainError(epoch, f"the update of group {group} does not replay to its commitment")
