@@ -13,8 +13,11 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.gossip.timing import LatencyEstimator, RoundTripEstimator
-from loom_mesh.network.interface import Clock, Peer, Priority, Transport
+from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.network.messages import Message
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timing import Timing
 
 OPTIONAL_CAP_SHARE = 0.82
 
@@ -27,12 +30,13 @@ class NodeContext:
         rules: ChainRules,
         key: NodeKey,
         state: ChainState,
-        clock: Clock,
+        clock: Outbox,
         transport: Transport,
         record_event: Callable[[str, dict[str, object]], None],
     ) -> None:
         self.rules, self.key, self.clock, self.transport = rules, key, clock, transport
         self.plan, self.config, self.run_id = rules.genesis.plan, rules.genesis.config.mesh, rules.genesis.run_id
+        self.outbox = clock
         self.timing = LatencyEstimator(self.plan)
         self.round_trips = RoundTripEstimator(self.plan, clock, transport.get_jitter_seconds)
         self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
@@ -49,6 +53,12 @@ class NodeContext:
         self.state, self.finalization_time = state, self.clock.time()
         self.verifier = self.rules.create_verifier(state)
         self.node_id = state.find_node_id(self.key.transport_key)
+
+    @property
+    def local(self) -> LocalState:
+        estimator, uplink = self.timing, self.plan.uplink_bytes_per_second
+        timing = Timing(estimator.epoch_seconds, estimator.task_seconds, estimator.transfer_hop_seconds, uplink)
+        return LocalState(self.rules, self.key, self.state, timing)
 
     def is_recently_restarted(self, epoch: int) -> bool:
         """Return whether this process resumed a stored chain that was at most one epoch short of `epoch`."""

@@ -5,9 +5,12 @@ are equal, the node runs consensus for the next epoch and a session for each epo
 """
 
 import contextlib
+import dataclasses
 import functools
 import math
 from collections.abc import Callable, Sequence
+
+import msgspec
 
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
@@ -39,6 +42,7 @@ from loom_mesh.network.messages import (
     SyncMessage,
     decode_message,
 )
+from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
 from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
@@ -48,6 +52,7 @@ from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.submitter import Submitter
 from loom_mesh.node.trainer import Trainer
 from loom_mesh.node.vote_store import VoteStore
+from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS
@@ -60,8 +65,10 @@ RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late credit claims are 
 
 class NodeCore:
     def __init__(self, settings: NodeSettings, environment: Environment) -> None:
-        self.settings, self.environment = settings, environment
-        rules, clock = environment.rules, environment.clock
+        self.settings, self._outside = settings, environment
+        self.outbox = clock = Outbox(environment.clock.time)
+        self.environment = environment = dataclasses.replace(environment, clock=clock, jobs=self.outbox)
+        rules = environment.rules
         self.archive = Archive(rules, environment.store)
         self.tip = self.archive.read_latest_tip(environment.learner)
         context = NodeContext(
@@ -104,11 +111,13 @@ class NodeCore:
         self._start_next_epoch()
         self._poller.start(is_first_start=not self._votes.has_votes(), has_vote_log=self._votes.has_log())
         self._sync.history.start()
+        self.apply_effects()
 
     def leave_mesh(self) -> None:
         self._trainer.stop()
         self._auditor.stop()
         self._submitter.submit_departure()
+        self.apply_effects()
 
     def find_transport_keys(self, key_prefix: bytes) -> list[bytes]:
         state = self.ledger.state
@@ -117,6 +126,7 @@ class NodeCore:
 
     def fetch_delta(self, entry: LedgerEntry) -> None:
         self._sync.history.fetch_delta(entry)
+        self.apply_effects()
 
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch)
@@ -124,6 +134,48 @@ class NodeCore:
         return self._reporter.build_status(self._consensus, is_training, idle_seconds, self._distributor.payload_bytes)
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
+        self._run_event(self._route_message, peer, payload)
+
+    def apply_effects(self) -> None:
+        """Every event ends with this call."""
+        for effect in self.outbox.take_effects():
+            self._apply_effect(effect)
+
+    def _run_event(self, handler: Callable[..., object], *arguments: object) -> None:
+        handler(*arguments)
+        self.apply_effects()
+
+    def _apply_effect(self, effect: Effect) -> None:
+        outside = self._outside
+        match effect:
+            case SendMessage():
+                self._send_message(effect)
+            case StartTimer():
+                if effect.callback:
+                    outside.clock.call_later(
+                        effect.delay_seconds, functools.partial(self._run_event, effect.handle_expiry)
+                    )
+            case RecordEvent(name, fields):
+                outside.record_event(name, fields)
+            case SubmitJob(queue, job, on_done):
+                outside.jobs.submit_job(queue, job, functools.partial(self._run_event, on_done))
+            case CancelMessages(tag):
+                outside.transport.cancel_messages(tag)
+            case _:
+                raise TypeError(f"NodeCore has no handler for {effect=}")
+
+    def _send_message(self, effect: SendMessage) -> None:
+        context, transport = self.context, self._outside.transport
+        payload, is_unknown = msgspec.msgpack.encode(effect.message), context.node_id is None
+        byte_count = compute_wire_bytes(len(payload), context.plan.datagram_bytes)
+        for receiver in effect.receivers:
+            if receiver != context.node_id and transport.budget.try_spend(effect.account, byte_count):
+                peer = context.get_peer(receiver) if isinstance(receiver, int) else receiver
+                if is_unknown:
+                    context.introduce_self(peer)
+                transport.send_message(peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown)
+
+    def _route_message(self, peer: Peer, payload: bytes) -> None:
         state = self.context.state
         sender = state.find_node_id(peer.transport_key)
         if peer.transport_key == self.context.key.transport_key or (
