@@ -20,6 +20,7 @@ from loom_mesh.chain.records import (
     Statement,
     Topic,
 )
+from loom_mesh.network.chunks import Chunk, ChunkLease, ChunkRequest, ChunkStatus
 
 BODY_STAGE = 127
 MAX_BATCH_BLOBS = 16
@@ -195,8 +196,10 @@ class FloodRequest(Record, frozen=True, tag=21):
     topic: Topic
 
 
+ChunkMessage: TypeAlias = ChunkRequest | ChunkLease | ChunkStatus | Chunk
 SyncMessage: TypeAlias = (
-    BlobRequest
+    ChunkMessage
+    | BlobRequest
     | BlobReply
     | TicketProof
     | Subscription

@@ -1,0 +1,140 @@
+"""The holder's side of the chunk transfer. Requests get the link capacity and the bytes that leases leave."""
+
+import itertools
+from collections import Counter, deque
+from collections.abc import Callable, Hashable
+from typing import Generic, TypeVar
+
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkLease, ChunkRequest, ChunkStatus
+from loom_mesh.network.interface import Peer, Priority, Transport
+from loom_mesh.overlay.effects import Outbox
+
+MAX_OPEN_QUERY_COUNT = 64
+MAX_QUEUED_CHUNK_COUNT = 2  # A request that would wait for more chunks of its size is refused...
+MIN_QUEUE_BYTES = 2000  # ...unless the queue is this short.
+STATUS_BYTES = 100  # Upper bound on a ChunkStatus at IP level.
+OFFERS_PER_CHUNK = 3  # For queries that precede the chunk. More would draw requests that must be refused.
+
+PeerId = TypeVar("PeerId", bound=Hashable)
+
+
+def estimate_wire_bytes(data_bytes: int) -> int:
+    """Return an upper bound on the IP bytes of a Chunk, with the headers of IPv6 and 2% of repairs."""
+    return data_bytes + data_bytes // 12 + STATUS_BYTES
+
+
+class ChunkServer(Generic[PeerId]):
+    def __init__(
+        self,
+        outbox: Outbox,
+        transport: Transport,
+        account: TrafficAccount,
+        get_peer: Callable[[PeerId], Peer],
+        read_chunk: Callable[[PeerId, ChunkKey], bytes | None],
+        get_priority: Callable[[ChunkKey], Priority],
+    ) -> None:
+        """`read_chunk` returns None for a chunk that this node lacks, or that the peer may not have now."""
+        self._outbox, self._transport, self._account = outbox, transport, account
+        self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
+        self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
+        self._leases: dict[int, dict[PeerId, tuple[float, range]]] = {}  # By stream: each peer's rank and indices.
+        self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
+        self._served_bytes: Counter[PeerId] = Counter()
+        self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
+        self.lease_reserve_bytes = 0  # Replies leave this much of the account.
+
+    def start_window(self) -> None:
+        """Call when the traffic budget has been renewed."""
+        self._served_bytes.clear()
+        pushes, self._deferred_pushes = self._deferred_pushes, []
+        self._push_chunks(pushes)
+
+    def list_subscribers(self, stream: int) -> list[PeerId]:
+        return list(self._leases.get(stream, ()))
+
+    def add_lease(self, peer: PeerId, lease: ChunkLease, rank: float) -> None:
+        """Accept `lease`. Subscribers get each chunk in ascending order of `rank`."""
+        stream, first = lease.key.stream, lease.key.index
+        leases = self._leases.setdefault(stream, {})
+        _, previous = leases.get(peer, (rank, range(0)))
+        is_renewal = first - 1 in previous
+        leases[peer] = rank, range(previous.start if is_renewal else first, first + lease.length)
+        indices = (index for index in range(first, first + lease.length) if index not in previous)
+        for key in (ChunkKey(stream, index) for index in indices):
+            if (data := self._read_chunk(peer, key)) is not None:
+                self._send_reply(peer, Chunk(key, data), self._get_priority(key))
+
+    def expire_leases(self, first_index: int) -> None:
+        """Drop the leases that end before `first_index`."""
+        self._leases = {
+            stream: current
+            for stream, leases in self._leases.items()
+            if (current := {peer: lease for peer, lease in leases.items() if lease[1].stop > first_index})
+        }
+
+    def publish_chunk(self, key: ChunkKey, holder: PeerId | None = None) -> None:
+        """`read_chunk` now returns new data for `key`. The peer `holder` has it already."""
+        leases = sorted(self._leases.get(key.stream, {}).items(), key=lambda item: item[1][0])
+        subscribers = [peer for peer, (_, indices) in leases if key.index in indices and peer != holder]
+        self._push_chunks([(peer, key) for peer in subscribers])
+        queries = (
+            (peer, queried)
+            for peer, queried in reversed(self._queries)
+            if (queried.stream, queried.index) == (key.stream, key.index) and peer not in (holder, *subscribers)
+            if self._read_chunk(peer, queried) is not None
+        )
+        for peer, queried in list(itertools.islice(queries, OFFERS_PER_CHUNK)):
+            self._queries.remove((peer, queried))
+            self._offer_chunk(peer, queried)
+
+    def handle_request(self, peer: PeerId, request: ChunkRequest) -> None:
+        key = request.key
+        for pending in (self._queries, self._deferred_pushes):
+            if (peer, key) in pending:
+                pending.remove((peer, key))
+        if request.action == ChunkAction.CANCEL:
+            self._outbox.cancel_messages((peer, key))
+            return
+        data, priority = self._read_chunk(peer, key), self._get_priority(key)
+        if request.action == ChunkAction.SEND:
+            if data is not None and self._transport.get_queued_bytes(priority) <= max(
+                MIN_QUEUE_BYTES, MAX_QUEUED_CHUNK_COUNT * len(data)
+            ):
+                self._outbox.cancel_messages((peer, key))  # A copy for a lease may still be queued.
+                if self._send_reply(peer, Chunk(key, data), priority):
+                    return
+                data = None
+            self._send_reply(peer, ChunkStatus(key, False), Priority.CONTROL)
+        if data is None:
+            self._queries.append((peer, key))
+        elif self._can_reply(peer, estimate_wire_bytes(len(data))):
+            self._offer_chunk(peer, key)
+
+    def _offer_chunk(self, peer: PeerId, key: ChunkKey) -> None:
+        """The offer waits behind the queued chunks, so the holder whose link is idle first gets the request."""
+        self._send_reply(peer, ChunkStatus(key, True), self._get_priority(key))
+
+    def _can_reply(self, peer: PeerId, byte_count: int) -> bool:
+        available_bytes = self._transport.budget.get_available_bytes(self._account) - self.lease_reserve_bytes
+        return byte_count <= available_bytes and self._served_bytes[peer] < self.max_peer_bytes
+
+    def _send_reply(self, peer: PeerId, reply: Chunk | ChunkStatus, priority: Priority) -> bool:
+        byte_count = estimate_wire_bytes(len(reply.data) if isinstance(reply, Chunk) else 0)
+        if not self._can_reply(peer, byte_count):
+            return False
+        self._served_bytes[peer] += byte_count
+        self._outbox.send_to_peer(self._get_peer(peer), reply, self._account, priority, (peer, reply.key))
+        return True
+
+    def _push_chunks(self, pushes: list[tuple[PeerId, ChunkKey]]) -> None:
+        available_bytes = self._transport.budget.get_available_bytes(self._account)
+        for peer, key in pushes:
+            if (data := self._read_chunk(peer, key)) is None:
+                continue
+            available_bytes -= estimate_wire_bytes(len(data))
+            if available_bytes < 0:
+                self._deferred_pushes.append((peer, key))
+            else:
+                receiver, priority = self._get_peer(peer), self._get_priority(key)
+                self._outbox.send_to_peer(receiver, Chunk(key, data), self._account, priority, (peer, key))

@@ -1,0 +1,293 @@
+"""Downloads verified chunks from any holder. A large object is a tree of chunks, so its download can be resumed.
+
+A fetch queries a few holders and requests from the first that offers, so a silent holder costs one short message and no
+time. A holder that delivers gets the stream's next request at once, so fast links carry more.
+
+A chunk of a recurring stream is first expected from a parent, which pushes it under a lease. Once it is overdue it is
+fetched like any other, and a holder that beats the parent `MAX_MISS_COUNT` times in a row becomes the parent.
+"""
+
+import functools
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Generic
+
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import (
+    MAX_LEASE_LENGTH,
+    Chunk,
+    ChunkAction,
+    ChunkKey,
+    ChunkLease,
+    ChunkRequest,
+    ChunkStatus,
+)
+from loom_mesh.network.interface import Peer, Transport
+from loom_mesh.overlay.chunk_server import MAX_QUEUED_CHUNK_COUNT, PeerId, estimate_wire_bytes
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import Timing
+
+QUERIES_PER_ROUND = 3
+QUERY_TIMEOUT_HOPS = 4
+MAX_BACKOFF_EXPONENT = 6
+MAX_REQUESTS_PER_SOURCE = 2  # The second hides the round trip.
+MAX_TIMEOUT_EXTENSIONS = 3  # For a request whose fragments keep arriving.
+FAILURE_PENALTY = 8  # A corrupt chunk or a timeout counts as this many unanswered queries.
+MAX_PENALIZED_PEER_COUNT = 1024
+MAX_MISS_COUNT = 2
+
+
+@dataclass
+class _Fetch(Generic[PeerId]):
+    max_bytes: int
+    accept: Callable[[PeerId, bytes], bool]
+    sources: Sequence[PeerId] = ()  # Empty while the chunk is only expected.
+    query_counts: Counter[PeerId] = field(default_factory=Counter)
+    requested_source: PeerId | None = None
+    timeout_count: int = 0
+
+
+@dataclass
+class _Stream(Generic[PeerId]):
+    fetches: dict[ChunkKey, _Fetch[PeerId]] = field(default_factory=dict)
+    queried_sources: set[PeerId] = field(default_factory=set)
+    ready_sources: dict[PeerId, int] = field(default_factory=dict)  # With the number of requests that each may have.
+    backoff_exponent: int = 0
+
+
+@dataclass
+class _Subscription(Generic[PeerId]):
+    scheduled_parent: PeerId | None
+    parent: PeerId | None
+    first_index: int
+    end_index: int  # Of the lease.
+    miss_count: int = MAX_MISS_COUNT - 1  # A parent that has never delivered is replaced at its first miss.
+
+
+class Resolver(Generic[PeerId]):
+    def __init__(
+        self,
+        outbox: Outbox,
+        transport: Transport,
+        account: TrafficAccount,
+        get_peer: Callable[[PeerId], Peer],
+        timing: Timing,
+    ) -> None:
+        """The owner may replace `account` and `timing` at any time."""
+        self._outbox, self._transport, self._get_peer = outbox, transport, get_peer
+        self.account, self.timing = account, timing
+        self._timers = Timers(outbox)
+        self._streams: dict[int, _Stream[PeerId]] = {}
+        self._subscriptions: dict[int, _Subscription[PeerId]] = {}
+        self._penalties: Counter[PeerId] = Counter()
+
+    def fetch_chunk(
+        self, key: ChunkKey, max_bytes: int, sources: Sequence[PeerId], accept: Callable[[PeerId, bytes], bool]
+    ) -> None:
+        """Download `key` until `accept(sender, data)`, which verifies and consumes it, returns True.
+
+        Earlier `sources` are preferred. A second call replaces them.
+        """
+        stream = self._streams.setdefault(key.stream, _Stream())
+        fetch = stream.fetches.setdefault(key, _Fetch(max_bytes, accept))
+        is_new, fetch.sources = not fetch.sources, sources
+        if is_new and not stream.ready_sources:
+            stream.backoff_exponent = 0
+            self._timers.schedule(key.stream, 0, functools.partial(self._send_queries, key.stream))
+        self._send_requests(key.stream)
+
+    def expect_chunk(
+        self, key: ChunkKey, max_bytes: int, parent: PeerId | None, accept: Callable[[PeerId, bytes], bool]
+    ) -> None:
+        """Accept a push of `key`, and keep a lease on it with `parent` or with the holder that has replaced it."""
+        self._streams.setdefault(key.stream, _Stream()).fetches[key] = _Fetch(max_bytes, accept)
+        subscription = self._subscriptions.get(key.stream)
+        if subscription is None or (subscription.scheduled_parent != parent and key.index >= subscription.first_index):
+            if subscription:
+                self._end_lease(subscription, key)
+            subscription = self._subscriptions[key.stream] = _Subscription(parent, parent, key.index, key.index)
+        if key.index >= subscription.end_index:
+            self._start_lease(subscription, key)
+        self._admit_chunk(subscription.parent, max_bytes)
+
+    def cancel_fetch(self, key: ChunkKey, is_computed: bool = False) -> None:
+        """`is_computed` means that this node has produced the chunk itself, so it may need no parent."""
+        if self._remove_fetch(key, None) and is_computed:
+            self._update_parent(key, None)
+
+    def expire_subscriptions(self, first_index: int) -> None:
+        """Forget the parents whose leases end before `first_index`."""
+        items = self._subscriptions.items()
+        self._subscriptions = {stream: item for stream, item in items if item.end_index >= first_index}
+
+    def get_parent(self, stream: int) -> PeerId | None:
+        return self._subscriptions[stream].parent if stream in self._subscriptions else None
+
+    def handle_message(self, sender: PeerId, message: Chunk | ChunkStatus) -> None:
+        key, stream = message.key, self._streams.get(message.key.stream)
+        is_offer = isinstance(message, ChunkStatus) and message.is_available
+        if not is_offer:
+            received_bytes = estimate_wire_bytes(len(message.data)) if isinstance(message, Chunk) else 0
+            self._transport.budget.release_reservation((sender, key), received_bytes)
+        if stream is None:
+            return
+        fetch = stream.fetches.get(key)
+        if is_offer:
+            if sender in stream.queried_sources:
+                stream.ready_sources.setdefault(sender, 1)
+                if fetch:
+                    self._try_request(stream, key, fetch)
+        elif fetch:
+            if fetch.requested_source == sender:
+                fetch.requested_source = None
+                self._timers.cancel(key)
+                stream.ready_sources[sender] = MAX_REQUESTS_PER_SOURCE
+            if isinstance(message, ChunkStatus):
+                stream.ready_sources.pop(sender, None)
+            elif len(message.data) <= fetch.max_bytes and fetch.accept(sender, message.data):
+                stream.backoff_exponent = 0
+                del self._penalties[sender]
+                self._update_parent(key, sender)
+                if stream.fetches.get(key) is fetch:  # `accept` may expect the key again.
+                    self._remove_fetch(key, sender)
+            else:
+                self._drop_source(stream, sender)
+        self._send_requests(key.stream)
+
+    def _send_message(self, peer: PeerId, message: ChunkRequest | ChunkLease) -> None:
+        self._outbox.send_to_peer(self._get_peer(peer), message, self.account)
+
+    def _admit_chunk(self, source: PeerId | None, max_bytes: int) -> None:
+        if source is not None:
+            self._transport.expect_bytes(self._get_peer(source).transport_key, estimate_wire_bytes(max_bytes))
+
+    def _start_lease(self, subscription: _Subscription[PeerId], key: ChunkKey) -> None:
+        subscription.end_index = key.index + MAX_LEASE_LENGTH
+        if subscription.parent is not None:
+            self._send_message(subscription.parent, ChunkLease(key, MAX_LEASE_LENGTH))
+
+    def _end_lease(self, subscription: _Subscription[PeerId], key: ChunkKey) -> None:
+        if subscription.parent is not None and key.index < subscription.end_index:
+            self._send_message(subscription.parent, ChunkLease(key, 0))
+
+    def _update_parent(self, key: ChunkKey, sender: PeerId | None) -> None:
+        subscription = self._subscriptions.get(key.stream)
+        if subscription is None or key.digest or key.index < subscription.first_index:
+            return
+        if sender == subscription.parent:
+            subscription.miss_count = 0
+            return
+        if subscription.parent is not None:
+            self._send_message(subscription.parent, ChunkRequest(key, ChunkAction.CANCEL))
+        stream = self._streams.get(key.stream, _Stream())
+        subscription.miss_count += 1
+        if subscription.miss_count >= MAX_MISS_COUNT and (sender is None or sender in stream.queried_sources):
+            next_key = ChunkKey(key.stream, key.index + 1)
+            self._end_lease(subscription, next_key)
+            subscription.parent, subscription.miss_count, subscription.first_index = sender, 0, next_key.index
+            self._start_lease(subscription, next_key)
+            for fetch in stream.fetches.values():
+                self._admit_chunk(sender, fetch.max_bytes)
+
+    def _remove_fetch(self, key: ChunkKey, sender: PeerId | None) -> bool:
+        stream = self._streams.get(key.stream)
+        if stream is None or (fetch := stream.fetches.pop(key, None)) is None:
+            return False
+        if fetch.requested_source != sender:
+            self._cancel_request(key, fetch)
+        if not any(other.sources for other in stream.fetches.values()):
+            self._timers.cancel(key.stream)
+            stream.ready_sources.clear()
+            stream.queried_sources.clear()
+        if not stream.fetches:
+            del self._streams[key.stream]
+        return True
+
+    def _add_penalty(self, source: PeerId, penalty: int) -> None:
+        self._penalties[source] += penalty
+        if len(self._penalties) > MAX_PENALIZED_PEER_COUNT:
+            del self._penalties[next(iter(self._penalties))]
+
+    def _drop_source(self, stream: _Stream[PeerId], source: PeerId) -> None:
+        self._add_penalty(source, FAILURE_PENALTY)
+        stream.ready_sources.pop(source, None)
+        stream.queried_sources.discard(source)
+
+    def _send_queries(self, stream_id: int) -> None:
+        """Query the holders of the waiting fetch that has had the fewest queries."""
+        stream = self._streams[stream_id]
+        for key, fetch in stream.fetches.items():  # The budget may have refused an earlier attempt.
+            self._try_request(stream, key, fetch)
+        waiting = [item for item in stream.fetches.items() if item[1].sources and item[1].requested_source is None]
+        if not waiting:
+            return
+        key, fetch = min(waiting, key=lambda item: item[1].query_counts.total())
+        parent = self.get_parent(stream_id)  # Its push or the lease may have been lost.
+        sources = [source for source in dict.fromkeys(fetch.sources) if source not in stream.ready_sources]
+        sources.sort(key=lambda source: (fetch.query_counts[source], source != parent, self._penalties[source]))
+        for source in sources[:QUERIES_PER_ROUND]:
+            fetch.query_counts[source] += 1
+            self._add_penalty(source, 1)
+            stream.queried_sources.add(source)
+            self._send_message(source, ChunkRequest(key, ChunkAction.QUERY))
+        self._schedule_queries(stream_id)
+        stream.backoff_exponent = min(MAX_BACKOFF_EXPONENT, stream.backoff_exponent + 1)
+
+    def _schedule_queries(self, stream_id: int) -> None:
+        delay = QUERY_TIMEOUT_HOPS * self.timing.hop_seconds * 2 ** self._streams[stream_id].backoff_exponent
+        self._timers.schedule(stream_id, delay, functools.partial(self._send_queries, stream_id))
+
+    def _send_requests(self, stream_id: int) -> None:
+        stream = self._streams.get(stream_id, _Stream())
+        for key, fetch in stream.fetches.items():
+            self._try_request(stream, key, fetch)
+        if any(fetch.sources and fetch.requested_source is None for fetch in stream.fetches.values()):
+            self._schedule_queries(stream_id)
+
+    def _try_request(self, stream: _Stream[PeerId], key: ChunkKey, fetch: _Fetch[PeerId]) -> None:
+        if fetch.requested_source is not None or not (fetch.sources and stream.ready_sources):
+            return
+        busy = [other.requested_source for other in stream.fetches.values()]
+        for source, max_count in stream.ready_sources.items():
+            if busy.count(source) < max_count and source in fetch.sources:
+                byte_count = estimate_wire_bytes(fetch.max_bytes)
+                if self._transport.budget.try_reserve(self.account, (source, key), byte_count):
+                    fetch.requested_source = source
+                    self._timers.cancel((source, key))
+                    self._admit_chunk(source, fetch.max_bytes)
+                    self._send_message(source, ChunkRequest(key, ChunkAction.SEND))
+                    self._schedule_timeout(key, source, MAX_TIMEOUT_EXTENSIONS)
+                return
+
+    def _get_progress(self, source: PeerId) -> int:
+        return self._transport.get_inbound_progress(self._get_peer(source).transport_key)
+
+    def _get_timeout_seconds(self, fetch: _Fetch[PeerId]) -> float:
+        seconds = self.timing.estimate_transfer_seconds((MAX_QUEUED_CHUNK_COUNT + 1) * fetch.max_bytes)
+        return (2 * self.timing.hop_seconds + seconds) * 2.0 ** min(fetch.timeout_count, MAX_BACKOFF_EXPONENT)
+
+    def _schedule_timeout(self, key: ChunkKey, source: PeerId, extension_count: int) -> None:
+        stream, progress = self._streams[key.stream], self._get_progress(source)
+        fetch = stream.fetches[key]
+
+        def handle_timeout() -> None:
+            if extension_count and self._get_progress(source) > progress:
+                self._schedule_timeout(key, source, extension_count - 1)
+                return
+            self._cancel_request(key, fetch)
+            self._drop_source(stream, source)
+            fetch.timeout_count += 1
+            self._send_requests(key.stream)
+
+        self._timers.schedule(key, self._get_timeout_seconds(fetch), handle_timeout)
+
+    def _cancel_request(self, key: ChunkKey, fetch: _Fetch[PeerId]) -> None:
+        """The reply may be under way, so its bytes stay reserved for one more timeout."""
+        if (source := fetch.requested_source) is not None:
+            fetch.requested_source = None
+            self._timers.cancel(key)
+            self._send_message(source, ChunkRequest(key, ChunkAction.CANCEL))
+            release = functools.partial(self._transport.budget.release_reservation, (source, key))
+            self._timers.schedule((source, key), self._get_timeout_seconds(fetch), release)

@@ -1,0 +1,197 @@
+"""Resolvers and chunk servers on serial links in virtual time."""
+
+import functools
+from collections import Counter
+
+import msgspec
+import pytest
+
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
+from loom_mesh.network.chunks import MAX_LEASE_LENGTH, Chunk, ChunkKey, ChunkLease, ChunkRequest
+from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.overlay.chunk_server import ChunkServer
+from loom_mesh.overlay.effects import CancelMessages, Outbox, SendMessage, StartTimer
+from loom_mesh.overlay.resolver import Resolver
+from loom_mesh.overlay.timing import Timing
+from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
+
+CHUNK_BYTES, HEADER_BYTES, UPLINK, LATENCY_SECONDS = 4000, 45, 2000, 0.05
+
+
+def create_chunk(key):
+    return key.index.to_bytes(4) * (CHUNK_BYTES // 4)
+
+
+class Node(Outbox):
+    """Its own outbox and transport."""
+
+    def __init__(self, scheduler, nodes, uplink=UPLINK, limit_bytes=10**9, chunk_count=0, rewrite=lambda item: item):
+        self.clock, self.nodes, self.uplink, self.rewrite = ProcessClock(scheduler), nodes, uplink, rewrite
+        super().__init__(self.clock.time)
+        self.key = len(nodes).to_bytes(32)
+        nodes[self.key] = self
+        self.sent_bytes = self.received_bytes = 0
+        self.queue, self.is_sending, self.sent_counts = [], False, Counter()
+        self.chunks = {ChunkKey(0, index): create_chunk(ChunkKey(0, index)) for index in range(chunk_count)}
+        self.budget, account = TrafficBudget(limit_bytes, self), TrafficAccount.SYNC
+        self.resolver = Resolver(self, self, account, Peer, Timing(10, 5, 0.3, UPLINK))
+        self.server = ChunkServer(
+            self, self, account, Peer, lambda _, key: self.chunks.get(key), lambda _: Priority.BULK
+        )
+
+    def count_unsent_bytes(self):
+        return self.get_queued_bytes(Priority.BULK)
+
+    def get_queued_bytes(self, priority):
+        return sum(size for effect, size in self.queue if effect.priority <= priority)
+
+    def get_inbound_progress(self, transport_key):
+        return 0
+
+    def expect_bytes(self, transport_key, byte_count):
+        pass
+
+    def emit(self, effect):
+        match effect:
+            case StartTimer():
+                self.clock.call_later(effect.delay_seconds, effect.handle_expiry)
+            case CancelMessages():
+                self.queue = [item for item in self.queue if item[0].tag != effect.tag]
+            case SendMessage():
+                size = HEADER_BYTES + len(msgspec.msgpack.encode(effect.message))
+                if self.budget.try_spend(effect.account, size):
+                    self.queue.append((effect, size))
+                    self.queue.sort(key=lambda item: item[0].priority)
+                if not self.is_sending:
+                    self.send_next_message()
+
+    def send_next_message(self):
+        self.is_sending = bool(self.queue)
+        if self.queue:
+            effect, size = self.queue.pop(0)
+            self.sent_bytes += size
+            self.sent_counts[type(effect.message)] += 1
+            self.clock.call_later(size / self.uplink, self.send_next_message)
+            if message := self.rewrite(effect.message):
+                receiver = self.nodes[effect.receivers[0].transport_key]
+                deliver = functools.partial(receiver.handle_message, self.key, message, size)
+                self.clock.call_later(size / self.uplink + LATENCY_SECONDS, deliver)
+
+    def handle_message(self, sender, message, size):
+        self.received_bytes += size
+        match message:
+            case ChunkRequest():
+                self.server.handle_request(sender, message)
+            case ChunkLease():
+                self.server.add_lease(sender, message, 0)
+            case _:
+                self.resolver.handle_message(sender, message)
+
+    def accept_chunk(self, key, sender, data):
+        if data == create_chunk(key):
+            self.chunks[key] = data
+            self.server.publish_chunk(key, sender)
+        return key in self.chunks
+
+    def fetch_chunks(self, indices, sources):
+        for key in (ChunkKey(0, index) for index in indices):
+            accept = functools.partial(self.accept_chunk, key)
+            self.resolver.fetch_chunk(key, CHUNK_BYTES, [source.key for source in sources], accept)
+
+
+@pytest.fixture
+def scheduler():
+    return Scheduler()
+
+
+@pytest.fixture
+def create_node(scheduler):
+    return functools.partial(Node, scheduler, {})
+
+
+def measure_download_seconds(scheduler, node, chunk_count, sources):
+    start_time = scheduler.now
+    node.fetch_chunks(range(chunk_count), sources)
+    while len(node.chunks) < chunk_count:
+        scheduler.advance_time(0.1)
+        assert scheduler.now < start_time + 1000
+    return scheduler.now - start_time
+
+
+def test_download_fills_all_uplinks_and_fast_ones_carry_more(scheduler, create_node):
+    sources = [create_node(uplink=uplink, chunk_count=120) for uplink in (1500, 2000, 2500, 6000)]
+    seconds = measure_download_seconds(scheduler, create_node(), 120, sources)
+    assert seconds < 1.2 * 120 * CHUNK_BYTES / 12_000
+    assert sum(source.sent_counts[Chunk] for source in sources) == 120
+    assert sources[-1].sent_counts[Chunk] > 3 * sources[0].sent_counts[Chunk]
+
+
+def test_silent_holders_in_the_same_round_cost_no_time(scheduler, create_node):
+    silent = [create_node(chunk_count=1, rewrite=lambda _: None) for _ in range(2)]
+    seconds = measure_download_seconds(scheduler, create_node(), 1, [*silent, create_node(chunk_count=1)])
+    assert seconds < CHUNK_BYTES / UPLINK + 0.5
+
+
+@pytest.mark.parametrize("data", [None, b"corrupt", bytes(2 * CHUNK_BYTES)], ids=["withheld", "corrupt", "oversized"])
+def test_holder_that_offers_without_delivering_is_replaced(scheduler, create_node, data):
+    def rewrite(message):
+        return (data and Chunk(message.key, data)) if isinstance(message, Chunk) else message
+
+    sources = [create_node(chunk_count=20, rewrite=rewrite) for _ in range(3)] + [create_node(chunk_count=20)]
+    assert measure_download_seconds(scheduler, create_node(), 20, sources) < 2 * 20 * CHUNK_BYTES / UPLINK
+
+
+@pytest.mark.parametrize("limited_side", [0, 1])
+def test_both_ends_stay_within_their_budgets_and_resume_in_the_next_window(scheduler, create_node, limited_side):
+    limits = [40_000 if side == limited_side else 10**9 for side in range(2)]
+    nodes = [create_node(limit_bytes=limits[0]), create_node(limit_bytes=limits[1], chunk_count=10)]
+    limited = nodes[limited_side]
+    nodes[0].fetch_chunks(range(10), nodes[1:])
+    scheduler.advance_time(300)
+    assert limited.sent_bytes + limited.received_bytes <= 40_000
+    assert 5 <= len(nodes[0].chunks) < 10
+    limited.budget.start_window()
+    scheduler.advance_time(300)
+    assert len(nodes[0].chunks) == nodes[1].sent_counts[Chunk] == 10
+
+
+def test_queries_for_a_missing_chunk_back_off_and_its_arrival_is_announced(scheduler, create_node):
+    node, source = create_node(), create_node()
+    node.fetch_chunks([0], [source])
+    scheduler.advance_time(200)
+    assert node.sent_counts[ChunkRequest] <= 9
+    assert source.sent_bytes == 0
+    source.accept_chunk(ChunkKey(0), None, create_chunk(ChunkKey(0)))
+    scheduler.advance_time(CHUNK_BYTES / UPLINK + 0.5)
+    assert node.chunks
+
+
+def run_stream(scheduler, node, parent, holders, indices):
+    for key in (ChunkKey(0, index) for index in indices):
+        node.resolver.expect_chunk(key, CHUNK_BYTES, parent.key, functools.partial(node.accept_chunk, key))
+        scheduler.advance_time(1)
+        for holder in holders:
+            holder.accept_chunk(key, None, create_chunk(key))
+        scheduler.advance_time(4)
+        if key not in node.chunks:
+            node.fetch_chunks([key.index], [parent, *holders])
+        scheduler.advance_time(5)
+        assert key in node.chunks
+
+
+def test_one_lease_serves_many_chunks(scheduler, create_node):
+    node, parent = create_node(), create_node()
+    run_stream(scheduler, node, parent, [parent], range(2 * MAX_LEASE_LENGTH))
+    assert node.sent_counts == {ChunkLease: 2}
+
+
+def test_parent_is_replaced_after_two_consecutive_misses(scheduler, create_node):
+    node, parent, backup = create_node(), create_node(), create_node()
+    for index, holder in enumerate([parent, backup, parent, backup]):
+        run_stream(scheduler, node, parent, [holder], [index])
+    assert node.resolver.get_parent(0) == parent.key
+    run_stream(scheduler, node, parent, [backup], [4])
+    node.sent_counts.clear()
+    run_stream(scheduler, node, parent, [parent, backup], range(5, 10))
+    assert not node.sent_counts
+    assert parent.sent_counts[Chunk] == 2
