@@ -3,34 +3,42 @@
 import torch
 from torch.nn import functional
 
-from loom_mesh.exact.formulas import NORM_EPSILON
 from loom_mesh.exact.rotary import build_rotary_tables
 
 WEIGHTS_PER_LAYER = 6
 
 
-def apply_norm(values, gain):
-    return functional.rms_norm(values, gain.shape, gain, NORM_EPSILON)
+def apply_norm(config, values, gain):
+    return functional.rms_norm(values, gain.shape, gain, config.norm_epsilon)
 
 
-def apply_layer(values, weights, cosine, sine):
+def apply_layer(config, values, weights, cosine, sine):
     attention_norm, query_key_value, attention_output, mlp_norm, gate_up, down = weights
 
     def rotate_heads(heads):
         first, second = heads.chunk(2, -1)
         return torch.cat([first * cosine - second * sine, second * cosine + first * sine], -1)
 
-    projections = functional.linear(apply_norm(values, attention_norm), query_key_value)
-    queries, keys, contents = projections.unflatten(-1, (3, -1, 2 * cosine.shape[-1])).unbind(2)
+    projections = functional.linear(apply_norm(config, values, attention_norm), query_key_value)
+    queries, keys, contents = (
+        part.unflatten(-1, (-1, config.head_width))
+        for part in projections.split([config.width, *[config.key_value_width] * 2], -1)
+    )
     heads = [part.transpose(1, 2) for part in (rotate_heads(queries), rotate_heads(keys), contents)]
-    mixed = functional.scaled_dot_product_attention(*heads, is_causal=True).transpose(1, 2).flatten(2)
+    mixed = (
+        functional.scaled_dot_product_attention(*heads, is_causal=True, enable_gqa=keys.shape != queries.shape)
+        .transpose(1, 2)
+        .flatten(2)
+    )
     values = values + functional.linear(mixed, attention_output)
-    gate, up = functional.linear(apply_norm(values, mlp_norm), gate_up).chunk(2, -1)
+    gate, up = functional.linear(apply_norm(config, values, mlp_norm), gate_up).chunk(2, -1)
     return values + functional.linear(functional.silu(gate) * up, down)
 
 
-def apply_head(values, gain, head, targets):
-    return functional.cross_entropy(functional.linear(apply_norm(values, gain), head).flatten(0, 1), targets.flatten())
+def apply_head(config, values, gain, head, targets):
+    return functional.cross_entropy(
+        functional.linear(apply_norm(config, values, gain), head).flatten(0, 1), targets.flatten()
+    )
 
 
 class TorchDecoder:
@@ -40,8 +48,8 @@ class TorchDecoder:
         self.weights = {
             name: torch.as_tensor(values).to(dtype, copy=True).requires_grad_() for name, values in weights.items()
         }
-        self._device, self._use_autocast = self.weights["head"].device, use_autocast
-        tables = torch.from_numpy(build_rotary_tables(config.sequence_length, config.head_width))
+        self._config, self._device, self._use_autocast = config, self.weights["embedding"].device, use_autocast
+        tables = torch.from_numpy(build_rotary_tables(config.sequence_length, config.head_width, config.rotary_base))
         self._cosine, self._sine = tables[2:, :, None].to(self._device, torch.bfloat16 if use_autocast else dtype)
         self._apply_layer = torch.compile(apply_layer) if use_compiler else apply_layer
         self._apply_head = torch.compile(apply_head) if use_compiler else apply_head
@@ -53,13 +61,15 @@ class TorchDecoder:
 
     def compute_loss(self, tokens):
         tokens = torch.from_numpy(tokens).to(self._device)
-        embedding, *layer_weights, gain, head = self.weights.values()
+        embedding, *layer_weights = self.weights.values()
         with torch.autocast(self._device.type, torch.bfloat16, self._use_autocast):
             values = functional.embedding(tokens[:, :-1], embedding)
-            for start in range(0, len(layer_weights), WEIGHTS_PER_LAYER):
+            for start in range(0, self._config.layer_count * WEIGHTS_PER_LAYER, WEIGHTS_PER_LAYER):
                 weights = layer_weights[start : start + WEIGHTS_PER_LAYER]
-                values = self._apply_layer(values, weights, self._cosine, self._sine)
-            return self._apply_head(values, gain, head, tokens[:, 1:])
+                values = self._apply_layer(self._config, values, weights, self._cosine, self._sine)
+            return self._apply_head(
+                self._config, values, self.weights["final_norm"], self.weights.get("head", embedding), tokens[:, 1:]
+            )
 
     def run_step(self, tokens, learning_rate):
         loss = self.compute_loss(tokens)

@@ -1,7 +1,5 @@
 """The Triton kernels against the NumPy reference: on a GPU if there is one, else in Triton's interpreter."""
 
-import os
-
 import numpy as np
 import pytest
 
@@ -12,16 +10,12 @@ from loom_mesh.learning.model import Decoder, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.self_test import KNOWN_ANSWERS, compute_digest
 
-pytest.importorskip("torch")
-pytest.importorskip("triton")
 requires_gpu = pytest.mark.skipif(not count_cuda_devices(), reason="no NVIDIA GPU")
 
 
 @pytest.fixture
-def backend():
-    from loom_mesh.exact.cuda.backend import CudaBackend
-
-    return CudaBackend("cpu") if os.environ.get("TRITON_INTERPRET") == "1" else select_backend("cuda")
+def backend(cuda_backend):
+    return cuda_backend
 
 
 def generate_values(seed, *shape):
@@ -45,8 +39,13 @@ def test_known_answers(backend, case):
     assert compute_digest(backend, case) == case.expected_digest
 
 
-def test_model_gradients(backend):
-    config = ModelConfig(vocabulary_size=40, width=12, hidden_width=20, layer_count=1, head_count=2, sequence_length=9)
+@pytest.mark.parametrize(
+    "options", [{}, {"key_value_head_count": 1, "tie_embeddings": True, "norm_epsilon": 1e-3, "input_bits": 15}]
+)
+def test_model_gradients(backend, options):
+    config = ModelConfig(
+        vocabulary_size=40, width=12, hidden_width=20, layer_count=1, head_count=2, sequence_length=9, **options
+    )
     tokens = np.random.default_rng(0).zipf(1.5, (2, 10)) % 40
 
     def compute_results(device):

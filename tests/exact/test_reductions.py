@@ -6,7 +6,7 @@ import pytest
 from loom_mesh.exact.formulas import compute_exp, compute_step
 from loom_mesh.exact.random_numbers import generate_uniform, generate_words
 from loom_mesh.exact.reductions import multiply_matrices, sum_axis
-from loom_mesh.exact.rotary import ROTARY_BASE, build_rotary_tables
+from loom_mesh.exact.rotary import build_rotary_tables
 
 
 @pytest.mark.parametrize("bits", [2, 8, 15, 16, 22])
@@ -42,12 +42,12 @@ def test_exp_is_accurate_and_clipped():
     np.testing.assert_allclose(compute_exp(values), np.exp(values.clip(-30, 30), dtype=np.float64), rtol=6e-6)
 
 
-@pytest.mark.parametrize("head_width", [2, 12, 128])
-def test_rotary_tables_match_libm(head_width):
-    angles = np.arange(2048)[:, None] * ROTARY_BASE ** (-np.arange(0, head_width, 2) / head_width)
+@pytest.mark.parametrize(("head_width", "base"), [(2, 1e4), (12, 1e4), (128, 5e5)])
+def test_rotary_tables_match_libm(head_width, base):
+    angles = np.arange(2048)[:, None] * base ** (-np.arange(0, head_width, 2) / head_width)
     key_tables = np.stack([np.cos(angles), np.sin(angles)])
     expected = np.concatenate([key_tables / head_width**0.5, key_tables])
-    np.testing.assert_allclose(build_rotary_tables(2048, head_width), expected, atol=1e-7)
+    np.testing.assert_allclose(build_rotary_tables(2048, head_width, base), expected, atol=1e-7)
 
 
 def test_random_numbers_are_addressed_by_index():

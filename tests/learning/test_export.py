@@ -72,5 +72,5 @@ def test_every_weight_is_stored_once_without_reading_the_source_directory(tmp_pa
 
 
 def test_weights_of_another_model_are_refused(tmp_path):
-    with pytest.raises(ValueError, match=r"'embedding' with shape=\(272, 32\); expected \(256, 128\)"):
+    with pytest.raises(ValueError, match=r"'embedding' has shape=\(272, 32\); expected \(256, 128\)"):
         export_model(initialize_weights(MODEL, 0), ModelConfig(), DataConfig(), tmp_path)

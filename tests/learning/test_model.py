@@ -13,19 +13,30 @@ from loom_mesh.learning.optimizer import AdamW
 from loom_mesh.learning.self_test import SelfTestError, run_self_test
 
 CONFIG = ModelConfig(width=64, hidden_width=96, layer_count=2, head_count=2, sequence_length=160)
+GROUPED_CONFIG = msgspec.structs.replace(
+    CONFIG,
+    width=60,
+    hidden_width=70,
+    head_count=6,
+    key_value_head_count=2,
+    tie_embeddings=True,
+    rotary_base=100.0,
+    norm_epsilon=1e-3,
+    input_bits=15,
+)
 TOKENS = np.random.default_rng(0).zipf(1.3, (5, CONFIG.sequence_length + 1)) % CONFIG.vocabulary_size
 
 
-@pytest.fixture
-def decoder():
-    return Decoder(CONFIG, select_backend("cpu"))
+@pytest.fixture(params=[CONFIG, GROUPED_CONFIG], ids=["default", "grouped"])
+def decoder(request):
+    return Decoder(request.param, select_backend("cpu"))
 
 
 @pytest.fixture
-def weights():
+def weights(decoder):
     """Larger than the initial weights, so that attention is not uniform, and with unequal gains."""
-    gain = np.linspace(0.5, 1.5, CONFIG.width, dtype=np.float32)
-    return {name: values * (4 if values.ndim > 1 else gain) for name, values in initialize_weights(CONFIG, 0).items()}
+    gain, weights = np.linspace(0.5, 1.5, decoder.config.width, dtype=np.float32), initialize_weights(decoder.config, 0)
+    return {name: values * (4 if values.ndim > 1 else gain) for name, values in weights.items()}
 
 
 def assert_arrays_close(actual, expected, tolerance):
@@ -34,35 +45,35 @@ def assert_arrays_close(actual, expected, tolerance):
         assert np.linalg.norm(actual[name] - values) <= tolerance * np.linalg.norm(values), name
 
 
-def compute_torch_gradients(weights):
+def compute_torch_gradients(config, weights):
     torch = pytest.importorskip("torch")
     from benchmarks.torch_reference import TorchDecoder
 
-    model = TorchDecoder(CONFIG, weights, torch.float64)
+    model = TorchDecoder(config, weights, torch.float64)
     loss = model.compute_loss(TOKENS)
     loss.backward()
     return loss.item(), {name: weight.grad.numpy() for name, weight in model.weights.items()}
 
 
 def test_gradients_match_pytorch_within_quantization_error(decoder, weights):
-    expected_loss, expected_gradients = compute_torch_gradients(weights)
+    expected_loss, expected_gradients = compute_torch_gradients(decoder.config, weights)
     loss, gradients = decoder.compute_gradients(weights, TOKENS)
     assert loss == pytest.approx(expected_loss, rel=1e-3)
     assert_arrays_close(gradients, expected_gradients, 0.08)
 
 
-def test_gradients_match_pytorch_with_wide_operands(weights, monkeypatch):
+def test_gradients_match_pytorch_with_wide_operands(decoder, weights, monkeypatch):
     """With 20-bit operands, quantization error cannot hide a wrong formula."""
     multiply_matrices = reductions.multiply_matrices
     for module in (reductions, numpy_attention):
         monkeypatch.setattr(module, "multiply_matrices", lambda left, right, *_: multiply_matrices(left, right, 20, 20))
-    gradients = Decoder(CONFIG, NumpyBackend()).compute_gradients(weights, TOKENS)[1]
-    assert_arrays_close(gradients, compute_torch_gradients(weights)[1], 1e-4)
+    gradients = Decoder(decoder.config, NumpyBackend()).compute_gradients(weights, TOKENS)[1]
+    assert_arrays_close(gradients, compute_torch_gradients(decoder.config, weights)[1], 1e-4)
 
 
 def test_adamw_matches_pytorch(decoder, weights):
     torch = pytest.importorskip("torch")
-    parameters = {name: torch.tensor(weights[name]) for name in ("head", "final_norm")}
+    parameters = {name: torch.tensor(weights[name]) for name in ("embedding", "final_norm")}
     groups = [{"params": [values], "weight_decay": 0.1 * (values.ndim - 1)} for values in parameters.values()]
     reference, optimizer = torch.optim.AdamW(groups, 0.01, (0.9, 0.95)), AdamW(decoder.backend, weights)
     for _ in range(5):
@@ -85,7 +96,7 @@ def test_recomputation_and_in_place_updates_do_not_change_the_bits(decoder, weig
         update_weight(name, gradient)
     for device, recompute in (("cpu", False), ("cpu", True), ("numpy", True)):
         variant, actual = (
-            Decoder(CONFIG, select_backend(device), recompute_activations=recompute),
+            Decoder(decoder.config, select_backend(device), recompute_activations=recompute),
             decoder.upload_weights(weights),
         )
         variant.stream_gradients(actual, TOKENS, AdamW(variant.backend, actual).begin_step(np.float64(0.01)))
@@ -115,6 +126,8 @@ def test_observer_receives_the_factors_of_each_linear_gradient(decoder, weights)
 
     gradients = decoder.compute_gradients(weights, TOKENS, observe_linear=observe_linear)[1]
     assert len(products) == 4 * CONFIG.layer_count + 1
+    if decoder.config.tie_embeddings:
+        del products["head"]
     assert_arrays_close(products, {name: gradients[name] for name in products}, 0.02)
 
 
@@ -125,11 +138,14 @@ def test_invalid_tokens_are_refused(decoder, weights, tokens):
 
 
 def test_wrong_weight_shape_is_refused(decoder, weights):
-    with pytest.raises(ValueError, match=r"'head' has shape=\(64, 256\); expected \(256, 64\)"):
-        decoder.compute_loss(weights | {"head": weights["head"].T}, TOKENS)
+    with pytest.raises(ValueError, match=r"'embedding' has shape=\(6., 256\); expected \(256, 6.\)"):
+        decoder.compute_loss(weights | {"embedding": weights["embedding"].T}, TOKENS)
 
 
-@pytest.mark.parametrize("fields", [{"width": 100}, {"head_count": 0}, {"vocabulary_size": 2**17 + 1}, {"depth": 2}])
+@pytest.mark.parametrize(
+    "fields",
+    [{"width": 100}, {"head_count": 0}, {"vocabulary_size": 2**17 + 1}, {"depth": 2}, {"key_value_head_count": 3}],
+)
 def test_invalid_config_is_refused(fields):
     with pytest.raises(msgspec.ValidationError, match=next(iter(fields))):
         msgspec.convert(fields, ModelConfig)

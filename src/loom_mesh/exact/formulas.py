@@ -15,6 +15,7 @@ SUM_BITS = 22
 ATTENTION_BLOCK_LENGTH = 128
 MAX_REDUCTION_LENGTH = 2**17  # Longer reductions of 8-bit products can overflow int32.
 MIN_MAGNITUDE = 2.0**-40  # Keeps the product of two quantization steps above the subnormal range.
+SOFTMAX_LIMIT = 2.0**32  # Attention and the cross entropy clip their inputs to this, so no step in them is NaN.
 EXPONENT_MASK = 0x7F800000
 ROUNDING_OFFSET = 1.5 * 2.0**23  # Adding it rounds to an integer, ties to even.
 EXP_LIMIT = 30.0
@@ -37,11 +38,13 @@ class AdamWCoefficients(NamedTuple):
 
 
 def select_maximum(left: Values, right: Values) -> Values:
-    return np.maximum(left, right)
+    """Return `right` if either is NaN."""
+    return np.where(left > right, left, right)
 
 
 def select_minimum(left: Values, right: Values) -> Values:
-    return np.minimum(left, right)
+    """Return `right` if either is NaN."""
+    return np.where(left < right, left, right)
 
 
 def compute_sqrt(values: Values) -> Values:
@@ -60,15 +63,24 @@ def shift_into_exponent(values: Values) -> Values:
 # Formulas built from the primitives.
 
 
+def clip_values(values: Values, limit: float) -> Values:
+    """Return `values` clipped to +-`limit`. NaN becomes -`limit`."""
+    return select_minimum(select_maximum(values, -limit), limit)
+
+
 def compute_step(magnitude: Values, bits: int) -> Values:
-    """Return a power of two for which `abs(rint(magnitude / step)) < 2**(bits - 1)`."""
+    """Return a power of two for which `abs(rint(magnitude / step)) < 2**(bits - 1)`.
+
+    From 2**(101 + bits) on, where `step * ROUNDING_OFFSET` could overflow, and for NaN, the result is NaN.
+    """
     unit = 1.0 / (1 << (bits - 1))
-    return clear_mantissa(select_maximum(magnitude * (1.0 + unit), MIN_MAGNITUDE)) * (2.0 * unit)
+    zero_or_nan = magnitude * (2.0**26 * unit) * 0.0
+    return clear_mantissa(select_maximum(magnitude * (1.0 + unit), MIN_MAGNITUDE)) * (2.0 * unit) + zero_or_nan
 
 
 def compute_exp(values: Values) -> Values:
     """Return exp of `values` clipped to +-EXP_LIMIT, with a relative error below 6e-6."""
-    exponent = select_minimum(select_maximum(values, -EXP_LIMIT), EXP_LIMIT) * LOG2_E
+    exponent = clip_values(values, EXP_LIMIT) * LOG2_E
     shifted = exponent + (ROUNDING_OFFSET + 127)
     fraction = exponent - (shifted - (ROUNDING_OFFSET + 127))
     quartic, cubic, quadratic, linear, constant = EXP2_COEFFICIENTS
@@ -76,8 +88,8 @@ def compute_exp(values: Values) -> Values:
     return power * shift_into_exponent(shifted)
 
 
-def compute_inverse_rms(square_sum: Values, width: int) -> Values:
-    return 1.0 / compute_sqrt(square_sum * (1.0 / width) + NORM_EPSILON)
+def compute_inverse_rms(square_sum: Values, width: int, epsilon: float) -> Values:
+    return 1.0 / compute_sqrt(square_sum * (1.0 / width) + epsilon)
 
 
 def compute_sigmoid(values: Values) -> Values:

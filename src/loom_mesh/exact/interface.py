@@ -1,8 +1,10 @@
 """The operations that a backend provides. Every backend returns the values of `NumpyBackend`, bit for bit.
 
-The one exception is the sign of a zero: add 0.0 before hashing. Inputs must be finite. Backends hold no mutable
-state, so threads may share one. Each `apply_*` method returns its output and a function that backpropagates through
-it; that function may be called once, and the arguments must not change before then.
+That holds for every input, infinities and NaN included. The exceptions are the sign of a zero, and the sign and
+payload of a NaN: apply `formulas.clip_values` and add 0.0 before hashing.
+
+Backends hold no mutable state, so threads may share one. Each `apply_*` method returns its output and a function that
+backpropagates through it; that function may be called once, and the arguments must not change before then.
 """
 
 from abc import ABC, abstractmethod
@@ -12,7 +14,7 @@ from typing import Any, Protocol, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from loom_mesh.exact.formulas import OPERAND_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, AdamWCoefficients
 
 FloatArray: TypeAlias = NDArray[np.float32]
 IntegerArray: TypeAlias = NDArray[np.int64]
@@ -48,13 +50,18 @@ class Backend(Protocol):
     def apply_embedding(self, table: Tensor, tokens: IntegerArray) -> tuple[Tensor, Backward]:
         """Return the rows `tokens` of `table`. The backward function returns the gradient of `table`."""
 
-    def apply_norm(self, inputs: Tensor, gain: Tensor) -> tuple[Tensor, NormBackward]:
+    def apply_norm(self, inputs: Tensor, gain: Tensor, epsilon: float = NORM_EPSILON) -> tuple[Tensor, NormBackward]:
         """Apply RMSNorm to each row of `inputs` [token, width]."""
 
     def apply_linear(
-        self, inputs: Tensor, weight: Tensor, residual: Tensor | None = None, gradient_bits: int = OPERAND_BITS
+        self,
+        inputs: Tensor,
+        weight: Tensor,
+        residual: Tensor | None = None,
+        gradient_bits: int = OPERAND_BITS,
+        input_bits: int = OPERAND_BITS,
     ) -> tuple[Tensor, LinearBackward]:
-        """Return `inputs @ weight.T + residual`. The output gradient is quantized to `gradient_bits`."""
+        """Return `inputs @ weight.T + residual`, at `input_bits`. The output gradient has `gradient_bits`."""
 
     def apply_attention(self, projections: Tensor, tables: Tensor, head_count: int) -> tuple[Tensor, Backward]:
         """Apply RoPE and causal attention to `projections` [sequence * position, 3 * width].

@@ -2,11 +2,12 @@
 
 Every reduction along the sequence axis is exact within an aligned block of ATTENTION_BLOCK_LENGTH positions, and the
 block results are added in float32 in ascending order. A fused kernel therefore needs one block of scores at a time.
+Clipping keeps every intermediate value finite, so a kernel may skip masked blocks.
 """
 
 import numpy as np
 
-from loom_mesh.exact.formulas import ATTENTION_BLOCK_LENGTH, compute_exp, rotate_pair
+from loom_mesh.exact.formulas import ATTENTION_BLOCK_LENGTH, SOFTMAX_LIMIT, clip_values, compute_exp, rotate_pair
 from loom_mesh.exact.interface import Backward, FloatArray, Tensor
 from loom_mesh.exact.reductions import multiply_matrices, sum_axis
 
@@ -39,13 +40,14 @@ def apply_attention(projections: FloatArray, tables: FloatArray, head_count: int
 
     queries, keys, values = map(split_heads, np.split(projections, 3, 1))
     queries, keys = _rotate_heads(queries, tables[0], tables[1]), _rotate_heads(keys, tables[2], tables[3])
+    queries, keys, values = (clip_values(heads, SOFTMAX_LIMIT) for heads in (queries, keys, values))
     is_visible = np.tri(length, dtype=np.bool_)
     scores = np.where(is_visible, multiply_matrices(queries, keys.mT), -np.inf)
     weights = compute_exp(scores - scores.max(-1, keepdims=True)) * is_visible
     inverse_sums = 1.0 / _sum_blocks(weights)
 
     def backpropagate(output_gradient: FloatArray) -> FloatArray:
-        gradient, probabilities = split_heads(output_gradient), weights * inverse_sums
+        gradient, probabilities = clip_values(split_heads(output_gradient), SOFTMAX_LIMIT), weights * inverse_sums
         probability_gradient = multiply_matrices(gradient, values.mT)
         score_gradient = probabilities * (probability_gradient - _sum_blocks(probabilities * probability_gradient))
         parts = (

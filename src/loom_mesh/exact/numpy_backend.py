@@ -3,7 +3,7 @@
 import numpy as np
 
 from loom_mesh.exact import formulas, numpy_attention, reductions
-from loom_mesh.exact.formulas import OPERAND_BITS, SUM_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, SOFTMAX_LIMIT, SUM_BITS, AdamWCoefficients
 from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward
 from loom_mesh.exact.reductions import quantize_axis, sum_axis
 
@@ -33,8 +33,10 @@ class NumpyBackend:
 
         return table[tokens], backpropagate
 
-    def apply_norm(self, inputs: FloatArray, gain: FloatArray) -> tuple[FloatArray, NormBackward]:
-        inverse_rms = formulas.compute_inverse_rms(sum_axis(inputs * inputs, 1), len(gain))
+    def apply_norm(
+        self, inputs: FloatArray, gain: FloatArray, epsilon: float = NORM_EPSILON
+    ) -> tuple[FloatArray, NormBackward]:
+        inverse_rms = formulas.compute_inverse_rms(sum_axis(inputs * inputs, 1), len(gain), epsilon)
         normalized = inputs * inverse_rms
 
         def backpropagate(gradient: FloatArray, residual_gradient: FloatArray | None) -> tuple[FloatArray, FloatArray]:
@@ -53,12 +55,13 @@ class NumpyBackend:
         weight: FloatArray,
         residual: FloatArray | None = None,
         gradient_bits: int = OPERAND_BITS,
+        input_bits: int = OPERAND_BITS,
     ) -> tuple[FloatArray, LinearBackward]:
         def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray]:
             input_gradient = self.multiply_matrices(gradient, weight, gradient_bits)
             return input_gradient, self.multiply_matrices(gradient.T, inputs, gradient_bits)
 
-        outputs = self.multiply_matrices(inputs, weight.T)
+        outputs = self.multiply_matrices(inputs, weight.T, input_bits)
         if residual is not None:
             outputs += residual
         return outputs, backpropagate
@@ -79,6 +82,7 @@ class NumpyBackend:
     def compute_cross_entropy(
         self, logits: FloatArray, targets: IntegerArray, scale: float
     ) -> tuple[FloatArray, FloatArray]:
+        logits = formulas.clip_values(logits, SOFTMAX_LIMIT)
         weights = formulas.compute_exp(logits - logits.max(1, keepdims=True))
         gradient = weights * (1.0 / sum_axis(weights, 1))
         rows = np.arange(len(targets))

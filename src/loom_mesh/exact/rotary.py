@@ -8,17 +8,16 @@ import numpy as np
 from loom_mesh.exact.formulas import rotate_pair
 from loom_mesh.exact.interface import FloatArray
 
-ROTARY_BASE = 10_000
 _TAYLOR_TERM_COUNT = 20
 
 
-def build_rotary_tables(sequence_length: int, head_width: int) -> FloatArray:
+def build_rotary_tables(sequence_length: int, head_width: int, base: float = 10_000.0) -> FloatArray:
     """Return [4, position, head_width / 2]: the cosines and sines for queries, then for keys.
 
     Channel `i` is paired with channel `i + head_width / 2`. The query tables include the attention scale.
     """
     context = decimal.Context(prec=30, rounding=decimal.ROUND_HALF_EVEN)  # Its ln and exp are correctly rounded.
-    log_ratio = context.divide(context.ln(ROTARY_BASE), head_width // 2)
+    log_ratio = context.divide(context.ln(decimal.Decimal(base)), head_width // 2)
     angles = np.array([float(context.exp(context.multiply(log_ratio, -pair))) for pair in range(head_width // 2)])
     rotation, term = np.zeros((2, len(angles))), np.ones(len(angles))
     for order in range(_TAYLOR_TERM_COUNT):

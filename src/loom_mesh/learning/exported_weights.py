@@ -9,7 +9,7 @@ from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.config import DataConfig, DataError
 from loom_mesh.learning.data.dataset import resolve_location
 from loom_mesh.learning.data.file_store import FileStore, open_file_store
-from loom_mesh.learning.export import WEIGHTS_FILE_NAME, list_llama_names
+from loom_mesh.learning.export import WEIGHTS_FILE_NAME
 from loom_mesh.learning.model_config import ModelConfig
 
 _RANGE_BYTES = 16 << 20  # A failed request to a mirror repeats one range.
@@ -32,14 +32,12 @@ def load_exported_weights(
     del content
 
     weights = {}
-    for name, shape in model.weight_shapes.items():
-        part_names = list_llama_names(name)
-        expected_shape = (shape[0] // len(part_names), *shape[1:])
-        for part_name in part_names:
+    for name, parts in model.weight_parts.items():
+        for part_name, _, expected_shape in parts:
             if (actual_shape := np.shape(tensors.get(part_name, ()))) != expected_shape:
                 raise DataError(f"{part_name} in {path} has shape {actual_shape}; the run's model has {expected_shape}")
         # The addition removes negative zeros.
-        weights[name] = np.concatenate([tensors.pop(part_name) for part_name in part_names], dtype=np.float32) + 0.0
+        weights[name] = np.concatenate([tensors.pop(part.llama_name) for part in parts], dtype=np.float32) + 0.0
         if not np.isfinite(weights[name]).all():
             raise DataError(f"weight {name!r} in {path} has values that are not finite")
     if tensors:

@@ -9,7 +9,7 @@ from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BIT
 from loom_mesh.exact.interface import Backend, Backward, FloatArray, FusedOperations, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.exact.rotary import build_rotary_tables
-from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.model_config import ModelConfig, check_weight_shapes
 
 Weights: TypeAlias = Mapping[str, Tensor]
 GradientConsumer: TypeAlias = Callable[[str, Tensor], None]  # (weight name, gradient)
@@ -48,7 +48,9 @@ class Decoder:
         self.backend = backend
         self._weight_shapes = config.weight_shapes
         self.recompute_activations = recompute_activations
-        self.rotary_tables = backend.upload_array(build_rotary_tables(config.sequence_length, config.head_width))
+        self.rotary_tables = backend.upload_array(
+            build_rotary_tables(config.sequence_length, config.head_width, config.rotary_base)
+        )
 
     def upload_weights(self, weights: Mapping[str, FloatArray]) -> dict[str, Tensor]:
         """Return a copy of `weights` in the backend's memory."""
@@ -133,10 +135,7 @@ class Decoder:
             )
         if tokens.min() < 0 or tokens.max() >= vocabulary_size:
             raise ValueError(f"tokens range from {tokens.min()} to {tokens.max()}, outside {vocabulary_size=}")
-        for name, expected_shape in self._weight_shapes.items():
-            shape = tuple(weights[name].shape) if name in weights else None
-            if shape != expected_shape:
-                raise ValueError(f"weight {name!r} has {shape=}; expected {expected_shape}")
+        check_weight_shapes(self._weight_shapes, weights)
 
 
 def _split_batch(tokens: IntegerArray, sequence_count: int) -> Iterator[IntegerArray]:
@@ -158,10 +157,19 @@ class _Graph:
     ) -> None:
         self._config, self._backend, self._rotary_tables = decoder.config, decoder.backend, decoder.rotary_tables
         self._weights = weights
-        self._consume_gradient = consume_gradient
+        self._consume_complete_gradient = consume_gradient
+        self._tied_gradients: list[Tensor] = []
         self._observe_linear = observe_linear
         self._keep_activations = keep_activations
         self._trained_unit_count = trained_unit_count or decoder.config.hidden_width
+
+    def _consume_gradient(self, name: str, gradient: Tensor) -> None:
+        if name == "head" and self._config.tie_embeddings:
+            self._tied_gradients.append(gradient)
+            return
+        if name == "embedding" and self._tied_gradients:
+            gradient += self._tied_gradients.pop()
+        self._consume_complete_gradient(name, gradient)
 
     def apply_model(self, tokens: IntegerArray, gradient_scale: float) -> tuple[Tensor, Callable[[], None]]:
         """The output is the probability of each target token."""
@@ -191,10 +199,7 @@ class _Graph:
     def _apply_layer(self, inputs: Tensor, prefix: str) -> tuple[Tensor, Backward]:
         values, attention_norm_backward = self._apply_norm(inputs, prefix + "attention_norm")
         residual, attention_backward = self._apply_branch(
-            values,
-            (prefix + "query_key_value", prefix + "attention_output"),
-            lambda values: self._backend.apply_attention(values, self._rotary_tables, self._config.head_count),
-            inputs,
+            values, (prefix + "query_key_value", prefix + "attention_output"), self._apply_attention, inputs
         )
         values, mlp_norm_backward = self._apply_norm(residual, prefix + "mlp_norm")
         values, mlp_backward = self._apply_feed_forward(values, (prefix + "gate_up", prefix + "down"), residual)
@@ -205,9 +210,39 @@ class _Graph:
 
         return values, backpropagate
 
+    def _apply_attention(self, projections: Tensor) -> tuple[Tensor, Backward]:
+        """With grouped queries, repeat each key and value head, and add the gradients of its copies in order."""
+        config, backend, token_count = self._config, self._backend, len(projections)
+        copy_count = config.width // config.key_value_width
+        if copy_count == 1:
+            return backend.apply_attention(projections, self._rotary_tables, config.head_count)
+        shape = (token_count, 3, config.head_count // copy_count, copy_count, config.head_width)
+        repeated = backend.create_zeros(shape)
+        repeated[:, 0] = projections[:, : config.width].reshape(repeated[:, 0].shape)
+        repeated[:, 1:] = projections[:, config.width :].reshape(repeated[:, 1:, :, :1].shape)
+        outputs, backward = backend.apply_attention(
+            repeated.reshape(token_count, -1), self._rotary_tables, config.head_count
+        )
+
+        def backpropagate(gradient: Tensor) -> Tensor:
+            gradient = backward(gradient).reshape(shape)
+            totals = gradient[:, 1:, :, 0]
+            for copy_index in range(1, copy_count):
+                totals += gradient[:, 1:, :, copy_index]
+            result = backend.create_zeros((token_count, config.width + 2 * config.key_value_width))
+            result[:, : config.width] = gradient[:, 0].reshape(token_count, -1)
+            result[:, config.width :] = totals.reshape(token_count, -1)
+            return result
+
+        return outputs, backpropagate
+
     def _apply_feed_forward(self, inputs: Tensor, names: tuple[str, str], residual: Tensor) -> tuple[Tensor, Backward]:
         fused = None
-        if isinstance(self._backend, FusedOperations) and not self._observe_linear:
+        if (
+            isinstance(self._backend, FusedOperations)
+            and not self._observe_linear
+            and self._config.input_bits == OPERAND_BITS
+        ):
             gate_up, down = self._weights[names[0]], self._weights[names[1]]
             fused = self._backend.apply_feed_forward(inputs, gate_up, down, residual, self._trained_unit_count)
         if fused is None:
@@ -235,7 +270,7 @@ class _Graph:
         return values, lambda gradient: input_backward(mixer_backward(output_backward(gradient)))
 
     def _apply_norm(self, inputs: Tensor, name: str) -> tuple[Tensor, Callable[[Tensor, Tensor | None], Tensor]]:
-        outputs, backward = self._backend.apply_norm(inputs, self._weights[name])
+        outputs, backward = self._backend.apply_norm(inputs, self._weights[name], self._config.norm_epsilon)
 
         def backpropagate(gradient: Tensor, residual_gradient: Tensor | None) -> Tensor:
             input_gradient, gain_gradient = backward(gradient, residual_gradient)
@@ -247,7 +282,8 @@ class _Graph:
     def _apply_linear(
         self, inputs: Tensor, name: str, residual: Tensor | None = None, gradient_bits: int = OPERAND_BITS
     ) -> tuple[Tensor, Backward]:
-        outputs, backward = self._backend.apply_linear(inputs, self._weights[name], residual, gradient_bits)
+        weight = self._weights["embedding" if name == "head" and self._config.tie_embeddings else name]
+        outputs, backward = self._backend.apply_linear(inputs, weight, residual, gradient_bits, self._config.input_bits)
         observed_inputs = inputs if self._observe_linear else None  # Otherwise the backend's 8-bit copy suffices.
 
         def backpropagate(gradient: Tensor) -> Tensor:

@@ -3,11 +3,11 @@
 from collections.abc import Iterator, Mapping, MutableMapping
 from typing import NamedTuple
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from loom_mesh.exact.interface import FloatArray
+from loom_mesh.exact.kernel_cache import compile_cached
 
 MIN_PACKED_SIZE = 2**21  # Models with smaller matrices fit in memory unpacked.
 _SAMPLE_STRIDE = 1021
@@ -21,7 +21,7 @@ class _PackedArray(NamedTuple):
     escaped_values: FloatArray  # The values that no level represents, in order.
 
 
-@numba.njit(nogil=True, cache=True, error_model="numpy")
+@compile_cached
 def _write_levels(values: FloatArray, step: np.float32, levels: NDArray[np.int16]) -> int:
     escape_count, value_bits = 0, values.view(np.int32)
     for index in range(len(values)):

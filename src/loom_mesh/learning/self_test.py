@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from loom_mesh.exact.formulas import clip_values
 from loom_mesh.exact.interface import Backend, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.learning.model import Decoder, initialize_weights
@@ -46,6 +47,15 @@ def _multiply_matrices(backend: Backend) -> Iterator[Tensor]:
         yield backend.multiply_matrices(left, right, left_bits, right_bits)
 
 
+def _compute_special_values(backend: Backend) -> Iterator[Tensor]:
+    """Yield results that are subnormal, which flush-to-zero mode changes, and results that overflow."""
+    projections = generate_uniform(0, "projections", (4, 2, 32))
+    projections *= np.array([[1e-20, 1e-20], [1e-40, 1e30], [1, 1], [1e30, 1e30]], np.float32)[..., None]
+    hidden = backend.apply_swiglu(backend.upload_array(projections.reshape(4, -1)))[0]
+    yield hidden
+    yield backend.multiply_matrices(hidden, hidden.T)
+
+
 _ALIGNED_MODEL = ModelConfig(width=64, hidden_width=128, layer_count=1, head_count=2)
 # Two attention blocks, the wide logit gradient, and no axis that is a multiple of a vector length.
 _UNALIGNED_MODEL = ModelConfig(
@@ -55,13 +65,15 @@ KNOWN_ANSWERS = (
     KnownAnswer("matrix products", _multiply_matrices, "568d50ec9eda3196"),
     KnownAnswer("aligned training", partial(_train_model, _ALIGNED_MODEL), "ca6e856e452fd7ae"),
     KnownAnswer("unaligned training", partial(_train_model, _UNALIGNED_MODEL), "98689e804a097e3e"),
+    KnownAnswer("subnormal numbers and overflow", _compute_special_values, "768469648a22a4bc"),
 )
 
 
+@np.errstate(all="ignore")
 def compute_digest(backend: Backend, case: KnownAnswer) -> str:
     digest = hashlib.sha256()
     for result in case.compute_results(backend):
-        digest.update((backend.download_array(result) + 0.0).astype("<f4").tobytes())
+        digest.update((clip_values(backend.download_array(result), np.inf) + 0.0).astype("<f4").tobytes())
     return digest.hexdigest()[:16]
 
 
@@ -72,6 +84,7 @@ def run_self_test(backend: Backend) -> None:
         if digest != case.expected_digest:
             raise SelfTestError(
                 f"arithmetic self-test {case.name!r} failed on backend {backend.name!r}: digest {digest}, expected "
-                f"{case.expected_digest}. Other nodes would reject this machine's updates. Disable overclocking, "
-                "test the memory, update the driver and the numerical libraries, or select another device."
+                f"{case.expected_digest}. Other nodes would reject this machine's updates. Disable overclocking and "
+                "libraries that set flush-to-zero mode, test the memory, update the driver and the numerical "
+                "libraries, or select another device."
             )

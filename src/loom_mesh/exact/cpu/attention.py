@@ -29,7 +29,7 @@ from loom_mesh.exact.cpu.quantize import (
 )
 from loom_mesh.exact.cpu.simd import LANE_COUNT, prevent_inlining, store_vector
 from loom_mesh.exact.cpu.softmax import STATISTIC_COUNT, STRIP_WIDTH, SUMS, view_key_block
-from loom_mesh.exact.formulas import ATTENTION_BLOCK_LENGTH, OPERAND_BITS, rotate_pair
+from loom_mesh.exact.formulas import ATTENTION_BLOCK_LENGTH, OPERAND_BITS, SOFTMAX_LIMIT, clip_values, rotate_pair
 from loom_mesh.exact.interface import FloatArray, Tensor
 
 _BLOCK, _STRIP = ATTENTION_BLOCK_LENGTH, STRIP_WIDTH
@@ -69,9 +69,15 @@ def _rotate_head(source: Matrix, target: Matrix, tables: Matrix, part: int, dire
 
 
 @compile_subroutine
-def _quantize_head(head: Matrix, positions: Matrix, positions_are_left: bool, channels: Matrix) -> None:
+def _quantize_head(
+    head: Matrix, clipped: Matrix, positions: Matrix, positions_are_left: bool, channels: Matrix
+) -> None:
+    """`clipped` is a buffer, which may be `head` itself."""
+    for row in range(head.row_count):
+        for column in range(0, head.column_count, LANE_COUNT):
+            write_vector(clipped, row, column, clip_values(read_vector(head, row, column), SOFTMAX_LIMIT))
     for start in range(0, head.row_count, _BLOCK):
-        block = view_key_block(head, start)
+        block = view_key_block(clipped, start)
         columns = _view_stacked_operand(channels, start // _BLOCK, head.column_count)
         quantize_matrix(
             block, view_slices(positions, start, block.row_count), positions_are_left, columns, RIGHT, OPERAND_BITS
@@ -144,7 +150,11 @@ def compute_attention(projections: FloatArray, tables: FloatArray) -> tuple[Floa
                 head = rotated
             part_channels = _view_stacked_operand(channels, 2 * index + part, slice_count)
             _quantize_head(
-                head, _view_stacked_operand(positions, 3 * index + part, length), part != _QUERIES, part_channels
+                head,
+                rotated,
+                _view_stacked_operand(positions, 3 * index + part, length),
+                part != _QUERIES,
+                part_channels,
             )
         queries = _view_stacked_operand(positions, 3 * index + _QUERIES, length)
         keys = _view_stacked_operand(positions, 3 * index + _KEYS, length)
@@ -195,7 +205,7 @@ def backpropagate_attention(
         key_gradient = view_block(query_gradient, 0, _KEYS * width, length, head_width)
         value_gradient = view_block(query_gradient, 0, _VALUES * width, length, head_width)
         head = view_block(view_array(output_gradient), row, column, length, head_width)
-        _quantize_head(head, gradient_positions, RIGHT, gradient_channels)
+        _quantize_head(head, query_gradient, gradient_positions, RIGHT, gradient_channels)
         for block_start in range(0, length, _BLOCK):
             block_end = min(block_start + _BLOCK, length)
             for start in range(block_start, block_end, _STRIP):

@@ -1,18 +1,14 @@
-"""The fast CPU backend.
-
-The kernels have no remainder loops. Matrix products are padded with zeros to multiples of 32; the other operations
-run on the reference backend when an axis is not such a multiple.
-"""
+"""The fast CPU backend. It pads every axis with zeros to a multiple of 32, and truncates the results."""
 
 import math
 from collections.abc import Sequence
-from functools import partial
 
 import numpy as np
 
 from loom_mesh.exact.cpu import attention, feed_forward, linear, newton_schulz, row_kernels
 from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE
 from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_row, configure_allocator
+from loom_mesh.exact.cpu.padding import pad_axes, resize_array, resize_blocks
 from loom_mesh.exact.cpu.products import (
     create_operand,
     multiply_chain,
@@ -20,8 +16,9 @@ from loom_mesh.exact.cpu.products import (
     pad_length,
 )
 from loom_mesh.exact.cpu.quantize import LEFT, RIGHT
+from loom_mesh.exact.cpu.softmax import STATISTIC_COUNT, SUMS
 from loom_mesh.exact.cpu.words import INSTRUCTION_SET
-from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, NORM_EPSILON, OPERAND_BITS, SUM_BITS, AdamWCoefficients
 from loom_mesh.exact.interface import (
     Backward,
     ChainProduct,
@@ -36,10 +33,6 @@ from loom_mesh.exact.interface import (
 from loom_mesh.exact.numpy_backend import NumpyBackend
 
 _FLOAT32 = np.dtype(np.float32)
-
-
-def _has_remainder(*lengths: int) -> bool:
-    return math.gcd(AXIS_MULTIPLE, *lengths) != AXIS_MULTIPLE
 
 
 def _ensure_unit_stride(values: FloatArray) -> FloatArray:
@@ -126,74 +119,116 @@ class CpuBackend(NumpyBackend, FusedOperations):
         weight: FloatArray,
         residual: FloatArray | None = None,
         gradient_bits: int = OPERAND_BITS,
+        input_bits: int = OPERAND_BITS,
     ) -> tuple[FloatArray, LinearBackward]:
-        if _has_remainder(len(inputs), *weight.shape):
-            return super().apply_linear(inputs, weight, residual, gradient_bits)
-        addend = EMPTY_MATRIX if residual is None else residual
-        outputs, saved = linear.compute_linear(np.ascontiguousarray(inputs), np.ascontiguousarray(weight), addend)
-        return outputs, lambda gradient: linear.backpropagate_linear(
-            *saved, gradient_bits, np.ascontiguousarray(gradient)
-        )
+        if input_bits != OPERAND_BITS:  # The forward and backward passes then share no operand of the inputs.
+            return super().apply_linear(inputs, weight, residual, gradient_bits, input_bits)
+        input_shape, addend = inputs.shape, EMPTY_MATRIX if residual is None else pad_axes(residual)
+        outputs, saved = linear.compute_linear(pad_axes(inputs), pad_axes(weight), addend)
+        weight_shape = weight.shape
+
+        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray]:
+            input_gradient, weight_gradient = linear.backpropagate_linear(*saved, gradient_bits, pad_axes(gradient))
+            return resize_array(input_gradient, input_shape), resize_array(weight_gradient, weight_shape)
+
+        return resize_array(outputs, (len(inputs), len(weight))), backpropagate
 
     def apply_feed_forward(
         self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray, unit_count: int
     ) -> tuple[FloatArray, FeedForwardBackward] | None:
-        if _has_remainder(len(inputs), *down.shape):
-            return None
+        input_shape, (width, hidden_width) = inputs.shape, down.shape
+        shape, padded_shape = (2, hidden_width, width), (2, pad_length(hidden_width), pad_length(width))
         outputs, saved = feed_forward.compute_feed_forward(
-            *map(np.ascontiguousarray, (inputs, gate_up, down, residual))
+            pad_axes(inputs), resize_blocks(gate_up, shape, padded_shape, 2), pad_axes(down), pad_axes(residual)
         )
-        return outputs, partial(feed_forward.backpropagate_feed_forward, *saved, pad_length(unit_count))
+
+        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
+            results = feed_forward.backpropagate_feed_forward(*saved, pad_length(unit_count), pad_axes(gradient))
+            gate_up_gradient = resize_blocks(results[1], padded_shape, shape, 2)
+            return (
+                resize_array(results[0], input_shape),
+                gate_up_gradient,
+                resize_array(results[2], (width, hidden_width)),
+            )
+
+        return resize_array(outputs, input_shape), backpropagate
 
     def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
-        if _has_remainder(len(tokens), table.shape[1]):
-            return super().apply_embedding(table, tokens)
+        shape = table.shape
 
         def backpropagate(gradient: FloatArray) -> FloatArray:
-            totals = np.zeros(table.shape, np.float64)
-            row_kernels.scatter_rows(gradient, tokens, totals)
-            return totals.astype(np.float32)
+            distinct_tokens, indices = np.unique(tokens, return_inverse=True)
+            totals, result = np.zeros((len(distinct_tokens), pad_length(shape[1]))), np.zeros(shape, np.float32)
+            row_kernels.scatter_rows(pad_axes(gradient), indices, totals)
+            result[distinct_tokens] = totals[:, : shape[1]]
+            return result
 
         return table.take(tokens, 0), backpropagate
 
-    def apply_norm(self, inputs: FloatArray, gain: FloatArray) -> tuple[FloatArray, NormBackward]:
-        if _has_remainder(*inputs.shape):
-            return super().apply_norm(inputs, gain)
-        gains = np.ascontiguousarray(gain)[None]
-        outputs, inverse_rms = row_kernels.normalize_rows(inputs, gains)
+    def apply_norm(
+        self, inputs: FloatArray, gain: FloatArray, epsilon: float = NORM_EPSILON
+    ) -> tuple[FloatArray, NormBackward]:
+        shape, inputs, gains = inputs.shape, pad_axes(inputs), pad_axes(gain)[None]
+        outputs, inverse_rms = row_kernels.normalize_rows(inputs, gains, shape[1], epsilon)
 
         def backpropagate(gradient: FloatArray, residual_gradient: FloatArray | None) -> tuple[FloatArray, FloatArray]:
             gain_gradient = np.zeros(gains.shape, np.float32)
-            addend = EMPTY_MATRIX if residual_gradient is None else residual_gradient
-            result = row_kernels.backpropagate_norm(inputs, gains, inverse_rms, gradient, addend, gain_gradient)
-            return result, gain_gradient[0]
+            addend = EMPTY_MATRIX if residual_gradient is None else pad_axes(residual_gradient)
+            result = row_kernels.backpropagate_norm(
+                inputs, gains, shape[1], inverse_rms, pad_axes(gradient), addend, gain_gradient
+            )
+            return resize_array(result, shape), gain_gradient[0, : shape[1]]
 
-        return outputs, backpropagate
+        return resize_array(outputs, shape), backpropagate
 
     def apply_attention(
         self, projections: FloatArray, tables: FloatArray, head_count: int
     ) -> tuple[FloatArray, Backward]:
         _, length, pair_count = tables.shape
-        if _has_remainder(length, 2 * pair_count):
-            return super().apply_attention(projections, tables, head_count)
-        table_rows = tables.reshape(-1, pair_count)
-        outputs, saved = attention.compute_attention(projections, table_rows)
-        return outputs, partial(attention.backpropagate_attention, *saved, table_rows)
+        lengths, padded_lengths = (length, pair_count), (pad_length(length), pad_length(2 * pair_count) // 2)
+
+        def resize_heads(matrix: FloatArray, old: tuple[int, int], new: tuple[int, int]) -> Tensor:
+            """Resize each sequence and each half of a head, which keeps the rotary pairs."""
+            sequence_count, half_count = len(matrix) // old[0], matrix.shape[1] // old[1]
+            return resize_blocks(
+                matrix, (sequence_count, old[0], half_count, old[1]), (sequence_count, new[0], half_count, new[1]), 2
+            )
+
+        table_rows = resize_blocks(tables, tables.shape, (4, *padded_lengths), 2)
+        outputs, saved = attention.compute_attention(resize_heads(projections, lengths, padded_lengths), table_rows)
+        # Padding queries get probability zero, so that they do not change the steps of the transposed probabilities.
+        saved[2][SUMS::STATISTIC_COUNT, length:] = np.inf
+
+        def backpropagate(gradient: FloatArray) -> Tensor:
+            result = attention.backpropagate_attention(
+                *saved, table_rows, resize_heads(gradient, lengths, padded_lengths)
+            )
+            return resize_heads(result, padded_lengths, lengths)
+
+        return resize_heads(outputs, padded_lengths, lengths), backpropagate
 
     def apply_swiglu(self, projections: FloatArray) -> tuple[FloatArray, Backward]:
-        if _has_remainder(projections.shape[1]):
-            return super().apply_swiglu(projections)
-        outputs = feed_forward.compute_hidden(projections)
-        return outputs, lambda gradient: feed_forward.backpropagate_hidden(projections.copy(), gradient.copy())
+        token_count, hidden_width = len(projections), projections.shape[1] // 2
+        shape, padded_shape = (token_count, 2, hidden_width), (token_count, 2, pad_length(hidden_width))
+        projections = resize_blocks(projections, shape, padded_shape, 1)
+
+        def backpropagate(gradient: FloatArray) -> Tensor:
+            result = feed_forward.backpropagate_hidden(
+                projections.copy(), resize_array(gradient, padded_shape[::2]).copy()
+            )
+            return resize_blocks(result, padded_shape, shape, 1)
+
+        return resize_array(feed_forward.compute_hidden(projections), shape[::2]), backpropagate
 
     def compute_cross_entropy(
         self, logits: FloatArray, targets: IntegerArray, scale: float
     ) -> tuple[FloatArray, FloatArray]:
-        if _has_remainder(*logits.shape):
-            return super().compute_cross_entropy(logits, targets, scale)
-        probabilities = np.empty(len(targets), np.float32)
-        row_kernels.compute_cross_entropy(logits, targets, scale, probabilities[None])
-        return probabilities, logits
+        gradient = pad_axes(logits)
+        probabilities = np.empty((1, len(gradient)), np.float32)
+        row_kernels.compute_cross_entropy(
+            gradient, logits.shape[1], np.resize(targets, len(gradient)), scale, probabilities
+        )
+        return probabilities[0, : len(logits)], resize_array(gradient, logits.shape)
 
     def update_adamw(
         self,
@@ -204,7 +239,7 @@ class CpuBackend(NumpyBackend, FusedOperations):
         coefficients: AdamWCoefficients,
     ) -> None:
         arrays = (weight, gradient, mean, variance)
-        if _has_remainder(weight.size) or not all(
+        if weight.size % AXIS_MULTIPLE or not all(
             array.flags.c_contiguous and array.shape == weight.shape for array in arrays
         ):
             super().update_adamw(*arrays, coefficients)

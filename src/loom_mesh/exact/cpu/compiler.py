@@ -1,11 +1,9 @@
-"""Compilation settings of the CPU kernels. fastmath stays off: it would permit FMA contraction and reassociation."""
+"""Compilation settings of the CPU kernels."""
 
-import contextlib
 import hashlib
-import pickle
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
 import numba
 from numba import types
@@ -13,8 +11,7 @@ from numba.core.codegen import get_host_cpu_features
 from numba.extending import register_jitable
 
 from loom_mesh.exact import formulas
-
-Function = TypeVar("Function", bound=Callable[..., Any])
+from loom_mesh.exact.kernel_cache import COMPILER_OPTIONS, Function, compile_cached
 
 # Parameter types of kernels.
 INPUT = types.Array(types.float32, 2, "C", readonly=True)
@@ -24,7 +21,6 @@ OUTPUT = types.Array(types.float32, 2, "C")
 WIDE_OUTPUT = types.Array(types.float64, 2, "C")
 INDICES = types.Array(types.int64, 1, "C", readonly=True)
 INTEGER, FLOAT, BOOLEAN = types.int64, types.float32, types.boolean
-_OPTIONS: dict[str, Any] = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True}
 
 
 def _read_target_features() -> frozenset[str]:
@@ -50,16 +46,8 @@ def compile_kernel(*parameter_types: Any) -> Callable[[Function], Function]:
     def compile_function(function: Function) -> Function:
         # numba names cache files after __qualname__, and does not notice changes to callees in other files.
         function.__qualname__ += f"_{_CACHE_KEY}"
-        create_kernel: Any = numba.njit(**_OPTIONS)
-        kernel = create_kernel(function)
-        try:
-            kernel.enable_caching()
-            kernel.compile(parameter_types)
-        except (OSError, RuntimeError, EOFError, pickle.UnpicklingError):  # The cache is unwritable or truncated.
-            with contextlib.suppress(OSError):
-                kernel.recompile()  # Clears the cache index, so that the next process writes a new entry.
-            kernel = create_kernel(function)
-            kernel.compile(parameter_types)
+        kernel: Any = compile_cached(function)
+        kernel.compile(parameter_types)
         kernel.disable_compile()
         return cast(Function, kernel)
 
@@ -68,9 +56,9 @@ def compile_kernel(*parameter_types: Any) -> Callable[[Function], Function]:
 
 def compile_inline(function: Function) -> Function:
     """Make `function` callable from kernels, inlined at each call."""
-    return register_jitable(forceinline=True, **_OPTIONS)(function)
+    return register_jitable(forceinline=True, **COMPILER_OPTIONS)(function)
 
 
 def compile_subroutine(function: Function) -> Function:
     """Make `function` callable from kernels."""
-    return register_jitable(forceinline=False, **_OPTIONS)(function)
+    return register_jitable(forceinline=False, **COMPILER_OPTIONS)(function)

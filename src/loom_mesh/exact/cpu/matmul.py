@@ -5,7 +5,7 @@ import numpy as np
 from loom_mesh.exact.cpu.compiler import compile_inline, compile_subroutine
 from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE, Matrix, locate_element, read_vector
 from loom_mesh.exact.cpu.memory import allocate_tile
-from loom_mesh.exact.cpu.quantize import CODES_OFFSET, CORRECTIONS_OFFSET, ELEMENTS_PER_CODE, STEPS_OFFSET
+from loom_mesh.exact.cpu.quantize import CODES_OFFSET, CORRECTIONS_OFFSET, ELEMENTS_PER_CODE, LIMB_BITS, STEPS_OFFSET
 from loom_mesh.exact.cpu.simd import (
     LANE_COUNT,
     Pointer,
@@ -46,11 +46,25 @@ def _multiply_tile(
         offset = hide_value(offset + LANE_COUNT)
         if offset == CODES_OFFSET + length * ELEMENTS_PER_CODE:
             break
+    for offset in range(0, _TILE_SIZE * LANE_COUNT, LANE_COUNT):
+        store_vector(tile, offset, convert_lanes(load_vector(totals, offset), tile))
+
+
+@compile_inline
+def _scale_tile(left: Matrix, right: Matrix, row: int, column: int, totals: Pointer, tile: Pointer) -> None:
+    """Round `totals` to float32, then multiply by the left and the right steps. Their order decides an overflow."""
+    left_steps = locate_element(left, row // LANE_COUNT, STEPS_OFFSET + row % LANE_COUNT)
     for index in range(_TILE_SIZE):
-        right_steps = read_vector(right, panel + index % _TILE_VECTOR_COUNT, STEPS_OFFSET)
-        steps = right_steps * left_lanes[STEPS_OFFSET + index // _TILE_VECTOR_COUNT]
-        total = convert_lanes(load_vector(totals, index * LANE_COUNT), tile)
-        store_vector(tile, index * LANE_COUNT, total * convert_lanes(steps, tile))
+        right_steps = read_vector(right, column // LANE_COUNT + index % _TILE_VECTOR_COUNT, STEPS_OFFSET)
+        total = convert_lanes(load_vector(totals, index * LANE_COUNT), np.float32)
+        store_vector(tile, index * LANE_COUNT, total * left_steps[index // _TILE_VECTOR_COUNT] * right_steps)
+
+
+@compile_inline
+def _select_block_width(column_count: int, length: int) -> int:
+    if column_count * length * CODE_BYTES <= _RIGHT_BLOCK_BYTES:
+        return column_count
+    return (_RIGHT_BLOCK_BYTES // (length * CODE_BYTES * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
 
 
 @compile_inline
@@ -77,14 +91,13 @@ def multiply_operands(
     """
     prevent_inlining()
     tile = allocate_tile(np.float32)
-    start, block_width = 0, product.column_count
-    if block_width * length * CODE_BYTES > _RIGHT_BLOCK_BYTES:
-        block_width = (_RIGHT_BLOCK_BYTES // (length * CODE_BYTES * AXIS_MULTIPLE) + 1) * AXIS_MULTIPLE
+    start, block_width = 0, _select_block_width(product.column_count, length)
     while start < product.column_count:
         end = min(start + block_width, product.column_count)
         for row in range(0, product.row_count, _TILE_ROW_COUNT):
             for column in range(start, end, _TILE_VECTOR_COUNT * LANE_COUNT):
                 _multiply_tile(left, right, right_start, length, row, column, tile)
+                _scale_tile(left, right, row, column, tile, tile)
                 if addend.row_count:
                     _write_tile(tile, product, addend, True, row, column)
                 else:
@@ -93,16 +106,28 @@ def multiply_operands(
 
 
 @compile_inline
-def multiply_wide_operands(left: Matrix, right: Matrix, length: int, product: Matrix) -> None:
+def _multiply_limbs(
+    left: Matrix, right: Matrix, length: int, product: Matrix, row: int, column: int, totals: Pointer
+) -> None:
     """Write the sum of the products of all pairs of limbs, which must be exact in float64."""
-    tile, totals = allocate_tile(np.float64), allocate_tile(np.float64)
-    for row in range(0, product.row_count, _TILE_ROW_COUNT):
-        for column in range(0, product.column_count, _TILE_VECTOR_COUNT * LANE_COUNT):
-            for index in range(_TILE_SIZE):
-                store_vector(totals, index * LANE_COUNT, convert_lanes(fill_vector(0), np.float64))
-            for left_slice in range(row, left.row_count * LANE_COUNT, product.row_count):
-                for right_slice in range(column, right.row_count * LANE_COUNT, product.column_count):
-                    _multiply_tile(left, right, 0, length, left_slice, right_slice, tile)
-                    for offset in range(0, _TILE_SIZE * LANE_COUNT, LANE_COUNT):
-                        store_vector(totals, offset, load_vector(totals, offset) + load_vector(tile, offset))
-            _write_tile(totals, product, product, False, row, column)
+    terms = allocate_tile(np.float64)
+    for index in range(_TILE_SIZE):
+        store_vector(totals, index * LANE_COUNT, convert_lanes(fill_vector(0), np.float64))
+    for left_limb, left_slice in enumerate(range(row, left.row_count * LANE_COUNT, product.row_count)):
+        for right_limb, right_slice in enumerate(range(column, right.row_count * LANE_COUNT, product.column_count)):
+            _multiply_tile(left, right, 0, length, left_slice, right_slice, terms)
+            factor = 1 << LIMB_BITS * (left_limb + right_limb)
+            for offset in range(0, _TILE_SIZE * LANE_COUNT, LANE_COUNT):
+                store_vector(totals, offset, load_vector(totals, offset) + load_vector(terms, offset) * factor)
+
+
+@compile_inline
+def multiply_wide_operands(left: Matrix, right: Matrix, length: int, product: Matrix) -> None:
+    tile, totals = allocate_tile(np.float32), allocate_tile(np.float64)
+    block_width = max(_select_block_width(product.column_count, length), 1)
+    for start in range(0, product.column_count, block_width):
+        for row in range(0, product.row_count, _TILE_ROW_COUNT):
+            for column in range(start, min(start + block_width, product.column_count), _TILE_VECTOR_COUNT * LANE_COUNT):
+                _multiply_limbs(left, right, length, product, row, column, totals)
+                _scale_tile(left, right, row, column, totals, tile)
+                _write_tile(tile, product, product, False, row, column)

@@ -16,6 +16,7 @@ from loom_mesh.exact.cpu.simd import (
     Vector,
     VectorType,
     define_intrinsic,
+    emit_larger,
     emit_shuffle,
     emit_store,
     hide_value,
@@ -57,9 +58,7 @@ def _define_reduction(emit_operation: Callable[[Any, Any, Any], Any]) -> Callabl
 
 
 # In both results, lane `index` holds the value of row `index % 4`.
-find_row_maxima = _define_reduction(
-    lambda builder, left, right: builder.select(builder.fcmp_ordered(">", left, right), left, right)
-)
+find_row_maxima = _define_reduction(emit_larger)
 sum_integer_rows = _define_reduction(ir.IRBuilder.add)
 
 

@@ -9,7 +9,7 @@ Where the instruction set needs right operands stored as code + 128, each sum is
 left slice's codes. The left operand's bias correction cancels that.
 
 Codes wider than 8 bits are split into limbs: base-128 digits that carry the code's sign. The panels of all limbs are
-stacked, least significant first.
+stacked, least significant first. Only the first limb has steps.
 
 While the columns of a matrix are measured, their largest magnitudes are kept in place of the steps.
 """
@@ -57,13 +57,13 @@ LEFT, RIGHT = True, False
 _HAS_UNSIGNED_RIGHT = INSTRUCTION_SET.has_unsigned_right
 _BIAS_WORD = 0x80808080
 _LANE_BITS = LANE_COUNT.bit_length() - 1
-_LIMB_BITS = OPERAND_BITS - 1
+LIMB_BITS = OPERAND_BITS - 1
 _NARROW_WIDTH = 256  # Up to this width, 16 rows stay in the L1 cache between their two passes.
 
 
 @compile_inline
 def count_limbs(bits: int) -> int:
-    return (bits - 2) // _LIMB_BITS + 1
+    return (bits - 2) // LIMB_BITS + 1
 
 
 @compile_inline
@@ -101,7 +101,7 @@ def _store_bytes(codes: Quad, target: Pointer, by_row: bool, is_left: bool) -> N
 def _extract_limb(codes: Vector, limb: int) -> Vector:
     shifted = view_as_integers(codes) << 32 - SUM_BITS
     signs = shifted >> 31
-    digits = ((shifted ^ signs) - signs) >> (32 - SUM_BITS + limb * _LIMB_BITS) & 0x7F
+    digits = ((shifted ^ signs) - signs) >> (32 - SUM_BITS + limb * LIMB_BITS) & 0x7F
     return view_as_floats((digits ^ signs) - signs)
 
 
@@ -218,15 +218,6 @@ def quantize_columns(matrix: Matrix, operand: Matrix, first_row: int, is_left: b
         _store_codes(matrix, operand, first_row, BY_COLUMN, is_left, count_limbs(bits))
 
 
-@compile_inline
-def _complete_operand(operand: Matrix, slice_count: int, length: int, is_left: bool) -> None:
-    for panel in range(slice_count // LANE_COUNT, operand.row_count):
-        lower_steps = read_vector(operand, panel - slice_count // LANE_COUNT, STEPS_OFFSET)
-        write_vector(operand, panel, STEPS_OFFSET, lower_steps * (1 << _LIMB_BITS))
-    if is_left:
-        store_corrections(operand, length)
-
-
 @compile_subroutine
 def quantize_matrix(
     matrix: Matrix, rows: Matrix, rows_are_left: bool, columns: Matrix, columns_are_left: bool, bits: int
@@ -236,7 +227,8 @@ def quantize_matrix(
     clear_magnitudes(columns)
     if rows.row_count:
         quantize_rows(matrix, rows, 0, rows_are_left, bits, columns)
-        _complete_operand(rows, matrix.row_count, matrix.column_count, rows_are_left)
+        if rows_are_left:
+            store_corrections(rows, matrix.column_count)
     else:
         for row in range(0, matrix.row_count, QUAD_SIZE):
             for panel in range(matrix.column_count // LANE_COUNT):
@@ -244,4 +236,5 @@ def quantize_matrix(
     if columns.row_count:
         store_column_steps(columns, columns, bits)
         quantize_columns(matrix, columns, 0, columns_are_left, bits)
-        _complete_operand(columns, matrix.column_count, matrix.row_count, columns_are_left)
+        if columns_are_left:
+            store_corrections(columns, matrix.row_count)

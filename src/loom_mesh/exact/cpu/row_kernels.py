@@ -4,7 +4,16 @@ import numpy as np
 from numba import types
 
 from loom_mesh.exact import formulas
-from loom_mesh.exact.cpu.compiler import FLOAT, INDICES, INPUT, OUTPUT, WIDE_OUTPUT, compile_inline, compile_kernel
+from loom_mesh.exact.cpu.compiler import (
+    FLOAT,
+    INDICES,
+    INPUT,
+    INTEGER,
+    OUTPUT,
+    WIDE_OUTPUT,
+    compile_inline,
+    compile_kernel,
+)
 from loom_mesh.exact.cpu.matrix import Matrix, read_vector, stream_vector, view_array, write_vector
 from loom_mesh.exact.cpu.memory import allocate_matrix, allocate_tile, keep_alive
 from loom_mesh.exact.cpu.quads import QUAD_SIZE, read_quad
@@ -20,7 +29,14 @@ from loom_mesh.exact.cpu.simd import (
     store_vector,
 )
 from loom_mesh.exact.cpu.sums import compute_codes, measure_columns, sum_rows
-from loom_mesh.exact.formulas import ROUNDING_OFFSET, SUM_BITS, AdamWCoefficients, select_maximum
+from loom_mesh.exact.formulas import (
+    ROUNDING_OFFSET,
+    SOFTMAX_LIMIT,
+    SUM_BITS,
+    AdamWCoefficients,
+    clip_values,
+    select_maximum,
+)
 from loom_mesh.exact.interface import FloatArray, IntegerArray, Tensor
 
 
@@ -35,15 +51,17 @@ def scatter_rows(gradient: FloatArray, tokens: IntegerArray, totals: Tensor) -> 
             write_vector(target, token, column, read_vector(target, token, column) + rounded)
 
 
-@compile_kernel(INPUT, INPUT)
-def normalize_rows(inputs: FloatArray, gain: FloatArray) -> tuple[FloatArray, FloatArray]:
+@compile_kernel(INPUT, INPUT, INTEGER, FLOAT)
+def normalize_rows(
+    inputs: FloatArray, gain: FloatArray, unpadded_width: int, epsilon: float
+) -> tuple[FloatArray, FloatArray]:
     outputs, inverse_rms = allocate_matrix(len(inputs), gain.size), allocate_matrix(len(inputs), 1)
     source, target, scales = view_array(inputs), view_array(outputs), get_pointer(inverse_rms)
     for start in range(0, source.row_count, LANE_COUNT):
         for offset in range(0, LANE_COUNT * source.column_count, LANE_COUNT):
             values = stream_vector(source, start, offset)
             write_vector(target, start, offset, values * values)
-        store_vector(scales, start, formulas.compute_inverse_rms(sum_rows(target, start), source.column_count))
+        store_vector(scales, start, formulas.compute_inverse_rms(sum_rows(target, start), unpadded_width, epsilon))
         for row in range(start, start + LANE_COUNT, QUAD_SIZE):
             for column in range(0, source.column_count, LANE_COUNT):
                 quad, gains = read_quad(source, row, column), load_vector(get_pointer(gain), column)
@@ -76,10 +94,11 @@ def _sum_gain_gradient(source: Matrix, scales: Pointer, gradient: Matrix, result
     keep_alive(buffer)
 
 
-@compile_kernel(INPUT, INPUT, INPUT, INPUT, INPUT, OUTPUT)
+@compile_kernel(INPUT, INPUT, INTEGER, INPUT, INPUT, INPUT, OUTPUT)
 def backpropagate_norm(
     inputs: FloatArray,
     gain: FloatArray,
+    unpadded_width: int,
     inverse_rms: FloatArray,
     output_gradient: FloatArray,
     residual_gradient: FloatArray,
@@ -101,7 +120,7 @@ def backpropagate_norm(
                         target, row + index, column, gradients[index] * load_vector(gains, column) * normalized
                     )
                 store_vector(magnitudes, column, maxima)
-        store_vector(projections, 0, sum_rows(target, start) * (1.0 / width))
+        store_vector(projections, 0, sum_rows(target, start) * (1.0 / unpadded_width))
         for row in range(start, start + LANE_COUNT, QUAD_SIZE):
             for column in range(0, width, LANE_COUNT):
                 quad, gradients = read_quad(source, row, column), read_quad(gradient, row, column)
@@ -115,18 +134,23 @@ def backpropagate_norm(
     return input_gradient
 
 
-@compile_kernel(OUTPUT, INDICES, FLOAT, OUTPUT)
-def compute_cross_entropy(logits: FloatArray, targets: IntegerArray, scale: float, probabilities: FloatArray) -> None:
+@compile_kernel(OUTPUT, INTEGER, INDICES, FLOAT, OUTPUT)
+def compute_cross_entropy(
+    logits: FloatArray, unpadded_width: int, targets: IntegerArray, scale: float, probabilities: FloatArray
+) -> None:
     """Replace `logits` with their gradient."""
     matrix, inverse_sums = view_array(logits), allocate_tile(np.float32)
     for start in range(0, matrix.row_count, LANE_COUNT):
         for row in range(start, start + LANE_COUNT):
-            maxima = read_vector(matrix, row, 0)
-            for column in range(LANE_COUNT, matrix.column_count, LANE_COUNT):
-                maxima = select_maximum(read_vector(matrix, row, column), maxima)
-            maximum = find_lane_maximum(maxima)
+            maxima = fill_vector(-SOFTMAX_LIMIT)
+            logits[row, unpadded_width:] = -SOFTMAX_LIMIT
             for column in range(0, matrix.column_count, LANE_COUNT):
-                write_vector(matrix, row, column, formulas.compute_exp(read_vector(matrix, row, column) - maximum))
+                maxima = select_maximum(read_vector(matrix, row, column), maxima)
+            maximum = find_lane_maximum(clip_values(maxima, SOFTMAX_LIMIT))
+            for column in range(0, matrix.column_count, LANE_COUNT):
+                values = clip_values(read_vector(matrix, row, column), SOFTMAX_LIMIT)
+                write_vector(matrix, row, column, formulas.compute_exp(values - maximum))
+            logits[row, unpadded_width:] = 0
         store_vector(inverse_sums, 0, 1.0 / sum_rows(matrix, start))
         for row in range(start, start + LANE_COUNT):
             inverse_sum = inverse_sums[row - start]

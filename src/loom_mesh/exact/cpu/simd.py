@@ -124,6 +124,7 @@ def _define_formulas() -> None:
     _define_bit_operation(formulas.clear_mantissa, ir.IRBuilder.and_, formulas.EXPONENT_MASK)
     _define_bit_operation(formulas.shift_into_exponent, ir.IRBuilder.shl, 23)
     for formula in (
+        formulas.clip_values,
         formulas.compute_step,
         formulas.compute_exp,
         formulas.compute_inverse_rms,
@@ -220,15 +221,17 @@ def view_as_floats(typing_context: Any, values: Any) -> Any:
     return FLOAT_VECTOR(INTEGER_VECTOR), _emit_bitcast
 
 
+def emit_larger(builder: Any, left: Any, right: Any) -> Any:
+    bits = [builder.bitcast(vector, ir.VectorType(INT32, LANE_COUNT)) for vector in (left, right)]
+    return builder.bitcast(emit_call(builder, "llvm.smax.v16i32", bits[0].type, bits), left.type)
+
+
 @define_intrinsic
 def select_larger(typing_context: Any, left: Any, right: Any) -> Any:
-    """Return the maximum of two non-negative float vectors. More execution ports compare integers than floats."""
-
-    def emit_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        bits = [builder.bitcast(vector, ir.VectorType(INT32, LANE_COUNT)) for vector in arguments]
-        return builder.bitcast(emit_call(builder, "llvm.smax.v16i32", bits[0].type, bits), arguments[0].type)
-
-    return FLOAT_VECTOR(FLOAT_VECTOR, FLOAT_VECTOR), emit_code
+    """Return the maximum of two vectors of magnitudes. They are compared as integers, so NaN is the largest."""
+    return FLOAT_VECTOR(FLOAT_VECTOR, FLOAT_VECTOR), lambda context, builder, signature, arguments: emit_larger(
+        builder, *arguments
+    )
 
 
 def _emit_conversion(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:

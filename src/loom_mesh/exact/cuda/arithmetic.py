@@ -15,6 +15,7 @@ ROUNDING_OFFSET = tl.constexpr(formulas.ROUNDING_OFFSET)
 ROUNDING_OFFSET_BITS = tl.constexpr(0x4B400000)
 EXPONENT_MASK = tl.constexpr(formulas.EXPONENT_MASK)
 MIN_MAGNITUDE = tl.constexpr(formulas.MIN_MAGNITUDE)
+SOFTMAX_LIMIT = tl.constexpr(formulas.SOFTMAX_LIMIT)
 OPERAND_BITS = tl.constexpr(formulas.OPERAND_BITS)
 SUM_BITS = tl.constexpr(formulas.SUM_BITS)
 EXP_LIMIT = tl.constexpr(formulas.EXP_LIMIT)
@@ -28,10 +29,27 @@ def launch_kernel(kernel: Any, grid: tuple[int, ...], *arguments: Any, **options
 
 
 @triton.jit
-def compute_step(magnitude, bits: tl.constexpr):
-    """Return the power of two for which `abs(rint(magnitude / step)) < 2**(bits - 1)`."""
+def clip_values(values, limit: tl.constexpr):
+    return tl.minimum(tl.maximum(values, -limit), limit)  # tl.maximum ignores a NaN operand.
+
+
+@triton.jit
+def compute_magnitudes(values):
+    """Return the bit patterns of `abs(values)`, whose integer maximum is NaN if any value is."""
+    return values.to(tl.int32, bitcast=True) & 0x7FFFFFFF
+
+
+@triton.jit
+def compute_finite_step(magnitude, bits: tl.constexpr):
+    """Return `formulas.compute_step` of a float32 `magnitude` below 2**100."""
     bound = tl.maximum(magnitude * (1.0 + 2.0 ** (1 - bits)), MIN_MAGNITUDE)
     return (bound.to(tl.int32, bitcast=True) & EXPONENT_MASK).to(tl.float32, bitcast=True) * 2.0 ** (2 - bits)
+
+
+@triton.jit
+def compute_step(magnitude_bits, bits: tl.constexpr):
+    magnitude = magnitude_bits.to(tl.float32, bitcast=True)
+    return compute_finite_step(magnitude, bits) + magnitude * 2.0 ** (27 - bits) * 0.0
 
 
 @triton.jit
@@ -42,16 +60,19 @@ def round_to_codes(values, step):
 
 
 @triton.jit
-def quantize_tile(values, axis: tl.constexpr, bits: tl.constexpr):
-    """Return int32 codes and one step per slice along `axis`."""
-    steps = compute_step(tl.max(tl.abs(values), axis), bits)
-    return round_to_codes(values, tl.expand_dims(steps, axis)), steps
+def quantize_tile(values, bits: tl.constexpr, is_bounded: tl.constexpr):
+    """Return int32 codes and one step per row. `is_bounded` promises magnitudes below 2**100."""
+    if is_bounded:
+        steps = compute_finite_step(tl.max(tl.abs(values), 1), bits)
+    else:
+        steps = compute_step(tl.max(compute_magnitudes(values), 1), bits)
+    return round_to_codes(values, steps[:, None]), steps
 
 
 @triton.jit
-def sum_rows(values):
+def sum_rows(values, is_bounded: tl.constexpr = False):
     """Return the order-independent sum of each row of a tile."""
-    codes, steps = quantize_tile(values, 1, SUM_BITS)
+    codes, steps = quantize_tile(values, SUM_BITS, is_bounded)
     if values.shape[1] > 2 ** (32 - SUM_BITS):
         codes = codes.to(tl.int64)
     return tl.sum(codes, 1).to(tl.float32) * steps
@@ -59,7 +80,7 @@ def sum_rows(values):
 
 @triton.jit
 def compute_exp(values):
-    fraction = tl.minimum(tl.maximum(values, -EXP_LIMIT), EXP_LIMIT) * LOG2_E
+    fraction = clip_values(values, EXP_LIMIT) * LOG2_E
     shifted = fraction + (ROUNDING_OFFSET + 127)  # The low 8 bits are the biased exponent.
     fraction -= shifted - (ROUNDING_OFFSET + 127)
     result = (((fraction * EXP2_4 + EXP2_3) * fraction + EXP2_2) * fraction + EXP2_1) * fraction + EXP2_0
@@ -93,9 +114,9 @@ def store_tile(matrix, rows, columns, row_count, column_count, values):
 @triton.jit
 def record_magnitudes(magnitudes, values, axis: tl.constexpr):
     """Raise `magnitudes`, the int32 bit patterns of non-negative floats, to the maxima of `abs(values)`."""
-    tl.atomic_max(magnitudes, tl.max(tl.abs(values), axis).to(tl.int32, bitcast=True), sem="relaxed")
+    tl.atomic_max(magnitudes, tl.max(compute_magnitudes(values), axis), sem="relaxed")
 
 
 @triton.jit
 def load_steps(magnitudes, bits: tl.constexpr):
-    return compute_step(tl.load(magnitudes).to(tl.float32, bitcast=True), bits)
+    return compute_step(tl.load(magnitudes), bits)

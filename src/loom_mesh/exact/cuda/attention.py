@@ -13,6 +13,8 @@ import triton.language as tl
 
 from loom_mesh.exact.cuda.arithmetic import (
     OPERAND_BITS,
+    SOFTMAX_LIMIT,
+    clip_values,
     compute_exp,
     compute_indices,
     compute_offsets,
@@ -102,7 +104,7 @@ def index_channels(block, geometry):
 
 @triton.jit
 def store_quantized(all_codes, all_steps, indices, tile):
-    codes, steps = quantize_tile(tile, 1, OPERAND_BITS)
+    codes, steps = quantize_tile(tile, OPERAND_BITS, is_bounded=True)
     tl.store(all_codes + indices[:, None] * tile.shape[1] + tl.arange(0, tile.shape[1])[None, :], codes.to(tl.int8))
     tl.store(all_steps + indices, steps)
 
@@ -121,7 +123,7 @@ def load_positions(heads, positions, geometry):
 @triton.jit
 def quantize_block(matrix, row_stride, cosine, sine, heads, geometry):
     positions = compute_indices(1, BLOCK)
-    tile = load_head(matrix, row_stride, positions, cosine, sine, 1.0, geometry)
+    tile = clip_values(load_head(matrix, row_stride, positions, cosine, sine, 1.0, geometry), SOFTMAX_LIMIT)
     store_quantized(heads.position_codes, heads.position_steps, index_positions(positions, geometry), tile)
     store_quantized(
         heads.channel_codes, heads.channel_steps, index_channels(tl.program_id(1), geometry), tl.trans(tile)
@@ -145,7 +147,7 @@ def multiply_channels(left, heads, positions, geometry):
 @triton.jit
 def accumulate_block(total, weights, heads, block, geometry):
     """Return `total` plus the product of `weights` with one block of `heads`, reduced over positions."""
-    weight_codes, weight_steps = quantize_tile(weights, 1, OPERAND_BITS)
+    weight_codes, weight_steps = quantize_tile(weights, OPERAND_BITS, is_bounded=True)
     codes, steps = load_quantized(heads.channel_codes, heads.channel_steps, index_channels(block, geometry), BLOCK)
     product = tl.dot(weight_codes.to(tl.int8), codes.T, out_dtype=tl.int32).to(tl.float32)
     return tl.fma(product * steps[None, :], weight_steps[:, None], total)
@@ -170,7 +172,7 @@ def compute_outputs(state, outputs, row_stride, geometry):
     sums, total = tl.zeros((TILE,), tl.float32), tl.zeros((TILE, geometry.padded_width), tl.float32)
     for block in range(block_count):
         weights = compute_weights(state, queries, rows, maxima, block, geometry)
-        sums += sum_rows(weights)
+        sums += sum_rows(weights, is_bounded=True)
         total = accumulate_block(total, weights, state.contents, block, geometry)
     inverse_sums = tl.div_rn(1.0, sums)
     tl.store(state.maxima + index_positions(rows, geometry), maxima)
@@ -197,8 +199,10 @@ def compute_query_gradient(state, gradient, projections, outputs, row_stride, ge
     projection = tl.zeros((TILE,), tl.float32)
     for block in range(block_count):
         probabilities = compute_weights(state, queries, rows, maxima, block, geometry) * inverse_sums
-        slopes = multiply_channels(gradient_rows, state.contents, block * BLOCK + tl.arange(0, BLOCK), geometry)
-        projection += sum_rows(probabilities * slopes)
+        probability_gradient = multiply_channels(
+            gradient_rows, state.contents, block * BLOCK + tl.arange(0, BLOCK), geometry
+        )
+        projection += sum_rows(probabilities * probability_gradient, is_bounded=True)
     tl.store(projections + indices, projection)
     total = tl.zeros((TILE, geometry.padded_width), tl.float32)
     for block in range(block_count):

@@ -5,12 +5,14 @@ from typing import Any
 
 import numpy as np
 import torch
+import triton
 from torch import Tensor
 
 from loom_mesh.exact.backends import DeviceError
 from loom_mesh.exact.cuda import layers
 from loom_mesh.exact.cuda.arithmetic import launch_kernel
 from loom_mesh.exact.cuda.attention import Attention
+from loom_mesh.exact.cuda.kernel_cache import CheckedCacheManager
 from loom_mesh.exact.cuda.matmul import (
     PADDING,
     measure_magnitudes,
@@ -19,7 +21,7 @@ from loom_mesh.exact.cuda.matmul import (
     quantize_matrix,
     quantize_rows,
 )
-from loom_mesh.exact.formulas import OPERAND_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, AdamWCoefficients
 from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward
 
 MIN_COMPUTE_CAPABILITY = (8, 0)
@@ -73,6 +75,7 @@ class CudaBackend:
     def __init__(self, device: str = "cuda") -> None:
         if device == "cuda":
             _validate_device()
+            triton.knobs.cache.manager_class = CheckedCacheManager
         self._device = torch.device(device)
 
     def upload_array(self, values: FloatArray) -> Tensor:
@@ -100,18 +103,21 @@ class CudaBackend:
         return multiply_operands(quantize_rows(left, left_bits), quantize_rows(right.mT, right_bits))
 
     def apply_embedding(self, table: Tensor, tokens: IntegerArray) -> tuple[Tensor, Backward]:
-        indices = self._upload_indices(tokens)
+        shape = table.shape
 
         def backpropagate(gradient: Tensor) -> Tensor:
-            magnitudes, totals = measure_magnitudes(gradient)[1], torch.zeros_like(table, dtype=torch.int64)
+            distinct_tokens, indices = map(self._upload_indices, np.unique(tokens, return_inverse=True))
+            magnitudes, result = measure_magnitudes(gradient)[1], gradient.new_zeros(shape)
+            totals = gradient.new_zeros((len(distinct_tokens), shape[1]), dtype=torch.int64)
             _launch_tiles(layers.scatter_rows, gradient.shape, gradient, indices, magnitudes, totals)
-            return _scale_totals(totals, magnitudes)
+            result[distinct_tokens] = _scale_totals(totals, magnitudes)
+            return result
 
-        return table[indices], backpropagate
+        return table[self._upload_indices(tokens)], backpropagate
 
-    def apply_norm(self, inputs: Tensor, gain: Tensor) -> tuple[Tensor, NormBackward]:
+    def apply_norm(self, inputs: Tensor, gain: Tensor, epsilon: float = NORM_EPSILON) -> tuple[Tensor, NormBackward]:
         outputs, inverse_rms = torch.empty_like(inputs), inputs.new_empty(len(inputs))
-        _launch_rows(layers.normalize_rows, inputs.shape, inputs, gain, outputs, inverse_rms)
+        _launch_rows(layers.normalize_rows, inputs.shape, inputs, gain, outputs, inverse_rms, float(epsilon))
 
         def backpropagate(gradient: Tensor, residual_gradient: Tensor | None) -> tuple[Tensor, Tensor]:
             input_gradient = torch.empty_like(inputs)
@@ -132,9 +138,16 @@ class CudaBackend:
         return outputs, backpropagate
 
     def apply_linear(
-        self, inputs: Tensor, weight: Tensor, residual: Tensor | None = None, gradient_bits: int = OPERAND_BITS
+        self,
+        inputs: Tensor,
+        weight: Tensor,
+        residual: Tensor | None = None,
+        gradient_bits: int = OPERAND_BITS,
+        input_bits: int = OPERAND_BITS,
     ) -> tuple[Tensor, LinearBackward]:
         input_rows, input_columns = quantize_matrix(inputs)
+        if input_bits != OPERAND_BITS:
+            input_rows = quantize_rows(inputs, input_bits)
         weight_rows, weight_columns = quantize_matrix(weight)
 
         def backpropagate(gradient: Tensor) -> tuple[Tensor, Tensor]:

@@ -7,13 +7,15 @@ Triton's `/` and `sqrt` are approximate. A tile has `height` rows and `width` co
 import triton
 import triton.language as tl
 
-from loom_mesh.exact import formulas
 from loom_mesh.exact.cuda.arithmetic import (
+    SOFTMAX_LIMIT,
     SUM_BITS,
+    clip_values,
     compute_exp,
+    compute_finite_step,
     compute_indices,
+    compute_magnitudes,
     compute_offsets,
-    compute_step,
     load_steps,
     load_tile,
     round_to_codes,
@@ -21,7 +23,6 @@ from loom_mesh.exact.cuda.arithmetic import (
     sum_rows,
 )
 
-NORM_EPSILON = tl.constexpr(formulas.NORM_EPSILON)
 TILES_PER_PROGRAM = tl.constexpr(16)  # Of backpropagate_norm, which issues one atomic operation per column at its end.
 
 
@@ -31,6 +32,7 @@ def normalize_rows(
     gain,
     outputs,
     inverse_rms,
+    epsilon,
     inverse_width,
     row_count,
     column_count,
@@ -39,7 +41,7 @@ def normalize_rows(
 ):
     rows, columns = compute_indices(0, height), tl.arange(0, width)
     values = load_tile(inputs, rows, columns, row_count, column_count)
-    scales = tl.div_rn(1.0, tl.sqrt_rn(sum_rows(values * values) * inverse_width + NORM_EPSILON))
+    scales = tl.div_rn(1.0, tl.sqrt_rn(sum_rows(values * values) * inverse_width + epsilon))
     tl.store(inverse_rms + rows, scales, rows < row_count)
     gains = tl.load(gain + columns, columns < column_count, 0.0)
     store_tile(outputs, rows, columns, row_count, column_count, values * scales[:, None] * gains[None, :])
@@ -52,21 +54,19 @@ def backpropagate_norm(
 ):  # fmt: skip
     """Write the input gradient, and record the column magnitudes that `sum_gain_gradient` needs."""
     columns = tl.arange(0, width)
-    gains, largest = tl.load(gain + columns, columns < column_count, 0.0), tl.zeros((height, width), tl.float32)
+    gains, largest = tl.load(gain + columns, columns < column_count, 0.0), tl.zeros((height, width), tl.int32)
     for tile in range(TILES_PER_PROGRAM):
         rows = (tl.program_id(0) * TILES_PER_PROGRAM + tile) * height + tl.arange(0, height)
         scales = tl.load(inverse_rms + rows, rows < row_count, 0.0)[:, None]
         normalized = load_tile(inputs, rows, columns, row_count, column_count) * scales
         values = load_tile(gradient, rows, columns, row_count, column_count)
-        largest = tl.maximum(largest, tl.abs(values * normalized))
+        largest = tl.maximum(largest, compute_magnitudes(values * normalized))
         values *= gains[None, :]
         values = (values - normalized * (sum_rows(values * normalized) * inverse_width)[:, None]) * scales
         if addend is not None:
             values += load_tile(addend, rows, columns, row_count, column_count)
         store_tile(outputs, rows, columns, row_count, column_count, values)
-    tl.atomic_max(
-        magnitudes + columns, tl.max(largest, 0).to(tl.int32, bitcast=True), columns < column_count, "relaxed"
-    )
+    tl.atomic_max(magnitudes + columns, tl.max(largest, 0), columns < column_count, "relaxed")
 
 
 @triton.jit(do_not_specialize=["row_count"])
@@ -128,25 +128,32 @@ def compute_swiglu(projections, gradient, outputs, row_count, column_count, heig
 
 
 @triton.jit
+def load_logits(row, columns, column_count):
+    """Columns beyond the row get -inf."""
+    mask = columns < column_count
+    return tl.where(mask, clip_values(tl.load(row + columns, mask, 0.0), SOFTMAX_LIMIT), -float("inf"))
+
+
+@triton.jit
 def compute_logit_gradient(logits, targets, target_probabilities, scale, column_count, width: tl.constexpr):
     """Replace one row of `logits` with its gradient."""
     row, target = logits + tl.program_id(0).to(tl.int64) * column_count, tl.load(targets + tl.program_id(0))
     largest = tl.full((width,), -float("inf"), tl.float32)
     for start in range(0, column_count, width):
         columns = start + tl.arange(0, width)
-        largest = tl.maximum(largest, tl.load(row + columns, columns < column_count, -float("inf")))
+        largest = tl.maximum(largest, load_logits(row, columns, column_count))
     maximum, total = tl.max(largest), tl.zeros((width,), tl.int64)
     # No weight exceeds exp(0), which is the weight of the largest logit.
-    step = compute_step(compute_exp(tl.zeros((1,), tl.float32)), SUM_BITS)
+    step = compute_finite_step(compute_exp(tl.zeros((1,), tl.float32)), SUM_BITS)
     for start in range(0, column_count, width):
         columns = start + tl.arange(0, width)
-        weights = compute_exp(tl.load(row + columns, columns < column_count, -float("inf")) - maximum)
+        weights = compute_exp(load_logits(row, columns, column_count) - maximum)
         total += round_to_codes(weights, step)
     inverse_sum = tl.div_rn(1.0, tl.sum(total).to(tl.float32) * step)
     tl.debug_barrier()  # Every warp has read the row before any warp overwrites it.
     for start in range(0, column_count, width):
         columns = start + tl.arange(0, width)
-        values = compute_exp(tl.load(row + columns, columns < column_count, 0.0) - maximum) * inverse_sum
+        values = compute_exp(load_logits(row, columns, column_count) - maximum) * inverse_sum
         tl.store(target_probabilities + tl.program_id(0) + tl.zeros_like(columns), values, columns == target)
         tl.store(row + columns, tl.where(columns == target, values - 1.0, values) * scale, columns < column_count)
 

@@ -8,6 +8,7 @@ import triton.language as tl
 
 from loom_mesh.exact.cuda.arithmetic import (
     compute_indices,
+    compute_magnitudes,
     compute_offsets,
     compute_step,
     launch_kernel,
@@ -136,11 +137,11 @@ def quantize_strided_rows(
         offsets, increment = tl.trans(compute_offsets(columns, rows, stride)), width * stride
     else:
         offsets, increment = compute_offsets(rows, columns, stride), width
-    tile_count, largest = padded_column_count // width, tl.zeros((height, width), tl.float32)
+    tile_count, largest = padded_column_count // width, tl.zeros((height, width), tl.int32)
     for tile in range(tile_count):
         mask = (rows < row_count)[:, None] & (columns < column_count - tile * width)[None, :]
         values = tl.load(matrices + (batch * batch_stride + tl.cast(tile, tl.int64) * increment) + offsets, mask, 0.0)
-        largest = tl.maximum(largest, tl.abs(values))
+        largest = tl.maximum(largest, compute_magnitudes(values))
     steps, padded_row_count = compute_step(tl.max(largest, 1), bits), tl.num_programs(0).to(tl.int64) * height
     tl.store(all_steps + batch * padded_row_count + rows, steps)
     limb_stride = padded_row_count * padded_column_count
