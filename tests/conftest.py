@@ -81,6 +81,7 @@ class StoredChain:
     def get_status(self):
         fields = dict.fromkeys(NodeStatus.__struct_fields__, 0) | {
             "name": self.genesis.members[0].identity.name,
+            "public_key": self.keys[0].public_key.hex(),
             "run_id": self.run_id,
             "phase": "voting",
             "finalized_epoch": self.tip.state.epoch,

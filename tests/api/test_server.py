@@ -11,6 +11,7 @@ from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.api import history, http_client, http_server, restoration, server
 from loom_mesh.api.history import MAX_LOSS_POINT_COUNT, History, select_loss_epochs
@@ -95,6 +96,10 @@ def test_invalid_requests_get_client_errors(create_stored_chain, start_api):
         ("GET", "/v1/checkpoints/-1"): 400,
         ("GET", "/v1/checkpoints/" + "9" * 5000): 400,
         ("GET", "/v1/blobs/xyz"): 400,
+        ("GET", "/v1/checkpoints/latest?epoch=0"): 400,
+        ("GET", "/v1/credits?epoch=0&epoch=1"): 400,
+        ("GET", "/v1/credits?epoch="): 400,
+        ("GET", "/v1/credits?epoch=1"): 404,
         ("GET", "/v1/blobs/" + "0" * 64): 404,
         ("GET", "/../server.py"): 404,
         ("GET", "*"): 404,
@@ -108,6 +113,17 @@ def test_invalid_requests_get_client_errors(create_stored_chain, start_api):
         with open_socket(url) as connection:
             connection.sendall(request)
             assert connection.recv(12) == b"HTTP/1.1 " + expected
+
+
+def test_credits_list_keys_and_honor_the_epoch(create_stored_chain, start_api):
+    chain = create_stored_chain(names=("ada", "ada", "cyd", "dee")).append_epochs(2)
+    chain.tips[-1] = chain.tip._replace(state=replace(chain.tip.state, credits=(1, 2, 3, 4)))
+    url = start_api(chain)
+    for query, epoch, credits in (("", 2, (1, 2, 3, 4)), ("?epoch=1", 1, (0, 0, 0, 0))):
+        document = get_json(url, f"/v1/credits{query}")
+        expected = {key.public_key.hex(): credit for key, credit in zip(chain.keys, credits, strict=True)}
+        assert document["epoch"] == epoch
+        assert {node["public_key"]: node["credit"] for node in document["nodes"]} == expected
 
 
 def test_connections_are_bounded(create_stored_chain, start_api, monkeypatch):

@@ -11,7 +11,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from loom_mesh.api.http_client import MissingDataError, fetch_json, stream_response
+from loom_mesh.api.http_client import MissingDataError, fetch_json, redact_url, stream_response
 from loom_mesh.api.views import CheckpointView, CreditsView, describe_checkpoint, describe_credits
 from loom_mesh.audit.ledger import create_initial_tip, iterate_ledger
 from loom_mesh.chain.checkpoints import Tip
@@ -87,13 +87,13 @@ class MeshClient:
         self._archive = RemoteArchive(url)
         self.genesis = self._archive.rules.genesis
         if self.genesis.run_id.hex() != run_id:
-            raise ChainError(0, f"{url} serves run {self.genesis.run_id.hex()}, expected {run_id=}")
+            raise ChainError(0, f"{redact_url(url)} serves run {self.genesis.run_id.hex()}, expected {run_id=}")
         self._state = self._archive.rules.create_initial_state()
         self._checkpoints = [CheckpointView(0, run_id)]
         if trusted_checkpoint:
             epoch, trusted_hash = trusted_checkpoint
             if (actual_hash := self.fetch_checkpoint(epoch).hash) != trusted_hash:
-                raise ChainError(epoch, f"{url} has hash {actual_hash}, expected {trusted_hash=}")
+                raise ChainError(epoch, f"{redact_url(url)} has hash {actual_hash}, expected {trusted_hash=}")
 
     def fetch_checkpoint(self, epoch: int | None = None) -> CheckpointView:
         """Return a verified checkpoint, by default the node's latest."""

@@ -2,12 +2,14 @@
 
 import contextlib
 import http.client
+import re
 import time
 from collections.abc import Iterator
 from typing import TypeVar
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 import msgspec
+from urllib3 import make_headers
 
 from loom_mesh.learning.data.file_store import is_url
 
@@ -38,6 +40,10 @@ _ERROR_TYPES: dict[int, type[ApiError]] = {
 }
 
 
+def redact_url(url: str) -> str:
+    return re.sub(r"(^|//)[^/]*@", r"\1", url, count=1)
+
+
 def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
     """`timeout_seconds` limits each socket operation, and the time for which the request is repeated to a busy node."""
     deadline = time.monotonic() + timeout_seconds
@@ -53,13 +59,15 @@ def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float)
 
 def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
     parts = urlsplit(url)
+    url = redact_url(url)
     if not is_url(url) or not parts.hostname:
         raise ValueError(f"{url=} is invalid; expected http://HOST:PORT")
     connection_type = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
     port, error_type = parts.port or connection_type.default_port, ApiError
+    headers = make_headers(basic_auth=unquote(parts.netloc.rpartition("@")[0]), basic_auth_encoding="utf-8")
     try:
         with contextlib.closing(connection_type(parts.hostname, port, timeout=timeout_seconds)) as connection:
-            connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path)
+            connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path, headers=headers)
             with connection.getresponse() as response:
                 if response.status != http.HTTPStatus.OK:
                     error_type = _ERROR_TYPES.get(response.status, ApiError)
@@ -82,7 +90,7 @@ def fetch_json(url: str, path: str, value_type: type[Value], timeout_seconds: fl
     try:
         return msgspec.json.decode(body, type=value_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise ApiError(f"GET {url.rstrip('/')}{path} returned an unexpected response: {str(error)!r}") from None
+        raise ApiError(f"GET {redact_url(url)}{path} returned an unexpected response: {str(error)!r}") from None
 
 
 def _describe_failure(body: bytes) -> str:

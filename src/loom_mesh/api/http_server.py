@@ -48,7 +48,7 @@ class HttpError(Exception):
         self.status = status
 
 
-# Receives the path, and a stack that is closed once the response has been sent.
+# Receives the path with its query, and a stack that is closed once the response has been sent.
 Handler: TypeAlias = Callable[[str, contextlib.AsyncExitStack], Awaitable[Response]]
 
 
@@ -93,7 +93,7 @@ async def _serve_connection(
             request = await _read_request(connection, reader)
             has_body = request.method != b"HEAD"
             async with _cancel_on_disconnect(reader):
-                response = await handle_request(request.target.decode("ascii").partition("?")[0], resources)
+                response = await handle_request(request.target.decode("ascii"), resources)
         except HttpError as error:
             response = create_json_response({"error": str(error)}, error.status)
         except Exception:  # A failed request must not stop the node.

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
 from typing import TypeVar
+from urllib.parse import parse_qsl
 
 from loom_mesh.api import views
 from loom_mesh.api.history import History, LossCurve, NodeView, ValidatingLearner
@@ -21,6 +22,7 @@ from loom_mesh.network.interface import Address
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
 MAX_HISTORY_REQUEST_COUNT = 16  # Transfers and waiting requests together.
+_QUERY_DEFAULTS = {"/v1/credits": {"epoch": "latest"}}
 _DASHBOARD_FILES = {
     "": ("index.html", "text/html; charset=utf-8"),
     "dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
@@ -52,18 +54,19 @@ class _Routes:
         self._history.close()
         self._executor.shutdown(wait=False, cancel_futures=True)
 
-    async def handle_request(self, path: str, resources: contextlib.AsyncExitStack) -> Response:
+    async def handle_request(self, target: str, resources: contextlib.AsyncExitStack) -> Response:
+        path, _, query = target.partition("?")
         try:
-            return await self._route_request(path, resources)
+            return await self._route_request(path, _parse_query(path, query), resources)
         except ChainError as error:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{error}; ask another node") from None
         except RestorationPendingError as error:
             raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, str(error)) from None
 
-    async def _route_request(self, path: str, resources: contextlib.AsyncExitStack) -> Response:
+    async def _route_request(self, path: str, arguments: list[str], resources: contextlib.AsyncExitStack) -> Response:
         state = self._node.tip.state
-        match path.split("/")[1:]:
-            case ["v1", "credits"] | ["v1", "checkpoints", "latest", *_] if not self._node.get_status().is_caught_up:
+        match path.split("/")[1:] + arguments:
+            case ["v1", "credits" | "checkpoints", "latest", *_] if not self._node.get_status().is_caught_up:
                 message = f"this node is catching up, so its finalized_epoch={state.epoch} may not be the latest"
                 raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{message}; retry, name an epoch or ask another node")
             case ["v1", "status"]:
@@ -82,8 +85,8 @@ class _Routes:
                 return await self._run_job(lambda: self._read_blob(digest))
             case ["v1", "blobs", digest]:
                 return await self._run_job(lambda: self._read_blob(digest))
-            case ["v1", "credits"]:
-                return await self._run_job(lambda: create_json_response(views.describe_credits(state)))
+            case ["v1", "credits", epoch]:
+                return await self._run_job(lambda: self._read_credits(_parse_epoch(epoch, state), state))
             case ["v1", "overview"]:
                 return await self._run_job(lambda: self._read_overview(state))
             case ["v1", "losses"]:
@@ -125,12 +128,25 @@ class _Routes:
             raise HttpError(HTTPStatus.NOT_FOUND, f"this node has no intact blob with {digest=}")
         return Response(blob)
 
+    def _read_credits(self, epoch: int, latest_state: ChainState) -> Response:
+        state = latest_state if epoch == latest_state.epoch else self._node.archive.read_state(epoch)
+        return create_json_response(views.describe_credits(state))
+
     def _read_overview(self, state: ChainState) -> Response:
         entries = []
         for epoch in range(state.epoch, 0, -1)[: views.MAX_OVERVIEW_ROW_COUNT]:
             with contextlib.suppress(ChainError):
                 entries.append(self._node.archive.read_entry(epoch))
         return create_json_response(views.describe_overview(self._genesis, state, entries))
+
+
+def _parse_query(path: str, query: str) -> list[str]:
+    """Return the value of each parameter of the route. A parameter that the route would ignore is an error."""
+    defaults, pairs = _QUERY_DEFAULTS.get(path, {}), parse_qsl(query, keep_blank_values=True)
+    if path.startswith("/v1/") and len(dict(pairs).keys() & defaults.keys()) < len(pairs):
+        expected = f"at most one of each of {sorted(defaults)}" if defaults else "no parameters"
+        raise HttpError(HTTPStatus.BAD_REQUEST, f"query={query[:100]!r} is invalid; this route takes {expected}")
+    return [dict(pairs).get(name, default) for name, default in defaults.items()]
 
 
 def _parse_epoch(text: str, state: ChainState) -> int:

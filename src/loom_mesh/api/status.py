@@ -10,6 +10,7 @@ Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "f
 class NodeStatus(Struct, frozen=True):
     name: str
     node_id: int | None
+    public_key: str
     run_id: str
     phase: Phase
     finalized_epoch: int

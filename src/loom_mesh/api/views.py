@@ -37,7 +37,8 @@ class CheckpointView(Struct, frozen=True):
 
 class CreditView(Struct, frozen=True):
     node_id: int
-    name: str
+    name: str  # Chosen by the node, and not unique.
+    public_key: str
     credit: int
     is_registered: bool
     is_banned: bool
@@ -68,7 +69,14 @@ def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
 def describe_credits(state: ChainState) -> CreditsView:
     registry, banned = set(state.registry), set(state.banned)
     nodes = [
-        CreditView(node_id, account.identity.name, state.credits[node_id], node_id in registry, node_id in banned)
+        CreditView(
+            node_id,
+            account.identity.name,
+            account.identity.public_key.hex(),
+            state.credits[node_id],
+            node_id in registry,
+            node_id in banned,
+        )
         for node_id, account in enumerate(state.accounts)
     ]
     return CreditsView(state.epoch, nodes)

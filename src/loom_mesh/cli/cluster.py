@@ -2,6 +2,7 @@
 
 import argparse
 import functools
+import os
 import tomllib
 from collections.abc import Iterable
 from pathlib import Path
@@ -32,10 +33,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         subparser.add_argument("--output-directory", type=Path, required=True)
 
 
+def check_platform() -> None:
+    if not hasattr(os, "fork"):
+        raise OSError("a local mesh forks its nodes, which Windows cannot do; run it in WSL. `loom node` works here")
+
+
 def run_command(arguments: argparse.Namespace) -> int:
     if arguments.action == "report":
         return write_report(arguments.histories, arguments.output_directory)
 
+    check_platform()
     from loom_mesh.network.udp import parse_address, resolve_address
 
     overrides = [f"{key}={value}" for key in _OVERRIDDEN_KEYS if (value := getattr(arguments, key)) is not None]

@@ -5,7 +5,7 @@ import functools
 import time
 from pathlib import Path
 
-from loom_mesh.cli.cluster import write_report
+from loom_mesh.cli.cluster import check_platform, write_report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,7 +15,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    from loom_mesh.node.learner_setup import count_usable_cores
+    check_platform()
+    from loom_mesh.node.machine_limits import count_usable_cores
     from loom_mesh.testbed.cluster.demo import DemoProgress, create_demo_scenario
     from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
 

@@ -8,8 +8,10 @@ import itertools
 import platform
 import shutil
 import statistics
+import sys
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Literal, NamedTuple
 
 import psutil
@@ -40,6 +42,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.machine_limits import measure_available_memory_bytes
 
 SPEED_TEST_SECONDS = 3.0
 MAX_POLLED_PEER_COUNT = 8
@@ -60,7 +63,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     for name, check in Doctor(arguments).iterate_checks():
         try:
             finding = check()
-        except (ValueError, OSError) as error:
+        except (ValueError, OSError, MemoryError) as error:
             finding = Finding("FAIL", describe_error(error))
         print(escape_text(f"{finding.level:<4}  {name:<9}  {finding.text}"), flush=True)
         has_failed |= finding.level == "FAIL"
@@ -101,8 +104,15 @@ class Doctor:
         return Finding("ok", f"device {backend.name} computes the reference bits")
 
     def _check_key(self) -> Finding:
-        self._key = NodeKey(read_key_file(self._directory.key_path))
-        return Finding("ok", f"{self._directory.key_path} is intact and private")
+        path = self._directory.key_path
+        self._key = NodeKey(read_key_file(path))
+        if sys.platform != "win32":
+            return Finding("ok", f"{path} is intact and private")
+        if path.resolve().is_relative_to(Path.home()):
+            return Finding("ok", f"{path} is intact, and inherits the access rights of your user profile")
+        return Finding(
+            "warn", f"{path} is intact, but outside your user profile, so other users may be able to read it"
+        )
 
     def _check_version(self) -> Finding:
         version = f"loom {__version__} on Python {platform.python_version()}"
@@ -130,7 +140,7 @@ class Doctor:
 
     def _check_memory(self, genesis: Genesis) -> Finding:
         needs = resources.estimate_memory_needs(genesis.config, genesis.plan)
-        host_bytes = psutil.virtual_memory().available
+        host_bytes = measure_available_memory_bytes()
         pools = [("host", host_bytes, needs.cpu_node_bytes)]
         if self._device == "cuda":
             from loom_mesh.exact.cuda.backend import measure_free_bytes
@@ -158,7 +168,7 @@ class Doctor:
         step_times: list[float] = []
 
         def record_step() -> bool:
-            step_times.append(time.monotonic())
+            step_times.append(time.perf_counter())
             return len(step_times) > 2 and step_times[-1] - step_times[0] > SPEED_TEST_SECONDS
 
         # Tasks are slower once the ranks have their final size.

@@ -1,7 +1,6 @@
 """Text for the terminal."""
 
 import re
-import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
@@ -28,6 +27,8 @@ def format_duration(seconds: float) -> str:
 
 
 def describe_error(error: Exception) -> str:
+    if isinstance(error, MemoryError):
+        return "out of memory; `loom doctor` compares the memory that the run needs with this process's limit"
     return f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else str(error)
 
 
@@ -46,7 +47,7 @@ def print_fields(fields: Iterable[tuple[str, object]]) -> None:
 def create_progress_bar(description: str, epochs: range) -> "tqdm[int]":
     from tqdm import tqdm
 
-    return tqdm(epochs, desc=description, unit="epoch", leave=False, mininterval=0.1 if sys.stderr.isatty() else 5)
+    return tqdm(epochs, desc=description, unit="epoch", leave=False, disable=None)
 
 
 def _format_decimal(value: float, unit: str) -> str:

@@ -1,6 +1,7 @@
 """Train one model on untrusted volunteer machines, with bit-exact replay and BFT checkpoints."""
 
 import argparse
+import glob
 import importlib
 import io
 import os
@@ -64,13 +65,18 @@ def _is_interruption(error: BaseException | None) -> bool:
     return error is not None and (isinstance(error, KeyboardInterrupt) or _is_interruption(error.__context__))
 
 
+def expand_wildcards(argv: Sequence[str]) -> list[str]:
+    """Do what POSIX shells do and Windows shells leave to the program. A pattern without a match stays as it is."""
+    return [path for word in argv for path in (("*" in word or "?" in word) and sorted(glob.glob(word))) or [word]]
+
+
 def _dispatch_command(argv: Sequence[str]) -> int:
     # An idle OpenBLAS thread spins for 2**28 cycles by default, which costs 0.1 s per core in each process started.
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # Names and paths may be outside the terminal's encoding.
     parser = create_parser(argv[0] if argv else None)
-    arguments = parser.parse_args(argv)
+    arguments = parser.parse_args(expand_wildcards(argv) if sys.platform == "win32" else argv)
     if arguments.version:
         print(f"loom {__version__}")
         return 0
@@ -83,14 +89,14 @@ def _dispatch_command(argv: Sequence[str]) -> int:
     except BrokenPipeError:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # The flush at exit would fail again.
         return EXIT_BROKEN_PIPE
-    except (ValueError, OSError) as error:
+    except (ValueError, OSError, MemoryError) as error:
         if os.environ.get("LOOM_DEBUG"):
             raise
         return _report_error(arguments.command, error)
     return exit_status
 
 
-def _report_error(command: str, error: ValueError | OSError) -> int:
+def _report_error(command: str, error: Exception) -> int:
     from loom_mesh.chain.transition import ChainError
 
     print(f"loom {command}: error: {describe_error(error)}", file=sys.stderr)

@@ -2,9 +2,12 @@
 
 import argparse
 import asyncio
+import contextlib
 import dataclasses
 import logging
-from collections.abc import Callable
+import queue
+from collections.abc import Callable, Iterator
+from logging.handlers import QueueHandler, QueueListener
 
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.cli.formatting import escape_text
@@ -27,6 +30,7 @@ from loom_mesh.node.options import DEFAULT_API_ADDRESS
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_SECONDS = 1.0
+MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still has their facts.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,9 +51,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--verbose", action="store_true", help="log every protocol event")
 
 
+@contextlib.contextmanager
+def log_in_background(level: int) -> Iterator[None]:
+    """Write the log from a thread, so that a terminal or pipe that accepts no output cannot block the node."""
+    records: queue.Queue[logging.LogRecord] = queue.Queue()
+    handler, listener = QueueHandler(records), QueueListener(records, logging.StreamHandler())
+    handler.setFormatter(logging.Formatter("%(asctime)s %(message)s", "%H:%M:%S"))
+    handler.addFilter(lambda record: records.qsize() < MAX_QUEUED_LINE_COUNT)
+    logging.getLogger().addHandler(handler)
+    logging.getLogger("loom_mesh").setLevel(level)
+    logging.captureWarnings(True)
+    listener.start()
+    try:
+        yield
+    finally:
+        logging.getLogger().removeHandler(handler)
+        listener.stop()
+
+
 def run_command(arguments: argparse.Namespace) -> int:
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
-    logging.getLogger("loom_mesh").setLevel(logging.DEBUG if arguments.verbose else logging.INFO)
+    with log_in_background(logging.DEBUG if arguments.verbose else logging.INFO):
+        return _run_node(arguments)
+
+
+def _run_node(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
     key = NodeKey(read_key_file(directory.key_path))
     with directory.hold_lock():

@@ -1,6 +1,7 @@
 """The ticket file, and the options and files from which `loom node` and `loom doctor` learn a node's run."""
 
 import argparse
+import contextlib
 import re
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -99,6 +100,8 @@ def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> R
     """Return the run that the options name, else the one in `directory`, else None."""
     stored_genesis = _read_stored_file(directory.genesis_path, Genesis)
     if arguments.ticket:
+        if arguments.ticket.resolve() in (directory.ticket_path.resolve(), _get_peers_path(directory).resolve()):
+            raise ValueError(f"--ticket {arguments.ticket} is a path that the node writes; move or rename the file")
         ticket_file = read_json(arguments.ticket, TicketFile)
         files = RunFiles(ticket_file.genesis, ticket_file.ticket, ticket_file.peers)
     elif genesis := read_json(arguments.genesis, Genesis) if arguments.genesis else stored_genesis:
@@ -133,10 +136,15 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
 
 
 def store_run_files(files: RunFiles, directory: DataDirectory) -> None:
-    write_json(directory.genesis_path, files.genesis)
+    """A file that already holds its value is left alone: it may be the input itself, or open in another process."""
+    values: dict[Path, object] = {directory.genesis_path: files.genesis}
     if files.ticket:
-        write_json(directory.ticket_path, files.ticket)
-        write_json(_get_peers_path(directory), files.peers)
+        values |= {directory.ticket_path: files.ticket, _get_peers_path(directory): files.peers}
+    for path, value in values.items():
+        with contextlib.suppress(ValueError):
+            if _read_stored_file(path, type(value)) == value:
+                continue
+        write_json(path, value)
 
 
 def parse_peer(text: str) -> tuple[bytes | None, Address]:

@@ -2,15 +2,13 @@
 
 from typing import NamedTuple
 
-import psutil
-
 from loom_mesh.audit.update_pool import TRAINERS_PER_SKETCHER
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import Plan, create_sketch_layout
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.memory import estimate_memory
-from loom_mesh.node.learner_setup import count_usable_cores
+from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
 from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT, RETAINED_SNAPSHOT_COUNT
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
@@ -51,7 +49,7 @@ def select_worker_count(genesis: Genesis, device: str, task_count: int) -> int:
     if select_backend(device).name == "cuda":
         return 1  # More workers would compete for the memory of one GPU.
     worker_bytes = estimate_memory_needs(genesis.config, genesis.plan).cpu_node_bytes
-    process_count = psutil.virtual_memory().available // worker_bytes - 1
+    process_count = measure_available_memory_bytes() // worker_bytes - 1
     return max(
         1, min(count_usable_cores(), task_count, process_count * TRAINERS_PER_SKETCHER // (TRAINERS_PER_SKETCHER + 1))
     )

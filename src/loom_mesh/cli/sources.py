@@ -6,6 +6,7 @@ import functools
 from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
+from loom_mesh.api.http_client import redact_url
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
@@ -31,11 +32,13 @@ def open_any_source(location: str, run_id: str | None) -> Iterator[ChainSource |
         else:
             directory = DataDirectory(parse_path(location))
             if not directory.genesis_path.is_file():
-                raise ValueError(f"source={location!r} is neither an http:// URL nor a directory with a genesis.json")
+                raise ValueError(
+                    f"source={redact_url(location)!r} is neither an http:// URL nor a directory with a genesis.json"
+                )
             source = resources.enter_context(open_stored_run(directory))
         actual_run_id = (source if isinstance(source, ReleasedRun) else source.rules).genesis.run_id.hex()
         if run_id is not None and run_id.lower() != actual_run_id:
-            raise ChainError(0, f"{location} holds run {actual_run_id}, expected {run_id=}")
+            raise ChainError(0, f"{redact_url(location)} holds run {actual_run_id}, expected {run_id=}")
         yield source
 
 

@@ -14,18 +14,18 @@ TIMEOUT_SECONDS = 10.0
 ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.
 
 
-def add_arguments(parser: argparse.ArgumentParser) -> None:
+def add_node_selection(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("url", nargs="?", metavar="URL", help="default: the API of the node in the data directory")
     add_data_directory_option(parser)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_node_selection(parser)
     parser.add_argument("--json", action="store_true", help="print the document of /v1/status")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    url = arguments.url or _find_api_url(DataDirectory(arguments.data_directory))
-    try:
-        status = fetch_json(url, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
-    except ApiError as error:
-        raise ApiError(f"{error}; check that `loom node` is running") from None
+    status = fetch_status(arguments.url, DataDirectory(arguments.data_directory))
     if arguments.json:
         print(msgspec.json.format(msgspec.json.encode(status)).decode())
     else:
@@ -33,15 +33,20 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _find_api_url(directory: DataDirectory) -> str:
-    info = directory.read_runtime_info()
-    if info is None:
-        raise ValueError(
-            f"no node is running in {directory.path}; start `loom node`, or pass a URL or --data-directory"
-        )
-    if info.api_url is None:
-        raise ValueError(f"the node in {directory.path} was started with --no-api")
-    return info.api_url
+def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
+    """Return the status of the node at `url`, or else of the one that runs in `directory`."""
+    if url:
+        try:
+            return fetch_json(url, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
+        except ApiError as error:
+            raise ApiError(f"{error}; check that `loom node` is running") from None
+    if info := directory.read_runtime_info():
+        if info.api_url is None:
+            raise ValueError(f"the node in {directory.path} was started with --no-api")
+        status = fetch_status(info.api_url, directory)
+        if (status.public_key, status.run_id) == (info.public_key, info.run_id):
+            return status
+    raise ApiError(f"no node is running in {directory.path}; start `loom node`, or pass a URL or --data-directory")
 
 
 def describe_phase(status: NodeStatus) -> str:

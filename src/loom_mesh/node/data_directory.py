@@ -8,7 +8,6 @@ import filelock
 import msgspec
 
 from loom_mesh.storage.disk import DiskStore
-from loom_mesh.storage.files import write_atomic_file
 
 
 class RuntimeInfo(msgspec.Struct, frozen=True):
@@ -17,6 +16,8 @@ class RuntimeInfo(msgspec.Struct, frozen=True):
     pid: int
     listen_address: str
     api_url: str | None
+    public_key: str  # With `run_id`, it tells this node from another that has since taken `api_url`.
+    run_id: str
 
 
 class GenesisHeader(msgspec.Struct, frozen=True):
@@ -49,11 +50,13 @@ class DataDirectory:
 
     @contextlib.contextmanager
     def publish_runtime_info(self, info: RuntimeInfo) -> Iterator[None]:
-        write_atomic_file(self.runtime_info_path, msgspec.json.encode(info))
+        """Windows can neither replace nor delete the file while a reader has it open."""
+        self.runtime_info_path.write_bytes(msgspec.json.encode(info))
         try:
             yield
         finally:
-            self.runtime_info_path.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):
+                self.runtime_info_path.unlink()
 
     def open_store(self, *, read_only: bool = False) -> DiskStore:
         """Open the store. Writing requires `hold_lock`; reading works beside a running node."""

@@ -1,9 +1,7 @@
 """Builds the learner of a run on this machine."""
 
 import functools
-import os
 
-import psutil
 from threadpoolctl import threadpool_limits
 
 from loom_mesh.chain.genesis import Genesis
@@ -15,13 +13,10 @@ from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.learning.self_test import run_self_test
+from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
 
 MIN_THREADED_WIDTH = 512  # The operations of narrower models are too short to repay the synchronization.
 MAX_LEARNER_THREAD_COUNT = 4  # Each holds several copies of one weight matrix while it applies a delta.
-
-
-def count_usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def create_learner(
@@ -42,7 +37,7 @@ def create_learner(
     run_self_test(backend)
     layout = create_sketch_layout(config, genesis.plan)
     estimate = estimate_memory(config.model, config.training, layout)
-    free_bytes = psutil.virtual_memory().available - estimate.host_bytes
+    free_bytes = measure_available_memory_bytes() - estimate.host_bytes
     if backend.name == "cuda":
         from loom_mesh.exact.cuda.backend import measure_free_bytes
 

@@ -5,10 +5,9 @@ import contextlib
 import gc
 import logging
 import os
-import signal
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, cast
 
@@ -31,6 +30,7 @@ from loom_mesh.node.jobs import ThreadJobRunner
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.options import NodeOptions
+from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 
 logger = logging.getLogger(__name__)
@@ -143,9 +143,10 @@ class _NodeProcess:
             if self._options.api_address is not None:
                 server = serve_api(self._core, learner, self._options.api_address)
                 api_url = f"http://{format_address(await cleanup.enter_async_context(server))}"
-            info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url)
+            identity = settings.key.public_key.hex(), self._core.archive.rules.genesis.run_id.hex()
+            info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url, *identity)
             cleanup.enter_context(self._directory.publish_runtime_info(info))
-            cleanup.enter_context(_handle_stop_signals(self._stop_requested.set))
+            cleanup.enter_context(handle_stop_signals(self._stop_requested.set))
             advertised_address = settings.advertised_address and format_address(settings.advertised_address)
             addresses = {"listen_address": info.listen_address, "advertised_address": advertised_address}
             self._record_event("started", {"name": settings.name, "pid": info.pid, "api_url": api_url, **addresses})
@@ -195,14 +196,3 @@ class _NodeProcess:
         self._failure = self._failure or error
         self._endpoint.close()  # A core in an inconsistent state must send nothing more.
         self._stop_requested.set()
-
-
-@contextlib.contextmanager
-def _handle_stop_signals(on_signal: Callable[[], None]) -> Iterator[None]:
-    """Unlike `loop.add_signal_handler`, this works on Windows, where it takes effect at the loop's next wake-up."""
-    loop = asyncio.get_running_loop()
-    with contextlib.ExitStack() as cleanup:
-        for number in (signal.SIGINT, signal.SIGTERM):
-            previous_handler = signal.signal(number, lambda *_: loop.call_soon_threadsafe(on_signal))
-            cleanup.callback(signal.signal, number, previous_handler)
-        yield

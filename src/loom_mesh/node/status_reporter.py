@@ -58,6 +58,7 @@ class StatusReporter:
         return NodeStatus(
             name=self._settings.name if node_id is None else state.accounts[node_id].identity.name,
             node_id=node_id,
+            public_key=context.key.public_key.hex(),
             run_id=context.run_id.hex(),
             phase=phase,
             finalized_epoch=state.epoch,

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from loom_mesh.network.interface import Address
-from loom_mesh.node.learner_setup import count_usable_cores
+from loom_mesh.node.machine_limits import count_usable_cores
 from loom_mesh.testbed.checker.history import (
     AnyObservation,
     EntryFetched,
