@@ -99,7 +99,7 @@ def test_short_epochs_have_plain_attendances_of_every_second_epoch():
 def test_node_that_trails_by_one_delta_cancels_its_eviction():
     simulation = start_mesh()
     host = simulation.hosts[3]
-    host.process.core.environment.jobs._duration_factor = 0.95 * TASK_SECONDS / simulation.config.apply_seconds
+    host.job_duration_factor = 0.95 * TASK_SECONDS / simulation.config.apply_seconds
     host.process.clock.resume_time = simulation.scheduler.now + 1.5 * TASK_SECONDS
     states = [get_state(simulation, epoch) for epoch in range(3, 13)]
     assert any(state.missed_heartbeats.get(3, 0) >= 2 for state in states)

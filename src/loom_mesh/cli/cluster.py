@@ -8,8 +8,12 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from loom_mesh.cli.files import convert_document, parse_toml, write_json
 from loom_mesh.testbed.scenario import Scenario
+from loom_mesh.testbed.simulator.command import add_output_arguments, print_simulation
+from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 DEFAULT_TUNNEL_PORT = 7469
 _OVERRIDDEN_KEYS = ("node_count", "seed", "duration_epochs")
@@ -18,10 +22,16 @@ _OVERRIDDEN_KEYS = ("node_count", "seed", "duration_epochs")
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     subparsers = parser.add_subparsers(dest="action", required=True)
     run = subparsers.add_parser("run", help="run a scenario and write report.json", description=__doc__)
-    run.add_argument("scenario", type=Path, help="TOML file")
-    for key in _OVERRIDDEN_KEYS:
-        run.add_argument(f"--{key.replace('_', '-')}", type=int, help=f"override the scenario's {key}")
-    run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="override any key, in TOML syntax")
+    simulate = subparsers.add_parser("simulate", help="run a scenario in virtual time, with a modelled learner")
+    simulate.add_argument("--shard-count", type=int, choices=range(1, 257), default=1, metavar="N", help="processes")
+    add_output_arguments(simulate)
+    for subparser in (run, simulate):
+        subparser.add_argument("scenario", type=Path, help="TOML file")
+        for key in _OVERRIDDEN_KEYS:
+            subparser.add_argument(f"--{key.replace('_', '-')}", type=int, help=f"override the scenario's {key}")
+        subparser.add_argument(
+            "--set", action="append", default=[], metavar="KEY=VALUE", help="override any key, in TOML syntax"
+        )
     run.add_argument("--node-directory", type=Path, help="for node data (default: OUTPUT_DIRECTORY/nodes)")
     machines = run.add_argument_group("several machines", "Run the same command on each, with its own index.")
     machines.add_argument("--hosts", default="", help=f"HOST[:PORT],... (default UDP port: {DEFAULT_TUNNEL_PORT})")
@@ -47,6 +57,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     overrides = [f"{key}={value}" for key in _OVERRIDDEN_KEYS if (value := getattr(arguments, key)) is not None]
     scenario = read_scenario(arguments.scenario, [*arguments.set, *overrides])
+    if arguments.action == "simulate":
+        return print_simulation(replace(convert_scenario(scenario), shard_count=arguments.shard_count), arguments)
     addresses = [parse_address(host, DEFAULT_TUNNEL_PORT) for host in arguments.hosts.split(",") if host]
 
     from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine

@@ -1,18 +1,42 @@
-"""A scenario for `loom cluster run`, as written in a TOML file."""
+"""A scenario for real processes and for the simulator, as written in a TOML file."""
 
 from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct, field
 
 from loom_mesh.chain.config import PositiveInt, RunConfig
+from loom_mesh.testbed.adversaries.config import AttackPhase
+
+MAX_NODE_COUNT = 20_000
 
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Sigma: TypeAlias = Annotated[float, Meta(ge=0, le=4)]  # Of a log-normal distribution; 0 gives all nodes one value.
 PositiveFloat: TypeAlias = Annotated[float, Meta(gt=0, le=1e9)]
 DiskState: TypeAlias = Literal["intact", "old", "empty", "corrupt", "new_identity"]
 FaultKind: TypeAlias = Literal[
-    "kill", "kill_leader", "pause", "pause_leader", "partition", "one_way_partition", "slow", "stall_audits"
+    "kill",
+    "kill_leader",
+    "leave",
+    "join",
+    "pause",
+    "pause_leader",
+    "partition",
+    "one_way_partition",
+    "slow",
+    "stall_audits",
+    "degrade_link",
+    "change_address",
+    "mirror_outage",
 ]
+# An "impairment", such as delayed datagrams or a lost data mirror, concerns only the progress verdict.
+OutageKind: TypeAlias = Literal["partition", "suspension", "full_disk", "impairment"]
+_OUTAGE_KINDS: dict[FaultKind, OutageKind] = {
+    "partition": "partition",
+    "one_way_partition": "partition",
+    "pause": "suspension",
+    "pause_leader": "suspension",
+    "mirror_outage": "impairment",
+}
 
 
 class Table(Struct, frozen=True, forbid_unknown_fields=True):
@@ -29,12 +53,27 @@ class NetworkConfig(Table, frozen=True):
     loss_rate: Share = 0.0  # Mean, per datagram, between two nodes.
     loss_sigma: Sigma = 1.0
     outbound_only_share: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    # The next three are shares of the outbound-only nodes.
+    symmetric_nat_share: Share = 0.0
+    shared_router_share: Share = 0.0  # These use the router of another node.
+    unforwarded_port_share: Share = 0.0  # These advertise their router's address nevertheless.
+    dual_stack_share: Share = 0.0  # With IPv4 and IPv6. These advertise their IPv6 address.
+    ipv6_only_share: Share = 0.0
+    downlink_bits_per_second: Annotated[float, Meta(gt=0, le=1e12)] | None = None  # By default unlimited.
+    mtu_bytes: Annotated[int, Meta(ge=576, le=1500)] = 1500  # Larger packets are dropped without notice.
+    mtu_share: Share = 1.0  # The links that have `mtu_bytes`.
     nat_timeout_seconds: PositiveFloat = 120.0  # An outbound-only node hears a peer for this long after sending to it.
 
 
 class CpuConfig(Table, frozen=True):
-    slowdown_sigma: Sigma = 0.0  # Nodes that draw a slowdown below 1 run at the machine's speed.
+    tokens_per_second: PositiveFloat | None = None  # The emulated mean speed. It sizes the task.
+    task_seconds: PositiveFloat | None = None  # At that speed. By default a quarter of the nominal epoch duration.
+    slowdown_sigma: Sigma = 0.0  # Without `tokens_per_second`, a slowdown below 1 gives the machine's speed.
     max_slowdown: Annotated[float, Meta(ge=1, le=1000)] = 10.0
+
+    def __post_init__(self) -> None:
+        if self.task_seconds and not self.tokens_per_second:
+            raise ValueError(f"task_seconds={self.task_seconds} requires tokens_per_second")
 
 
 class HostileConfig(Table, frozen=True):
@@ -43,6 +82,8 @@ class HostileConfig(Table, frozen=True):
     is_mixed: bool = False  # Each node runs one of the behaviors, in rotation, instead of all of them.
     start_epoch: Annotated[int, Meta(ge=0)] = 1
     active_fraction: Share = 1.0  # Share of the epochs in which the nodes deviate.
+    phases: tuple[AttackPhase, ...] = ()  # Each replaces `behaviors` from its start.
+    is_public: bool = False  # `network.outbound_only_share` applies to the honest nodes alone.
     replenish: bool = True  # A banned node is replaced by a new identity with a ticket.
     duplicate_keys: bool = False  # Each hostile key runs on two nodes.
 
@@ -69,20 +110,35 @@ class Fault(Table, frozen=True):
     # The affected nodes, or the first side of a partition. By default one node, or half of them in a partition.
     share: Share | None = None
     node_count: PositiveInt | None = None
-    disk: DiskState = "intact"  # After "kill" or "kill_leader".
+    # The nodes among which `share` or `node_count` are drawn. "group" is the first group of the next epoch.
+    role: Literal["any", "honest", "hostile", "public", "outbound_only", "group"] = "any"
+    nodes: tuple[Annotated[int, Meta(ge=0)], ...] = ()  # Indices of founders, instead of a draw.
+    disk: DiskState = "intact"  # After "kill", "kill_leader" or "leave".
     slowdown: Annotated[float, Meta(ge=1, le=1000)] = 10.0  # For "slow".
+    uplink_share: Annotated[float, Meta(gt=0, le=1)] = 1.0  # For "degrade_link": of the node's usual rate.
+    loss_rate: Share = 0.0  # For "degrade_link": added in both directions.
 
     def __post_init__(self) -> None:
-        if self.share is not None and self.node_count is not None:
-            raise ValueError(f"give either share={self.share} or node_count={self.node_count}")
+        if (self.share is not None) + (self.node_count is not None) + bool(self.nodes) > 1:
+            raise ValueError(f"give one of share={self.share}, node_count={self.node_count} and nodes={self.nodes}")
+        if self.kind == "join" and self.nodes:
+            raise ValueError(f"kind='join' takes share or node_count, not nodes={self.nodes}")
+
+    @property
+    def outage_kind(self) -> OutageKind | None:
+        return _OUTAGE_KINDS.get(self.kind)
 
     @property
     def is_partition(self) -> bool:
-        return self.kind in ("partition", "one_way_partition")
+        return self.outage_kind == "partition"
+
+    @property
+    def is_on_leader(self) -> bool:
+        return self.kind in ("kill_leader", "pause_leader")
 
 
 class Scenario(RunConfig, frozen=True, kw_only=True):
-    node_count: Annotated[int, Meta(gt=0, le=20_000)]
+    node_count: Annotated[int, Meta(gt=0, le=MAX_NODE_COUNT)]
     seed: Annotated[int, Meta(ge=0, lt=2**32)]
     duration_epochs: PositiveInt
     # Multiplies link rates and the churn rate, and divides latencies and downtimes. Compute time is not compressed.
@@ -100,8 +156,18 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
         if self.mesh.final_epoch is not None:
             raise ValueError(f"set duration_epochs instead of mesh.final_epoch={self.mesh.final_epoch}")
         for index, fault in enumerate(self.faults):
-            if (fault.node_count or 0) > self.node_count:
+            if fault.kind != "join" and (fault.node_count or 0) > self.node_count:
                 raise ValueError(f"faults[{index}].node_count={fault.node_count} exceeds node_count={self.node_count}")
+            if max(fault.nodes, default=0) >= self.node_count:
+                raise ValueError(f"faults[{index}].nodes={fault.nodes} must be below node_count={self.node_count}")
+        joiner_count = sum(self.count_affected_nodes(fault) for fault in self.faults if fault.kind == "join")
+        if self.node_count + joiner_count > MAX_NODE_COUNT:
+            raise ValueError(f"node_count={self.node_count} and {joiner_count=} exceed {MAX_NODE_COUNT} together")
+
+    def count_affected_nodes(self, fault: Fault, candidate_count: int | None = None) -> int:
+        candidate_count = self.node_count if candidate_count is None else candidate_count
+        default_count = candidate_count // 2 if fault.is_partition else 1
+        return fault.node_count or (default_count if fault.share is None else round(fault.share * candidate_count))
 
     @property
     def hostile_node_count(self) -> int:

@@ -4,14 +4,29 @@ import time
 
 import pytest
 
-from loom_mesh.testbed.emulation.links import LinkProfile
 from loom_mesh.testbed.emulation.network import EmulatedNetwork, select_traffic_source
-from loom_mesh.testbed.emulation.packets import HEADER, build_packet, get_host
+from loom_mesh.testbed.emulation.packets import Datagram, build_packet, parse_packet
+from loom_mesh.testbed.emulation.profile import LinkProfile
 from loom_mesh.testbed.emulation.router import Router, RouterState
+from loom_mesh.testbed.emulation.routing import Addressing
 from loom_mesh.testbed.scenario import NetworkConfig
 
 PORT = 7470
-FAST = LinkProfile(uplink_bytes_per_second=1e7)
+FAST = LinkProfile(Addressing(None), uplink_bytes_per_second=1e7)
+BEHIND_NAT = FAST._replace(addressing=Addressing(None, is_outbound_only=True))
+
+
+def get_host(slot):
+    return f"10.0.0.{slot + 1}"
+
+
+def assign_addresses(profiles):
+    return [
+        profile._replace(
+            addressing=profile.addressing._replace(ipv4_host=get_host(slot), ipv6_host=f"2001:db8::{slot + 1}")
+        )
+        for slot, profile in enumerate(profiles)
+    ]
 
 
 class RecordingLink(list):
@@ -20,14 +35,18 @@ class RecordingLink(list):
 
 class RouterHarness:
     def __init__(self, *profiles):
+        profiles = assign_addresses(profiles)
+        self.addresses = [(get_host(slot), PORT) for slot in range(len(profiles) + 1)]
         self.links = {slot: RecordingLink() for slot in range(len(profiles))}
-        self.state = RouterState(len(profiles))
+        self.state = RouterState(profiles)
         self.state.ports[:] = [PORT] * len(profiles)
         self.router = Router(profiles, self.links, self.state, nat_timeout_seconds=120, seed=1)
 
     def send_packet(self, source, destination, now=0.0, byte_count=100):
-        payload = bytes(byte_count - HEADER.size)
-        packet = build_packet((get_host(source), PORT), (get_host(destination), PORT), payload)
+        payload = bytes(byte_count - 28)
+        packet = build_packet(
+            Datagram((self.state.get_addressing(source).local_hosts[0], PORT), self.addresses[destination], payload)
+        )
         self.router.accept_packet(source, packet, now)
 
     def is_delivered(self, source, destination, now=0.0):
@@ -38,7 +57,9 @@ class RouterHarness:
 
 
 def test_packets_take_serialization_time_plus_latency():
-    harness = RouterHarness(LinkProfile(1000, latency_seconds=0.25), LinkProfile(1e6, latency_seconds=0.5))
+    harness = RouterHarness(
+        LinkProfile(FAST.addressing, 1000, latency_seconds=0.25), LinkProfile(FAST.addressing, 1e6, latency_seconds=0.5)
+    )
     for _ in range(2):
         harness.send_packet(0, 1, byte_count=500)
     for now, expected_count in [(1.24, 0), (1.25, 1), (1.74, 1), (1.75, 2)]:
@@ -52,9 +73,10 @@ def test_loss_rate_is_the_sum_over_both_links():
 
 
 def test_outbound_only_node_hears_only_peers_that_it_sent_to_recently():
-    harness = RouterHarness(FAST._replace(is_outbound_only=True), FAST, FAST)
+    harness = RouterHarness(BEHIND_NAT, FAST, FAST)
     assert not harness.is_delivered(1, 0)
     assert harness.is_delivered(0, 1)
+    harness.addresses[0] = parse_packet(harness.links[1][0]).source
     assert harness.is_delivered(1, 0, now=100)
     assert not harness.is_delivered(2, 0, now=100)
     assert not harness.is_delivered(1, 0, now=121)
@@ -77,32 +99,51 @@ def test_partitions_drop_exactly_the_crossing_packets(partitions, expected_paths
     assert all(harness.is_delivered(*path) for path in paths)
 
 
+def test_small_mtu_drops_large_packets_in_both_directions():
+    harness = RouterHarness(FAST._replace(mtu_bytes=1000), FAST)
+    for source, byte_count in [(0, 1000), (0, 1001), (1, 1000), (1, 1001)]:
+        harness.send_packet(source, 1 - source, byte_count=byte_count)
+    harness.router.forward_due_packets(1)
+    assert [list(map(len, link)) for link in harness.links.values()] == [[1000], [1000]]
+
+
+def test_downlink_delays_packets_and_drops_those_beyond_its_queue():
+    harness = RouterHarness(FAST, FAST._replace(downlink_bytes_per_second=1000))
+    for _ in range(30):
+        harness.send_packet(0, 1, byte_count=1000)
+    for now, expected_count in [(1, 0), (3, 2), (100, 21)]:
+        harness.router.forward_due_packets(now)
+        assert len(harness.links[1]) == expected_count
+
+
 def test_short_unroutable_and_spoofed_packets_are_dropped():
     harness = RouterHarness(FAST, FAST, FAST)
     harness.router.accept_packet(0, b"short", 0.0)
     harness.send_packet(0, 3)
-    harness.router.accept_packet(0, build_packet((get_host(2), PORT), (get_host(1), PORT), b""), 0.0)
+    harness.router.accept_packet(0, build_packet(Datagram((get_host(2), PORT), (get_host(1), PORT), b"")), 0.0)
     harness.router.forward_due_packets(1.0)
     assert not any(harness.links.values())
 
 
 @pytest.mark.parametrize("mode", ["process", "kernel"])
-def test_links_carry_a_datagram_and_count_its_ip_bytes(mode):
+@pytest.mark.parametrize(("prefix", "packet_bytes"), [("10.1.0.", 129), ("2001:db8::1:", 149)])
+def test_links_carry_a_datagram_to_a_changed_address_and_count_its_ip_bytes(mode, prefix, packet_bytes):
     if mode == "kernel" and select_traffic_source(NetworkConfig()) != "kernel":
         pytest.skip("network namespaces are not permitted")
     with contextlib.ExitStack() as stack:
-        network = EmulatedNetwork(NetworkConfig(mode=mode), [FAST, FAST], bytes(32))
+        network = EmulatedNetwork(NetworkConfig(mode=mode), assign_addresses([BEHIND_NAT, FAST]), bytes(32))
         stack.callback(network.close)
         network.state.ports[:] = [PORT, PORT]
         sender, receiver = (
-            stack.enter_context(contextlib.closing(network.links[slot].open_socket((get_host(slot), PORT))))
-            for slot in range(2)
+            stack.enter_context(contextlib.closing(network.links[slot].open_socket(("", PORT)))) for slot in range(2)
         )
-        sender.send_datagram(b"x" * 100, (get_host(1), PORT))
+        for slot in range(2):
+            network.set_address_generation(slot, 1)
+        sender.send_datagram(b"x" * 101, (f"{prefix}2", PORT))
         received, deadline = [], time.monotonic() + 30
         while not received and time.monotonic() < deadline:
             select.select([receiver._socket], [], [], 1)
             receiver._read_datagrams(lambda *datagram: received.append(datagram))
-        assert received == [(b"x" * 100, (get_host(0), PORT))]
-        assert [network.links[slot].read_counters() for slot in range(2)] == [(128, 0), (0, 128)]
+        assert [(data, source[0]) for data, source in received] == [(b"x" * 101, f"{prefix}1")]
+        assert [network.links[slot].read_counters() for slot in range(2)] == [(packet_bytes, 0), (0, packet_bytes)]
     assert not network.router_process.is_alive()

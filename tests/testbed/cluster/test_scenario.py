@@ -8,7 +8,7 @@ import pytest
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.main import main
 from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
-from loom_mesh.testbed.cluster.churn import iterate_departures
+from loom_mesh.testbed.churn import iterate_departures
 from loom_mesh.testbed.cluster.demo import create_demo_scenario
 from loom_mesh.testbed.cluster.disks import apply_disk_state, back_up_store
 from loom_mesh.testbed.cluster.population import Population
@@ -53,9 +53,10 @@ def test_population_depends_on_the_seed_but_not_on_the_attack():
 
     first, attacked, other = create_population(1, 0), create_population(1, 0.1), create_population(2, 0)
     assert first.genesis.run_id == attacked.genesis.run_id != other.genesis.run_id
-    assert first.profiles == attacked.profiles != other.profiles
+    links = [[profile.link for profile in population.profiles] for population in (first, attacked, other)]
+    assert links[0] == links[1] != links[2]
     assert sum(member.address is None for member in first.genesis.members) == 5
-    assert sum(map(attacked.is_hostile, range(20))) == 2
+    assert sum(bool(profile.adversary) for profile in attacked.profiles) == 2
 
 
 def test_churn_has_the_configured_rate_and_never_selects_a_node_that_is_down():

@@ -19,7 +19,7 @@ class LinkPair:
     def __init__(self):
         self.scheduler, self.arrival_times = Scheduler(), []
         self.network = VirtualNetwork(self.scheduler, SimulationConfig(jitter_seconds=0, nat_timeout_seconds=30))
-        self.links = [Link(index, Addressing(f"198.18.0.{index}"), 1000, 0.05, True) for index in range(2)]
+        self.links = [Link(index, Addressing(f"198.18.0.{index}"), 1000, 0.05) for index in range(2)]
         for link in self.links:
             link.receiver = ProcessClock(self.scheduler), lambda *_: self.arrival_times.append(self.scheduler.now)
             self.network.add_link(link)

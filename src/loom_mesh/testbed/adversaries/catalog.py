@@ -1,7 +1,5 @@
 """Creates hostile nodes from behavior names."""
 
-from collections.abc import Sequence
-
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
 from loom_mesh.testbed.adversaries import audits, consensus, free_riding, sketches, traffic, withholding
@@ -45,21 +43,21 @@ BEHAVIORS: dict[str, type[Behavior]] = {
 BEHAVIOR_NAMES = tuple(BEHAVIORS)
 
 
-def _find_behaviors(names: Sequence[str]) -> list[type[Behavior]]:
-    if unknown_names := sorted(set(names) - set(BEHAVIORS)):
+def _find_behaviors(config: AdversaryConfig) -> dict[str, type[Behavior]]:
+    if unknown_names := sorted(set(config.list_all_behaviors()) - set(BEHAVIORS)):
         raise ValueError(f"behaviors has the unknown names {unknown_names}, expected any of {', '.join(BEHAVIORS)}")
-    return [BEHAVIORS[name] for name in names]
+    return {name: BEHAVIORS[name] for name in config.list_all_behaviors()}
 
 
-def is_flooding(behavior_names: Sequence[str]) -> bool:
-    return any(behavior.is_flooding for behavior in _find_behaviors(behavior_names))
+def is_flooding(config: AdversaryConfig) -> bool:
+    return any(behavior.is_flooding for behavior in _find_behaviors(config).values())
 
 
 def is_abstaining(config: AdversaryConfig, has_twin: bool, epoch: int) -> bool:
     """A key on two nodes counts as abstaining, because each node discards its vote log on seeing the other's votes."""
-    return has_twin or (any(BEHAVIORS[name].is_abstaining for name in config.behaviors) and config.is_active(epoch))
+    return has_twin or any(BEHAVIORS[name].is_abstaining for name in config.list_active_behaviors(epoch))
 
 
 def create_hostile_core(settings: NodeSettings, environment: Environment, config: AdversaryConfig) -> NodeCore:
     """Return a replacement for `NodeCore(settings, environment)`."""
-    return HostileCore(settings, environment, config, _find_behaviors(config.behaviors))
+    return HostileCore(settings, environment, config, _find_behaviors(config))

@@ -1,5 +1,7 @@
 """The settings of a hostile node."""
 
+import itertools
+from collections.abc import Collection
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -9,13 +11,25 @@ from loom_mesh.chain.beacon import draw_integer
 ACTIVITY_RESOLUTION = 10**6
 
 
+class AttackPhase(Struct, frozen=True, forbid_unknown_fields=True):
+    start_epoch: Annotated[int, Meta(ge=0)]
+    behaviors: tuple[str, ...]
+
+
 class AdversaryConfig(Struct, frozen=True, forbid_unknown_fields=True):
     behaviors: tuple[str, ...] = ("forge",)  # The node runs all of them.
     seed: int = 0  # Nodes with one seed forge the same bytes and are active in the same epochs.
     start_epoch: Annotated[int, Meta(ge=0)] = 1
     active_fraction: Annotated[float, Meta(ge=0, le=1)] = 1.0  # Share of the epochs in which the node deviates.
-    colluder_names: tuple[str, ...] = ()  # Nodes that censorship spares.
+    colluder_names: Collection[str] = ()  # All hostile nodes.
+    phases: tuple[AttackPhase, ...] = ()  # Each replaces `behaviors` from its start.
 
-    def is_active(self, epoch: int) -> bool:
+    def list_all_behaviors(self) -> list[str]:
+        return list(dict.fromkeys(itertools.chain(self.behaviors, *(phase.behaviors for phase in self.phases))))
+
+    def list_active_behaviors(self, epoch: int) -> tuple[str, ...]:
         draw = draw_integer(ACTIVITY_RESOLUTION, "activity", self.seed, epoch) / ACTIVITY_RESOLUTION
-        return epoch >= self.start_epoch and draw < self.active_fraction
+        if epoch < self.start_epoch or draw >= self.active_fraction:
+            return ()
+        started = [phase for phase in self.phases if phase.start_epoch <= epoch]
+        return max(started, key=lambda phase: phase.start_epoch).behaviors if started else self.behaviors

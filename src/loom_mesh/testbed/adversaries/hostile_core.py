@@ -2,30 +2,21 @@
 
 import dataclasses
 from collections.abc import Callable, Sequence
-from typing import Any, cast
+from typing import Any
 
 import msgspec
 
 from loom_mesh.chain.records import Equivocation, FalseResult
-from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update, WeightedSlice
-from loom_mesh.network.interface import Peer, Priority, Transport
+from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update, WeightedSlice
+from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Message, Submission, decode_message
 from loom_mesh.node.core import NodeCore
-from loom_mesh.node.environment import Environment, JobQueue, JobRunner, NodeSettings, Result
+from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, Result
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.proxy import create_proxy
 
 TICKS_PER_EPOCH = 8
-
-
-class _Proxy:
-    """Forwards every attribute but `overrides` to `target`."""
-
-    def __init__(self, target: object, **overrides: object) -> None:
-        self.__dict__.update(overrides, _target=target)
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._target, name)
 
 
 class HostileCore(NodeCore):
@@ -34,18 +25,18 @@ class HostileCore(NodeCore):
         settings: NodeSettings,
         environment: Environment,
         config: AdversaryConfig,
-        behavior_types: Sequence[type[Behavior]],
+        behavior_types: dict[str, type[Behavior]],
     ) -> None:
         self._honest_environment, self._adversary_config = environment, config
-        learner = _Proxy(environment.learner, compute_update=self._alter_training, merge_slices=self._alter_merge)
+        learner = create_proxy(environment.learner, compute_update=self._alter_training, merge_slices=self._alter_merge)
         altered_environment = dataclasses.replace(
             environment,
-            learner=cast(Learner, learner),
-            transport=cast(Transport, _Proxy(environment.transport, send_message=self._rewrite_outbound)),
-            jobs=cast(JobRunner, _Proxy(environment.jobs, submit_job=self._filter_job)),
+            learner=learner,
+            transport=create_proxy(environment.transport, send_message=self._rewrite_outbound),
+            jobs=create_proxy(environment.jobs, submit_job=self._filter_job),
         )
         super().__init__(settings, altered_environment)
-        self._behaviors = [behavior_type(self, environment.learner, config) for behavior_type in behavior_types]
+        self._behaviors = {name: create(self, environment.learner, config) for name, create in behavior_types.items()}
 
     def start(self) -> None:
         super().start()
@@ -63,7 +54,8 @@ class HostileCore(NodeCore):
                 behavior.handle_submitted_update(session, group, update)
 
     def _list_active_behaviors(self, epoch: int | None = None) -> Sequence[Behavior]:
-        return self._behaviors if self._adversary_config.is_active(epoch or self.tip.state.epoch + 1) else ()
+        names = self._adversary_config.list_active_behaviors(epoch or self.tip.state.epoch + 1)
+        return [self._behaviors[name] for name in names]
 
     def _tick_behaviors(self) -> None:
         for behavior in self._list_active_behaviors():

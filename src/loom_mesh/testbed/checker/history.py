@@ -12,6 +12,7 @@ import msgspec
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.testbed.hosts import HostTable
 from loom_mesh.testbed.scenario import DiskState, Scenario
 
 TrafficSource: TypeAlias = Literal["kernel", "process"]
@@ -54,7 +55,6 @@ class NodeStarted(Observation, frozen=True):
     is_hostile: bool
     disk: DiskState
     counters: Counters
-    behaviors: tuple[str, ...] = ()
 
 
 class NodeLoaded(Observation, frozen=True):
@@ -206,6 +206,7 @@ class History:
                 "its genesis; check it with the release that recorded it"
             )
         self.genesis, self.scenario = genesis, machines[0].scenario
+        self.hosts = HostTable(self.scenario)
 
     def select_all(self, observation_type: type[Selected]) -> list[Selected]:
         return cast(list[Selected], self._by_type.get(observation_type, []))

@@ -7,13 +7,11 @@ after the final epoch. Slow links, slow processors and delayed datagrams never m
 import bisect
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
-from typing import Literal, NamedTuple, TypeAlias
+from typing import NamedTuple
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.state import ChainState
-
-# An "impairment", such as delayed datagrams or a lost data mirror, concerns only the progress verdict.
-OutageKind: TypeAlias = Literal["partition", "suspension", "full_disk", "impairment"]
+from loom_mesh.testbed.scenario import OutageKind
 
 
 def is_quorum(node_count: int, registry_size: int) -> bool:

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from loom_mesh.testbed.adversaries.catalog import is_abstaining
-from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.checker.history import (
     FaultChanged,
     Finalized,
@@ -17,13 +16,11 @@ from loom_mesh.testbed.checker.history import (
 from loom_mesh.testbed.checker.pauses import PauseTimeline
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain
 from loom_mesh.testbed.checker.windows import TrafficWindow, WindowTracker
-from loom_mesh.testbed.scenario import Scenario
 
 
-def _create_abstention_test(scenario: Scenario, start: NodeStarted) -> Callable[[int], bool]:
-    hostile = scenario.hostile
-    config = AdversaryConfig(start.behaviors, scenario.seed, hostile.start_epoch, hostile.active_fraction)
-    return lambda epoch: start.is_hostile and is_abstaining(config, hostile.duplicate_keys, epoch)
+def _create_abstention_test(history: History, start: NodeStarted) -> Callable[[int], bool]:
+    adversary, has_twin = history.hosts.profiles[start.slot].adversary, history.scenario.hostile.duplicate_keys
+    return lambda epoch: adversary is not None and is_abstaining(adversary, has_twin, epoch)
 
 
 def list_traffic_windows(history: History, chain: RecordedChain) -> list[TrafficWindow]:
@@ -43,7 +40,7 @@ def replay_history(history: History, chain: RecordedChain) -> tuple[PauseTimelin
                 starts[node] = event
             case NodeLoaded(node=node):
                 start, epochs[node] = starts[node], event.epoch
-                abstention_test = _create_abstention_test(history.scenario, start)
+                abstention_test = _create_abstention_test(history, start)
                 pauses.record_start(time, node, event.epoch, start.disk != "intact", abstention_test)
                 if not start.is_hostile:
                     tracker.record_start(time, node, event.epoch, start.counters)
@@ -69,8 +66,10 @@ def replay_history(history: History, chain: RecordedChain) -> tuple[PauseTimelin
                 pauses.add_outage(time, node, "suspension", [node])
             case NodePaused(node=node):
                 pauses.remove_outage(time, node)
-            case FaultChanged(is_active=True) if history.scenario.faults[event.fault_index].is_partition:
-                pauses.add_outage(time, event.fault_index, "partition", history.find_nodes(event.slots))
+            case FaultChanged(is_active=True):
+                kind = history.scenario.faults[event.fault_index].outage_kind
+                if kind and kind != "suspension":
+                    pauses.add_outage(time, event.fault_index, kind, history.find_nodes(event.slots))
             case FaultChanged(is_active=False):
                 pauses.remove_outage(time, event.fault_index)
     return pauses, [window for window in windows if window]

@@ -59,7 +59,8 @@ def run_machine(scenario: Scenario, options: LaunchOptions) -> None:
     population = Population(scenario)
     run_id, hosts, index = population.genesis.run_id, options.hosts, options.machine_index
     with contextlib.ExitStack() as stack:
-        network = EmulatedNetwork(scenario.network, population.profiles, run_id, hosts, index)
+        links = [profile.link for profile in population.profiles]
+        network = EmulatedNetwork(scenario.network, links, run_id, hosts, index)
         stack.callback(network.close)
         options.output_directory.mkdir(parents=True, exist_ok=True)
         history = stack.enter_context(contextlib.closing(HistoryFile(options.output_directory, index)))
@@ -102,6 +103,7 @@ class Launcher:
         self._wait_for_start(earlier_observations)
         faults = FaultInjector(self.image, self.supervisor, self.observer)
         self._restore_state(earlier_observations, faults)
+        faults.apply_conditions()
         self._run_mesh(faults)
         faults.end_faults(math.inf)
         self._inspect_mesh()
@@ -169,7 +171,7 @@ class Launcher:
                 case NodeStopped():
                     running.discard(observation.node)
                 case FaultChanged():
-                    faults.pending_faults.pop(observation.fault_index, None)
+                    faults.skip_fault(observation.fault_index)
                 case EntryFetched() if observation.epoch == self.observer.state.epoch + 1:
                     self.observer.append_entry(observation.entry)
         for name in sorted(running):
@@ -179,7 +181,7 @@ class Launcher:
     def _run_mesh(self, faults: FaultInjector) -> None:
         epoch, progress_time = 0, time.monotonic()
         while epoch < self._scenario.duration_epochs and max(self._progress.phases) == Phase.RUNNING:
-            faults.inject_faults(epoch)
+            faults.inject_faults(self._history.get_time(), epoch)
             self._follow_chain()
             self._wait_for_events()
             if max(self._progress.epochs) > epoch or faults.has_timed_fault:

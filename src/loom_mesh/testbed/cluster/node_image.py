@@ -12,6 +12,7 @@ from multiprocessing.sharedctypes import RawArray
 from typing import Any
 
 import psutil
+from msgspec.structs import replace
 
 from loom_mesh.audit.merges import recompute_slice
 from loom_mesh.chain.checkpoints import create_task
@@ -32,8 +33,9 @@ from loom_mesh.testbed.checker.history import (
     TaskStarted,
     WindowStarted,
 )
+from loom_mesh.testbed.cluster.mirror import start_mirror
 from loom_mesh.testbed.cluster.population import Population
-from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner
+from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner, create_slow_learner
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 
 LOG_FILE_NAME = "node.log"
@@ -45,6 +47,7 @@ class NodeImage:
         self.population, self.network, self.history = population, network, history
         self.slowdowns = RawArray("d", [1.0] * population.slot_count)
         self.audit_stalls = RawArray("B", population.slot_count)
+        self.mirror_outages = RawArray("B", population.slot_count)
         self.rules = ChainRules(population.genesis)  # Creating the genesis has decoded and cached every public key.
         self.learner = create_learner(population.genesis, device="cpu", thread_count=1)
         # Both values are immutable, so all nodes can share the pages of one copy.
@@ -72,10 +75,10 @@ class NodeImage:
         self.network.close_descriptors(kept_slot=slot)
 
         def create_core(settings: NodeSettings, environment: Environment) -> NodeCore:
-            jobs = SlowJobRunner(environment.jobs, lambda: self.slowdowns[slot], lambda: self.audit_stalls[slot])
-            environment = dataclasses.replace(environment, jobs=jobs)
-            if population.is_hostile(slot):
-                core = create_hostile_core(settings, environment, population.create_adversary_config(slot))
+            environment = self._emulate_processor(slot, environment)
+            if adversary := population.profiles[slot].adversary:
+                adversary = replace(adversary, colluder_names=population.colluder_names)
+                core = create_hostile_core(settings, environment, adversary)
             else:
                 core = NodeCore(settings, environment)
             history.append_observation(NodeLoaded(history.get_time(), name, core.get_status().finalized_epoch))
@@ -83,13 +86,25 @@ class NodeImage:
 
         components = NodeComponents(
             rules=self.rules,
-            learner=self.learner,
+            learner=None if population.has_mirror else self.learner,
             create_core=create_core,
             create_socket=self.network.links[slot].open_socket,
             on_event=lambda event, fields: self._record_event(slot, name, event, fields),
         )
         with self.network.links[slot].enter_network():
+            if population.has_mirror:
+                url = start_mirror(population.scenario.data.location, lambda: self.mirror_outages[slot])
+                options = dataclasses.replace(options, data_location=url, device="cpu", thread_count=1)
             run_node(options, components)
+
+    def _emulate_processor(self, slot: int, environment: Environment) -> Environment:
+        learner, task_seconds = environment.learner, self.population.task_seconds
+        if task_seconds:
+            learner = create_slow_learner(learner, lambda: task_seconds * self.slowdowns[slot])
+        jobs = SlowJobRunner(
+            environment.jobs, lambda: 1 if task_seconds else self.slowdowns[slot], lambda: self.audit_stalls[slot]
+        )
+        return dataclasses.replace(environment, learner=learner, jobs=jobs)
 
     def _record_event(self, slot: int, name: str, event: str, fields: dict[str, Any]) -> None:
         """Copy an entry of the event log. The link's counters are read now, so that P5's windows are exact."""

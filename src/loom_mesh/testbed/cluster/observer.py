@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -17,8 +17,8 @@ from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
 from loom_mesh.testbed.cluster.node_image import NodeImage
-from loom_mesh.testbed.cluster.population import create_random
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
+from loom_mesh.testbed.hosts import create_random
 
 LIVE_TIMEOUT_SECONDS = 2.0
 FINAL_TIMEOUT_SECONDS = 60.0
@@ -32,7 +32,7 @@ class Observer:
         self._image, self._supervisor, self._history = image, supervisor, image.history
         self._random = create_random(image.population.scenario, "observer")
         self.entries: list[LedgerEntry] = []
-        self.leader_names: dict[int, str] = {}  # By epoch, in view 0.
+        self.on_state: Callable[[ChainState], None] = lambda state: None
         self.max_registry_size = 0
         self._set_state(image.rules.create_initial_state())
 
@@ -122,8 +122,7 @@ class Observer:
     def _set_state(self, state: ChainState) -> None:
         self.state = state
         self.max_registry_size = max(self.max_registry_size, len(state.registry))
-        for assignment in state.assignments:
-            self.leader_names[assignment.epoch] = state.accounts[assignment.leader].identity.name
+        self.on_state(state)
 
     def _record_hash(self, node: Node, epoch: int, checkpoint_hash: str) -> None:
         self._history.append_observation(HashReported(self._history.get_time(), node.name, epoch, checkpoint_hash))

@@ -1,10 +1,12 @@
-"""Makes one node's processor slower, or stalls its audits, by wrapping its job runner."""
+"""Makes one node's processor slower, or stalls its audits, by wrapping its job runner or its learner."""
 
 import time
 from collections.abc import Callable
 from typing import TypeVar
 
+from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, TaskCancelledError, Update
 from loom_mesh.node.environment import JobQueue, JobRunner
+from loom_mesh.testbed.proxy import create_proxy
 
 POLL_INTERVAL_SECONDS = 0.5
 
@@ -28,3 +30,18 @@ class SlowJobRunner:
             return result
 
         self._jobs.submit_job(queue, run_slowly, on_done)
+
+
+def create_slow_learner(learner: Learner, get_task_seconds: Callable[[], float]) -> Learner:
+    """Return a learner whose tasks and replays take at least `get_task_seconds()` each."""
+
+    def compute_update(base: Checkpoint, task: Task, residual: Residual | None) -> Update:
+        end_time = time.monotonic() + get_task_seconds()
+        update = learner.compute_update(base, task, residual)
+        while (remaining_seconds := end_time - time.monotonic()) > 0:
+            if task.is_cancelled():
+                raise TaskCancelledError
+            time.sleep(min(remaining_seconds, POLL_INTERVAL_SECONDS))
+        return update
+
+    return create_proxy(learner, compute_update=compute_update)

@@ -22,9 +22,9 @@ from loom_mesh.storage.files import write_atomic_file
 from loom_mesh.testbed.checker.history import NodePaused, NodeStarted, NodeStopped, StopReason
 from loom_mesh.testbed.cluster.disks import apply_disk_state, back_up_store
 from loom_mesh.testbed.cluster.node_image import LOG_FILE_NAME, NodeImage
-from loom_mesh.testbed.cluster.population import create_random
 from loom_mesh.testbed.emulation.links import LOOPBACK_HOST
 from loom_mesh.testbed.emulation.processes import fork_process
+from loom_mesh.testbed.hosts import create_random
 from loom_mesh.testbed.scenario import DiskState
 
 BOOTSTRAP_PEER_COUNT = 3
@@ -42,7 +42,6 @@ class Node:
     process: BaseProcess | None = None
     is_paused: bool = False
     leave_deadline: float | None = None
-    next_disk: DiskState = "intact"  # Applied at the next start.
     has_corrupt_disk: bool = False
     finalized_epoch: int = -1  # Since the last start; -1 until the node has loaded its store.
     start_epoch: int = 0  # The mesh's epoch at the last start.
@@ -57,7 +56,7 @@ class Supervisor:
         self._image, self._node_directory, self._is_resumed = image, node_directory, is_resumed
         self._population, self._network, self._history = image.population, image.network, image.history
         self.nodes = {
-            slot: Node(slot, image.population.is_hostile(slot), image.population.get_name(slot, 0))
+            slot: Node(slot, bool(image.population.profiles[slot].adversary), image.population.get_name(slot, 0))
             for slot in image.network.links
         }
         node_directory.mkdir(parents=True, exist_ok=True)
@@ -71,35 +70,35 @@ class Supervisor:
         running = (node for node in self.nodes.values() if node.process and node.leave_deadline is None)
         return [node for node in running if not (node.is_hostile or node.is_paused)]
 
-    def start_node(self, node: Node, state: ChainState) -> None:
+    def start_node(self, node: Node, disk: DiskState, state: ChainState) -> None:
         """`state` is the latest known one. It supplies a newcomer's trusted hash and the bootstrap peers."""
-        population, slot, disk = self._population, node.slot, node.next_disk
+        population, slot = self._population, node.slot
         generator = create_random(population.scenario, "start", slot, state.epoch)
         apply_disk_state(self.get_directory(node).store_path, disk, generator)
         node.has_corrupt_disk = disk == "corrupt" or (node.has_corrupt_disk and disk in ("intact", "old"))
         node.generation += disk == "new_identity"
         node.name = population.get_name(slot, node.generation)
-        node.next_disk, node.finalized_epoch = "intact", -1
+        node.finalized_epoch = -1
         node.start_epoch = max(state.epoch, *self._network.progress.epochs)  # On a new machine, `state` is the genesis.
         self._create_directory(node, state)
         accounts = [state.accounts[node_id] for node_id in state.registry] if state.epoch else []
         peers = [Peer(account.identity.transport_key, account.address) for account in accounts if account.address]
-        address, profile = population.get_address(slot, node.generation), population.profiles[slot]
+        port, profile = population.get_port(node.generation), population.profiles[slot]
+        address = profile.get_advertised_address(self._network.state.get_addressing(slot), port)
         options = NodeOptions(
             data_directory=self.get_directory(node).path,
             name=node.name,
-            listen_address=address,
-            advertised_address=None if profile.is_outbound_only else address,
-            outbound_only=profile.is_outbound_only,
+            listen_address=("", port),
+            advertised_address=address,
+            outbound_only=address is None,
             bootstrap_peers=tuple(generator.sample(peers, min(len(peers), BOOTSTRAP_PEER_COUNT))),
             api_address=(LOOPBACK_HOST, 0),
-            uplink_bits_per_second=8 * profile.uplink_bytes_per_second,
+            uplink_bits_per_second=8 * profile.link.uplink_bytes_per_second,
         )
         now, counters = self._history.get_time(), self._network.read_counters(slot)
-        behaviors = population.list_behaviors(slot)
-        started = NodeStarted(now, node.name, slot, node.generation, node.is_hostile, disk, counters, behaviors)
+        started = NodeStarted(now, node.name, slot, node.generation, node.is_hostile, disk, counters)
         self._history.append_observation(started)
-        self._network.state.ports[slot] = address[1]
+        self._network.state.ports[slot] = port
         node.process = fork_process(lambda: self._image.run_node(slot, options))
 
     def _create_directory(self, node: Node, state: ChainState) -> None:

@@ -10,32 +10,19 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 from multiprocessing.sharedctypes import RawArray
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.testbed.emulation.linux import enter_namespace, open_current_namespace
-from loom_mesh.testbed.emulation.packets import HEADER, build_packet, get_host, parse_header
+from loom_mesh.testbed.emulation.packets import DEFAULT_HOP_LIMIT, Datagram, build_packet, parse_packet
+from loom_mesh.testbed.emulation.profile import MTU_BYTES, LinkProfile
+from loom_mesh.testbed.emulation.routing import OTHER_PORT, Addressing
 
 DEVICE_NAME = "uplink"
-MTU_BYTES = 1500
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 LOOPBACK_HOST = "127.0.0.1"
 SOCKET_BUFFER_BYTES = 8 << 20
-
-
-class LinkProfile(NamedTuple):
-    """The latency and loss rate of a path are the sums over its two links."""
-
-    uplink_bytes_per_second: float
-    latency_seconds: float = 0.0
-    loss_rate: float = 0.0
-    is_outbound_only: bool = False
-    is_flooding: bool = False
-
-    @property
-    def queue_bytes(self) -> int:
-        return max(16 * MTU_BYTES, int(self.uplink_bytes_per_second))
 
 
 class Link(Protocol):
@@ -53,6 +40,8 @@ class Link(Protocol):
 
     def open_socket(self, address: Address) -> UdpSocket: ...
 
+    def update_addresses(self) -> None: ...
+
     def read_counters(self) -> tuple[int, int]:
         """Return the IP bytes sent and received since the link was created."""
 
@@ -66,21 +55,24 @@ class KernelLink:
     process exits, and concurrent runs cannot collide. HTTP requests use the namespace's loopback interface.
     """
 
-    def __init__(self, slot: int, profile: LinkProfile) -> None:
+    def __init__(self, profile: LinkProfile, get_addressing: Callable[[], Addressing]) -> None:
+        self._get_addressing = get_addressing
         with enter_namespace(None), contextlib.ExitStack() as stack:
             self._namespace = open_current_namespace()
             stack.callback(os.close, self._namespace)
             self._device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
             stack.callback(os.close, self._device)
             fcntl.ioctl(self._device, TUNSETIFF, struct.pack("16sH22x", DEVICE_NAME.encode(), IFF_TUN | IFF_NO_PI))
+            has_ipv6 = profile.addressing.ipv6_host is not None
             with contextlib.suppress(FileNotFoundError):
-                Path(f"/proc/sys/net/ipv6/conf/{DEVICE_NAME}/disable_ipv6").write_text("1")
+                Path(f"/proc/sys/net/ipv6/conf/{DEVICE_NAME}/disable_ipv6").write_text(str(int(not has_ipv6)))
             _run_batch(
                 "ip",
                 "link set lo up",
-                f"address add {get_host(slot)}/8 dev {DEVICE_NAME}",
+                *[f"link set dev {DEVICE_NAME} addrgenmode none multicast off"] * has_ipv6,  # No autoconfiguration.
                 f"link set dev {DEVICE_NAME} mtu {MTU_BYTES} txqueuelen 10000 up",
             )
+            self.update_addresses()
             rate = profile.uplink_bytes_per_second
             bucket = f"rate {round(8 * rate)}bit burst {1600 + int(rate / 40)} limit {profile.queue_bytes}"
             _run_batch("tc", f"qdisc replace dev {DEVICE_NAME} root tbf {bucket}")
@@ -102,6 +94,14 @@ class KernelLink:
         with self.enter_network():
             return UdpSocket(address)
 
+    def update_addresses(self) -> None:
+        commands = [f"address flush dev {DEVICE_NAME}"]
+        for host in self._get_addressing().local_hosts:
+            network = "::/0" if ":" in host else "0.0.0.0/0"
+            commands += [f"address add {host} dev {DEVICE_NAME}", f"route replace {network} dev {DEVICE_NAME}"]
+        with self.enter_network():
+            _run_batch("ip", *commands)
+
     def read_counters(self) -> tuple[int, int]:
         with self.enter_network():
             columns = Path("/proc/thread-self/net/dev").read_text().partition(f"{DEVICE_NAME}:")[2].split()
@@ -120,7 +120,8 @@ def _run_batch(program: str, *commands: str) -> None:
 class ProcessLink:
     """A loopback socket that carries the node's datagrams with their IP and UDP headers. It needs no privileges."""
 
-    def __init__(self) -> None:
+    def __init__(self, get_addressing: Callable[[], Addressing]) -> None:
+        self._get_addressing = get_addressing
         self._socket = open_datagram_socket((LOOPBACK_HOST, 0))
         self._counters = RawArray("q", 2)
         self._node_port = RawArray("i", 1)
@@ -141,9 +142,12 @@ class ProcessLink:
         return contextlib.nullcontext()
 
     def open_socket(self, address: Address) -> UdpSocket:
-        node_socket = EncapsulatingSocket(address, self._socket.getsockname())
+        node_socket = EncapsulatingSocket(address[1], self._get_addressing, self._socket.getsockname())
         self._node_port[0] = node_socket.local_address[1]
         return node_socket
+
+    def update_addresses(self) -> None:
+        """The node's socket looks them up for each datagram."""
 
     def read_counters(self) -> tuple[int, int]:
         return self._counters[0], self._counters[1]
@@ -153,19 +157,31 @@ class ProcessLink:
 
 
 class EncapsulatingSocket(UdpSocket):
-    def __init__(self, emulated_address: Address, router_address: Address) -> None:
+    def __init__(self, port: int, get_addressing: Callable[[], Addressing], router_address: Address) -> None:
         super().__init__((LOOPBACK_HOST, 0))
-        self._emulated_address, self._router_address = emulated_address, router_address
+        self._port, self._get_addressing, self._router_address = port, get_addressing, router_address
 
     def send_datagram(self, data: bytes, address: Address) -> None:
-        with contextlib.suppress(OSError):  # The emulated network has no route to an IPv6 address.
-            super().send_datagram(build_packet(self._emulated_address, address, data), self._router_address)
+        self._send_packet(self._port, address, data, DEFAULT_HOP_LIMIT)
+
+    def send_opener(self, address: Address, hop_limit: int) -> None:
+        self._send_packet(self._port, address, b"", hop_limit)
+
+    def send_from_other_port(self, data: bytes, address: Address) -> None:
+        self._send_packet(OTHER_PORT, address, data, DEFAULT_HOP_LIMIT)
+
+    def list_local_addresses(self) -> list[Address]:
+        return [(host, self._port) for host in self._get_addressing().local_hosts]
+
+    def _send_packet(self, port: int, address: Address, data: bytes, hop_limit: int) -> None:
+        source = self._get_addressing().local_hosts[-1 if ":" in address[0] else 0], port
+        with contextlib.suppress(OSError, ValueError):  # `address` is invalid, or of a family that the host lacks.
+            super().send_datagram(build_packet(Datagram(source, address, data, hop_limit)), self._router_address)
 
     def _read_datagrams(self, on_datagram: Callable[[bytes, Address], object]) -> None:
         def unwrap_packet(packet: bytes, sender: Address) -> None:
-            if sender == self._router_address:
-                source, _, source_port, _ = parse_header(packet)
-                on_datagram(packet[HEADER.size :], (get_host(source), source_port))
+            if sender == self._router_address and (datagram := parse_packet(packet)):
+                on_datagram(datagram.payload, datagram.source)
 
         super()._read_datagrams(unwrap_packet)
 

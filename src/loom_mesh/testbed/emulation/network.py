@@ -1,15 +1,18 @@
 """One machine's part of the emulated network: its links, its router process and its tunnel."""
 
 import contextlib
+import functools
 import os
 import resource
 from collections.abc import Sequence
 
 from loom_mesh.network.interface import Address
 from loom_mesh.testbed.checker.history import Counters, TrafficSource
-from loom_mesh.testbed.emulation.links import KernelLink, Link, LinkProfile, ProcessLink
+from loom_mesh.testbed.emulation.links import KernelLink, Link, ProcessLink
 from loom_mesh.testbed.emulation.processes import fork_process
+from loom_mesh.testbed.emulation.profile import LinkProfile
 from loom_mesh.testbed.emulation.router import Router, RouterState
+from loom_mesh.testbed.emulation.routing import PRIVATE_HOSTS, Addressing
 from loom_mesh.testbed.emulation.tunnel import Progress, Tunnel
 from loom_mesh.testbed.scenario import NetworkConfig
 
@@ -27,7 +30,7 @@ class EmulatedNetwork:
         machine_index: int = 0,
     ) -> None:
         self.machine_index, self.machine_count = machine_index, max(1, len(hosts))
-        self.state, self.progress = RouterState(len(profiles)), Progress(self.machine_count)
+        self.state, self.progress = RouterState(profiles), Progress(self.machine_count)
         self.traffic_source = select_traffic_source(config)
         self.links: dict[int, Link] = {}
         slots = range(machine_index, len(profiles), self.machine_count)
@@ -37,7 +40,10 @@ class EmulatedNetwork:
             stack.callback(self.close_descriptors)
             for slot in slots:
                 is_kernel = self.traffic_source == "kernel"
-                self.links[slot] = KernelLink(slot, profiles[slot]) if is_kernel else ProcessLink()
+                get_addressing = functools.partial(self.state.get_addressing, slot)
+                self.links[slot] = (
+                    KernelLink(profiles[slot], get_addressing) if is_kernel else ProcessLink(get_addressing)
+                )
             seed = int.from_bytes(run_id) + machine_index
             router = Router(profiles, self.links, self.state, config.nat_timeout_seconds, seed, self._tunnel)
             self.router_process = fork_process(router.run_forever)
@@ -46,6 +52,13 @@ class EmulatedNetwork:
             with contextlib.suppress(PermissionError):
                 os.setpriority(os.PRIO_PROCESS, self.router_process.pid or 0, ROUTER_NICENESS)
             self._resources = stack.pop_all()
+
+    def set_address_generation(self, slot: int, generation: int) -> None:
+        if self.state.address_generations[slot] != generation:
+            self.state.address_generations[slot] = generation
+            self.state.address_change_count.value += 1
+            if slot in self.links:
+                self.links[slot].update_addresses()
 
     def read_counters(self, slot: int) -> Counters:
         return Counters(*self.links[slot].read_counters(), self.state.flood_bytes[slot])
@@ -65,7 +78,8 @@ def select_traffic_source(config: NetworkConfig) -> TrafficSource:
     if config.mode == "process":
         return "process"
     try:
-        KernelLink(0, LinkProfile(uplink_bytes_per_second=1e6)).close()
+        profile = LinkProfile(Addressing(PRIVATE_HOSTS[0]), uplink_bytes_per_second=1e6)
+        KernelLink(profile, lambda: profile.addressing).close()
     except OSError as error:
         if config.mode == "kernel":
             raise OSError(f"network.mode='kernel' needs root, iproute2 and /dev/net/tun on Linux: {error}") from error

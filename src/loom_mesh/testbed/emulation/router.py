@@ -9,28 +9,51 @@ import heapq
 import itertools
 import random
 import selectors
+import struct
 import time
 from collections.abc import Container, Mapping, Sequence
 from multiprocessing.sharedctypes import RawArray, RawValue
+from typing import NamedTuple
 
-from loom_mesh.testbed.emulation.links import Link, LinkProfile
-from loom_mesh.testbed.emulation.packets import HEADER, parse_header
+from loom_mesh.testbed.emulation.links import Link
+from loom_mesh.testbed.emulation.packets import Datagram, build_packet, parse_packet
+from loom_mesh.testbed.emulation.profile import LinkProfile, is_downlink_full
+from loom_mesh.testbed.emulation.routing import Addressing, RoutingTable
 from loom_mesh.testbed.emulation.tunnel import Tunnel
 
 PROGRESS_INTERVAL_SECONDS = 0.2
 MAX_PACKETS_PER_WAKEUP = 64
+HOP_COUNT = 8  # Of every path.
+TUNNEL_HEADER = struct.Struct("!HH")  # The slots of the sender and the receiver.
+
+
+class _Transit(NamedTuple):
+    sender: int
+    receiver: int
+    datagram: Datagram  # As it appears between the two hosts' routers.
+    byte_count: int
+    has_passed_downlink: bool = False
 
 
 class RouterState:
     """By slot, in memory that the launcher and the nodes share with the router."""
 
-    def __init__(self, slot_count: int) -> None:
+    def __init__(self, profiles: Sequence[LinkProfile]) -> None:
+        self._profiles, slot_count = profiles, len(profiles)
+        self.uplink_rates = RawArray("d", [profile.uplink_bytes_per_second for profile in profiles])
+        self.loss_rates = RawArray("d", [profile.loss_rate for profile in profiles])
+        self.address_generations = RawArray("B", slot_count)
+        self.address_change_count = RawValue("i")
         self.ports = RawArray("i", slot_count)  # 0 while the slot runs no node.
         # A packet is dropped if its source's outbound mask meets its destination's inbound mask.
         self.outbound_masks = RawArray("Q", slot_count)
         self.inbound_masks = RawArray("Q", slot_count)
         self.flood_bytes = RawArray("q", slot_count)  # Received from flooding nodes.
         self.max_lag_seconds = RawValue("d")  # How late the router has been with a packet.
+
+    def get_addressing(self, slot: int) -> Addressing:
+        addressing, generation = self._profiles[slot].addressing, self.address_generations[slot]
+        return addressing.renumber_hosts(generation) if generation else addressing
 
     def set_partitions(self, partitions: Sequence[tuple[Container[int], bool]]) -> None:
         """Each partition is one side, whose packets to the other are lost, and whether the reverse ones are too."""
@@ -53,11 +76,11 @@ class Router:
         tunnel: Tunnel | None = None,
     ) -> None:
         self._profiles, self._links, self._state, self._tunnel = profiles, links, state, tunnel
-        self._nat_timeout_seconds = nat_timeout_seconds
+        self._routes, self._address_change_count = RoutingTable(nat_timeout_seconds), -1
         self._random = random.Random(seed)
         self._uplink_free_times = dict.fromkeys(links, 0.0)
-        self._nat_expiry_times: dict[tuple[int, int, int, int], float] = {}
-        self._in_flight: list[tuple[float, int, int, bytes]] = []
+        self._downlink_free_times = dict.fromkeys(links, 0.0)
+        self._in_flight: list[tuple[float, int, _Transit]] = []
         self._sequence = itertools.count()
 
     def run_forever(self) -> None:
@@ -79,28 +102,43 @@ class Router:
                 self._read_packets(key.data, time.monotonic())
 
     def accept_packet(self, slot: int, packet: bytes, now: float) -> None:
-        if not self._is_routable(packet):
+        self._update_routes()
+        state, datagram, rate = self._state, parse_packet(packet), self._state.uplink_rates[slot]
+        if datagram is None or datagram.source[0] not in self._routes.addressings[slot].local_hosts:
             return
-        source, destination, source_port, destination_port = parse_header(packet)
-        sender, receiver = self._profiles[slot], self._profiles[destination]
         start_time = max(now, self._uplink_free_times[slot])
-        if source != slot or (start_time - now) * sender.uplink_bytes_per_second > sender.queue_bytes:
+        if (start_time - now) * rate > self._profiles[slot].queue_bytes:
             return
-        self._uplink_free_times[slot] = end_time = start_time + len(packet) / sender.uplink_bytes_per_second
-        if sender.is_outbound_only:
-            self._nat_expiry_times[slot, source_port, destination, destination_port] = now + self._nat_timeout_seconds
-        if self._random.random() >= sender.loss_rate + receiver.loss_rate:
-            arrival_time = end_time + sender.latency_seconds + receiver.latency_seconds
-            heapq.heappush(self._in_flight, (arrival_time, next(self._sequence), destination, packet))
+        self._uplink_free_times[slot] = end_time = start_time + len(packet) / rate
+        route = self._routes.route_outbound(slot, datagram.source[1], datagram.destination, now)
+        if route is None or datagram.hop_limit < HOP_COUNT:
+            return
+        sender, receiver = self._profiles[slot], self._profiles[route[0]]
+        is_lost = self._random.random() < state.loss_rates[slot] + state.loss_rates[route[0]]
+        if not is_lost and len(packet) <= min(sender.mtu_bytes, receiver.mtu_bytes):
+            transit = _Transit(slot, route[0], Datagram(route[1], datagram.destination, datagram.payload), len(packet))
+            self._schedule_arrival(end_time + sender.latency_seconds + receiver.latency_seconds, transit)
 
     def forward_due_packets(self, now: float) -> None:
+        self._update_routes()
         while self._in_flight and self._in_flight[0][0] <= now:
-            arrival_time, _, destination, packet = heapq.heappop(self._in_flight)
+            arrival_time, _, transit = heapq.heappop(self._in_flight)
             self._state.max_lag_seconds.value = max(self._state.max_lag_seconds.value, now - arrival_time)
-            if destination in self._links:
-                self._deliver_packet(packet, now)
+            if transit.receiver in self._links:
+                self._deliver_packet(transit, now)
             elif self._tunnel:
-                self._tunnel.send_packet(destination % self._tunnel.machine_count, packet)
+                packet = TUNNEL_HEADER.pack(transit.sender, transit.receiver) + build_packet(transit.datagram)
+                self._tunnel.send_packet(transit.receiver % self._tunnel.machine_count, packet)
+
+    def _update_routes(self) -> None:
+        if self._address_change_count != (change_count := self._state.address_change_count.value):
+            self._address_change_count = change_count
+            for slot in range(len(self._profiles)):
+                if (addressing := self._state.get_addressing(slot)) != self._routes.addressings.get(slot):
+                    self._routes.set_addressing(slot, addressing)
+
+    def _schedule_arrival(self, arrival_time: float, transit: _Transit) -> None:
+        heapq.heappush(self._in_flight, (arrival_time, next(self._sequence), transit))
 
     def _read_packets(self, slot: int | None, now: float) -> None:
         if slot is not None:
@@ -108,24 +146,25 @@ class Router:
                 for _ in range(MAX_PACKETS_PER_WAKEUP):
                     self.accept_packet(slot, self._links[slot].read_packet(), now)
         elif self._tunnel:
-            for packet in itertools.islice(self._tunnel.receive_packets(), MAX_PACKETS_PER_WAKEUP * len(self._links)):
-                if self._is_routable(packet):
-                    self._deliver_packet(packet, now)
+            for frame in itertools.islice(self._tunnel.receive_packets(), MAX_PACKETS_PER_WAKEUP * len(self._links)):
+                if datagram := parse_packet(packet := frame[TUNNEL_HEADER.size :]):
+                    sender, receiver = TUNNEL_HEADER.unpack_from(frame)
+                    if sender < len(self._profiles) and receiver in self._links:
+                        self._deliver_packet(_Transit(sender, receiver, datagram, len(packet)), now)
 
-    def _is_routable(self, packet: bytes) -> bool:
-        return len(packet) >= HEADER.size and all(0 <= slot < len(self._profiles) for slot in parse_header(packet)[:2])
-
-    def _deliver_packet(self, packet: bytes, now: float) -> None:
-        source, destination, source_port, destination_port = parse_header(packet)
-        state = self._state
-        if destination not in self._links or state.ports[destination] != destination_port:
+    def _deliver_packet(self, transit: _Transit, now: float) -> None:
+        state, (sender, receiver, datagram, byte_count, has_passed_downlink) = self._state, transit
+        if not has_passed_downlink and (rate := self._profiles[receiver].downlink_bytes_per_second):
+            if not is_downlink_full(rate, self._downlink_free_times[receiver] - now):
+                self._downlink_free_times[receiver] = max(now, self._downlink_free_times[receiver]) + byte_count / rate
+                self._schedule_arrival(self._downlink_free_times[receiver], transit._replace(has_passed_downlink=True))
             return
-        if state.outbound_masks[source] & state.inbound_masks[destination]:
+        local_address = self._routes.route_inbound(receiver, datagram.source, datagram.destination, now)
+        if local_address is None or state.ports[receiver] != local_address[1]:
             return
-        mapping = (destination, destination_port, source, source_port)
-        if self._profiles[destination].is_outbound_only and now >= self._nat_expiry_times.get(mapping, now):
+        if state.outbound_masks[sender] & state.inbound_masks[receiver]:
             return
-        if self._profiles[source].is_flooding:
-            state.flood_bytes[destination] += len(packet)
+        if self._profiles[sender].is_flooding:
+            state.flood_bytes[receiver] += byte_count
         with contextlib.suppress(OSError):
-            self._links[destination].write_packet(packet)
+            self._links[receiver].write_packet(build_packet(Datagram(datagram.source, local_address, datagram.payload)))

@@ -9,10 +9,12 @@ import ipaddress
 import random
 from typing import NamedTuple
 
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, Reachability, combine_levels
 from loom_mesh.network.interface import Address
 
 PRIVATE_HOSTS = tuple(f"192.168.1.{index}" for index in range(2, 6))  # Every home network uses the same ones.
 FIRST_IPV6_HOST = ipaddress.ip_address("2001:db8::1")  # Reserved for documentation.
+OTHER_PORT = 6000  # No node listens on it.
 FIRST_MAPPED_PORT = 16_384
 PORTS_PER_HOST = 12_288
 PORT_STRIDE = 7589  # Coprime to PORTS_PER_HOST, so that a port repeats only after all others.
@@ -30,6 +32,18 @@ class Addressing(NamedTuple):
         """The addresses of the host's own network interface, IPv4 first."""
         ipv4_host = PRIVATE_HOSTS[self.lan_index] if self.ipv4_host and self.is_outbound_only else self.ipv4_host
         return tuple(filter(None, (ipv4_host, self.ipv6_host)))
+
+    @property
+    def reachability(self) -> Reachability:
+        """The class that peers should find, if most founders have IPv4."""
+        level = PUNCHABLE if self.is_outbound_only else PUBLIC
+        ipv4_level = OUTBOUND_ONLY if self.is_symmetric else level
+        return combine_levels(ipv4_level if self.ipv4_host else 0, level if self.ipv6_host else 0)
+
+    def renumber_hosts(self, generation: int) -> "Addressing":
+        """Return the addressing after the provider has changed the addresses `generation` times."""
+        ipv4_host, ipv6_host = (host and str(ipaddress.ip_address(host) + (generation << 16)) for host in self[:2])
+        return self._replace(ipv4_host=ipv4_host, ipv6_host=ipv6_host)
 
 
 class _Flow(NamedTuple):
@@ -80,15 +94,17 @@ class RoutingTable:
         self._translated_slots: dict[tuple[str | None, int], int] = {}  # By the router's address and `lan_index`.
 
     def set_addressing(self, slot: int, addressing: Addressing) -> None:
-        """Attach or renumber a host. Its router forgets all its flows. An address keeps its first slot."""
-        self.addressings[slot] = addressing
-        self._direct_slots.setdefault(addressing.ipv6_host, slot)
+        """Attach or renumber a host. It takes its addresses over from any earlier one."""
+        self.addressings[slot], self._direct_slots[addressing.ipv6_host] = addressing, slot
         if addressing.is_outbound_only:
-            port_counter = self._connections[slot].port_counter if slot in self._connections else 0
-            self._connections[slot] = _ConnectionTable(addressing, self._nat_timeout_seconds, port_counter)
-            self._translated_slots.setdefault((addressing.ipv4_host, addressing.lan_index), slot)
+            self._translated_slots[addressing.ipv4_host, addressing.lan_index] = slot
         else:
-            self._direct_slots.setdefault(addressing.ipv4_host, slot)
+            self._direct_slots[addressing.ipv4_host] = slot
+        self.clear_flows(slot)
+
+    def clear_flows(self, slot: int) -> None:
+        port_counter = self._connections[slot].port_counter if slot in self._connections else slot
+        self._connections[slot] = _ConnectionTable(self.addressings[slot], self._nat_timeout_seconds, port_counter)
 
     def route_outbound(self, slot: int, port: int, destination: Address, now: float) -> tuple[int, Address] | None:
         """Return the receiving slot and the source address that it sees, or None if there is no route."""

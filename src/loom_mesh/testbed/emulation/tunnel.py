@@ -13,7 +13,8 @@ from enum import IntEnum
 from multiprocessing.sharedctypes import RawArray
 
 from loom_mesh.network.interface import Address
-from loom_mesh.testbed.emulation.links import MTU_BYTES, open_datagram_socket
+from loom_mesh.testbed.emulation.links import open_datagram_socket
+from loom_mesh.testbed.emulation.profile import MTU_BYTES
 
 PROGRESS = struct.Struct("!BId")
 RUN_PREFIX_BYTES = 8

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct, field
 
 from loom_mesh.chain.config import PositiveInt, RunConfig
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.scenario import Scenario
 
 Fraction: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 NonNegative: TypeAlias = Annotated[float, Meta(ge=0)]
@@ -43,6 +44,9 @@ class SimulationConfig(Struct, frozen=True, forbid_unknown_fields=True):
     stall_seconds: NonNegative = 1500.0  # The run fails after this long without a finalization.
     shard_count: Annotated[int, Meta(gt=0, le=256)] = 1  # Processes; see `shards.open_simulation`.
     run: RunConfig = field(default_factory=RunConfig)
+    scenario: Scenario | None = (
+        None  # Supplies the hosts, attackers, churn and faults; see `timeline.convert_scenario`.
+    )
 
     # Each gives the product's own component in place of a model. They are off because they take most of the
     # simulator's time; turn them on to check the models. See journal/simulator-design.md.

@@ -3,15 +3,13 @@
 import random
 from collections.abc import Callable
 
-from loom_mesh.storage.memory import MemoryStore
-from loom_mesh.testbed.checker.pauses import OutageKind
+from loom_mesh.testbed.scenario import OutageKind
 from loom_mesh.testbed.simulator.config import DiskState, Fault, FaultAction
 from loom_mesh.testbed.simulator.host import Host
-from loom_mesh.testbed.simulator.mesh import Mesh
+from loom_mesh.testbed.simulator.mesh import LEAVE_FLUSH_SECONDS, Mesh
 from loom_mesh.testbed.simulator.scheduler import ProcessClock
 
 BACKUP_AGE_SECONDS = 90.0  # An "old" disk is a copy from this long before the crash.
-LEAVE_FLUSH_SECONDS = 2.0
 REPLENISH_INTERVAL_SECONDS = 10.0
 DISK_STATES: tuple[DiskState, ...] = ("intact", "old", "empty")
 OUTAGE_KINDS: dict[FaultAction, OutageKind] = {
@@ -90,15 +88,8 @@ class FaultInjector:
             if fault.action == "full_disk":
                 host.disk.is_full = False
             elif fault.action in ("crash", "leave"):
-                self._restart_process(host, fault.disk)
-
-    def _restart_process(self, host: Host, disk: DiskState) -> None:
-        self._mesh.stop_process(host)
-        self._departing_hosts.discard(host)
-        if disk != "intact":
-            host.disk.restore_backup(host.backup if disk == "old" else MemoryStore())
-            self._mesh.monitor.record_disk_loss(host)
-        self._mesh.start_process(host)
+                self._departing_hosts.discard(host)
+                self._mesh.restart_process(host, fault.disk)
 
     def _schedule_departure(self, previous_time: float) -> None:
         """Departures form a Poisson process. Each is decided early enough to copy an old disk."""

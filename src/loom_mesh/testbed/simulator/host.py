@@ -10,6 +10,7 @@ from loom_mesh.node.environment import NodeSettings
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.hosts import HostProfile
 from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
 from loom_mesh.testbed.simulator.network import Link
 from loom_mesh.testbed.simulator.scheduler import ProcessClock
@@ -53,11 +54,14 @@ class Process:
 class Host:
     index: int  # Equal to the node id for the hosts of the genesis.
     settings: NodeSettings
+    profile: HostProfile  # The initial values of the next three fields.
     link: Link
     job_duration_factor: float
     adversary: AdversaryConfig | None
     disk: VirtualDisk = field(default_factory=VirtualDisk)
     backup: MemoryStore = field(default_factory=MemoryStore)  # What an "old" disk holds.
+    has_stalled_audits: bool = False
+    is_mirror_down: bool = False
     is_running: bool = False
     process: Process | None = None  # Also None if another shard runs it.
 

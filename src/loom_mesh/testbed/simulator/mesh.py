@@ -15,15 +15,18 @@ from loom_mesh.crypto.signatures import BLS, SignatureScheme
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Peer
 from loom_mesh.node.core import NodeCore
-from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, create_transport_limits
+from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.vote_store import create_initial_log
+from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.testbed.adversaries.catalog import create_hostile_core, is_flooding
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
-from loom_mesh.testbed.emulation.routing import AddressAllocator, AddressShares
-from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.emulation.profile import LinkProfile
+from loom_mesh.testbed.emulation.routing import AddressAllocator, Addressing, AddressShares
+from loom_mesh.testbed.hosts import HostProfile, HostTable, draw_lognormal
+from loom_mesh.testbed.simulator.config import DiskState, SimulationConfig
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint
-from loom_mesh.testbed.simulator.host import Host, Process
+from loom_mesh.testbed.simulator.host import Host, Process, VirtualDisk
 from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, create_null_ciphers
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
@@ -36,6 +39,7 @@ from loom_mesh.testbed.simulator.shared_rules import SharedRules
 FIRST_HOST = "198.18.0.1"  # Reserved for benchmarks. No socket is ever opened.
 BOOTSTRAP_PEER_COUNT = 3
 MAX_CLOCK_OFFSET_SECONDS = 3600
+LEAVE_FLUSH_SECONDS = 2.0
 
 
 def _create_learner(config: SimulationConfig, genesis: Genesis) -> Learner:
@@ -54,8 +58,6 @@ class Mesh:
         self._scheme: SignatureScheme = BLS if config.real_signatures else LinearScheme()
         self._admission_key = self._create_key("admission")
         self._plan = create_plan(config.run, config.node_count)
-        hostile, slow = self._sample_indices(config.hostile_fraction), self._sample_indices(config.slow_fraction)
-        outbound_only = self._sample_indices(config.outbound_only_fraction, hostile if config.public_attackers else ())
         shares = AddressShares(
             config.symmetric_nat_fraction,
             config.shared_router_fraction,
@@ -63,39 +65,65 @@ class Mesh:
             config.ipv6_only_fraction,
         )
         self._addresses = AddressAllocator(shares, FIRST_HOST, random.Random(f"addresses {config.seed}"))
-        self._adversary = replace(config.adversary, colluder_names=tuple(f"node{index}" for index in sorted(hostile)))
-        for index in range(config.node_count):
-            self._add_host(index in hostile, index in slow, index in outbound_only)
-        settings = [host.settings for host in self.hosts]
-        members = [create_member(item.key, item.name, item.advertised_address) for item in settings]
+        self._colluder_names: set[str] = set()
+        self.host_table = config.scenario and HostTable(config.scenario)
+        for profile in self.host_table.profiles[: config.node_count] if self.host_table else self._draw_founders():
+            self.add_host(profile)
+        members = [host.profile.create_member(host.settings.key, host.name, PORT) for host in self.hosts]
         seed = hash_values("simulation", config.seed)
         self.genesis = create_genesis(config.run, self._admission_key.public_key, members, seed, self._scheme)
         self.rules = SharedRules(self.genesis, self._scheme)
         self.learner = SharedLearner(_create_learner(config, self.genesis), config)
         self.monitor = Monitor(self.scheduler, self.rules, self.learner, self.hosts)
-        for index in sorted(hostile)[: config.twin_count]:
-            self._add_twin(self.hosts[index])
+        for host in [host for host in self.hosts if host.adversary][: config.twin_count]:
+            self.add_twin(host)
+
+    def add_host(self, profile: HostProfile, port: int = PORT) -> Host:
+        index, name = len(self.hosts), f"node{len(self.hosts)}"
+        link = Link(index, **profile.link._asdict(), is_local=self._is_local(index), port=port)
+        settings = NodeSettings(self._create_key(name), name, profile.get_advertised_address(link.addressing, port))
+        if adversary := profile.adversary:
+            self._colluder_names.add(name)
+            adversary = replace(adversary, colluder_names=self._colluder_names)
+        self.hosts.append(host := Host(index, settings, profile, link, profile.slowdown, adversary))
+        host.has_stalled_audits = self.config.stall_audits
+        create_initial_log(host.disk)
+        self.network.add_link(link)
+        return host
+
+    def add_twin(self, original: Host) -> Host:
+        index = len(self.hosts)
+        link = dataclasses.replace(original.link, host_index=index, is_local=self._is_local(index))
+        self.hosts.append(dataclasses.replace(original, index=index, link=link, disk=VirtualDisk()))
+        self.network.add_twin(original.link, link)
+        return self.hosts[-1]
 
     def admit_host(self, is_hostile: bool = False) -> Host:
-        """Start a new identity with a ticket for the latest checkpoint."""
-        config, draw, state = self.config, self._random.random, self.monitor.latest_state
+        """Start a new identity on a new host."""
+        config, draw = self.config, self._random.random
+        is_slow, is_outbound_only = draw() < config.slow_fraction, draw() < config.outbound_only_fraction
+        host = self.add_host(self._draw_profile(len(self.hosts), is_hostile, is_slow, is_outbound_only))
+        self.issue_ticket(host)
+        self.start_process(host)
+        return host
+
+    def issue_ticket(self, host: Host) -> None:
+        """Give a new identity bootstrap peers, and a ticket for the latest checkpoint."""
+        state = self.monitor.latest_state
         peers = [
-            Peer(host.settings.key.transport_key, host.link.address)
-            for host in self.hosts
-            if host.is_running and not host.adversary and not host.link.is_outbound_only
+            Peer(other.settings.key.transport_key, other.link.address)
+            for other in self.hosts
+            if other.is_running and not other.adversary and not other.link.is_outbound_only
         ]
-        host = self._add_host(is_hostile, draw() < config.slow_fraction, draw() < config.outbound_only_fraction)
         identity = create_member(host.settings.key, host.settings.name, None).identity
         ticket = create_ticket(self.genesis.run_id, self._admission_key, identity, state.epoch, state.block_hash)
         bootstrap_peers = tuple(self._random.sample(peers, min(len(peers), BOOTSTRAP_PEER_COUNT)))
         host.settings = dataclasses.replace(host.settings, ticket=ticket, bootstrap_peers=bootstrap_peers)
-        self.start_process(host)
-        return host
 
     def start_process(self, host: Host) -> None:
         clock = ProcessClock(self.scheduler, self._random.uniform(0, MAX_CLOCK_OFFSET_SECONDS))
         host.is_running = True
-        host.link.is_flooding = bool(host.adversary and is_flooding(host.adversary.behaviors))
+        host.link.is_flooding = bool(host.adversary and is_flooding(host.adversary))
         if not host.link.is_local:
             self.monitor.record_remote_start(host)
             return
@@ -116,8 +144,7 @@ class Mesh:
             get_wall_time=lambda: self.scheduler.now,
         )
         endpoint.on_datagram_sent = functools.partial(self.monitor.record_datagram, host)
-        stalled_queues = [JobQueue.AUDIT] if self.config.stall_audits else []
-        jobs = VirtualJobRunner(clock, self.learner, host.job_duration_factor, stalled_queues)
+        jobs = VirtualJobRunner(clock, self.learner, host)
         record_event = functools.partial(self.monitor.record_event, host)
         environment = Environment(self.rules, self.learner, host.disk, clock, endpoint, jobs, record_event)
         core: NodeCore = (
@@ -136,8 +163,31 @@ class Mesh:
         if host.process:
             host.process.clock.is_stopped = True
             host.process = host.link.receiver = None
-            self.network.set_addressing(host.link, host.link.addressing)
+            self.network.clear_flows(host.link)
             self.monitor.record_event(host, "stopped", {})
+
+    def restart_process(self, host: Host, disk: DiskState) -> None:
+        self.stop_process(host)
+        if disk != "intact":
+            host.disk.restore_backup(host.backup if disk == "old" else MemoryStore())
+            self.monitor.record_disk_loss(host)
+        self.start_process(host)
+
+    def request_leave(self, host: Host) -> None:
+        if host.process:
+            host.process.clock.call_later(0, host.process.core.leave_mesh)
+        if host.is_running:
+            ProcessClock(self.scheduler).call_later(LEAVE_FLUSH_SECONDS, lambda: self.stop_process(host))
+
+    def set_paused(self, host: Host, is_paused: bool) -> None:
+        if host.process:
+            host.process.clock.set_paused(is_paused)
+
+    def change_address(self, host: Host, addressing: Addressing) -> None:
+        """A running node is not told. The next one on this host advertises the new address."""
+        self.network.set_addressing(host.link, addressing)
+        address = host.profile.get_advertised_address(addressing, host.link.port)
+        host.settings = dataclasses.replace(host.settings, advertised_address=address)
 
     def replace_adversary(self, host: Host, adversary: AdversaryConfig) -> None:
         host.adversary = adversary
@@ -156,28 +206,31 @@ class Mesh:
         return set(self._random.sample(indices, round(fraction * len(indices))))
 
     def _draw_adversary(self) -> AdversaryConfig:
+        adversary = self.config.adversary
         if self.config.split_behaviors:
-            return replace(self._adversary, behaviors=(self._random.choice(self._adversary.behaviors),))
-        return self._adversary
+            return replace(adversary, behaviors=(self._random.choice(adversary.behaviors),))
+        return adversary
 
-    def _add_host(self, is_hostile: bool, is_slow: bool, is_outbound_only: bool) -> Host:
-        config, index = self.config, len(self.hosts)
+    def _draw_founders(self) -> list[HostProfile]:
+        config = self.config
+        hostile, slow = self._sample_indices(config.hostile_fraction), self._sample_indices(config.slow_fraction)
+        outbound_only = self._sample_indices(config.outbound_only_fraction, hostile if config.public_attackers else ())
+        return [
+            self._draw_profile(index, index in hostile, index in slow, index in outbound_only)
+            for index in range(config.node_count)
+        ]
+
+    def _draw_profile(self, index: int, is_hostile: bool, is_slow: bool, is_outbound_only: bool) -> HostProfile:
+        config = self.config
         is_outbound_only &= not (is_hostile and config.public_attackers)
-        addressing = self._addresses.allocate_addressing(index, is_outbound_only)
-        name, address = f"node{index}", (addressing.local_hosts[-1], PORT)
-        uplink_factor = self._random.lognormvariate(-(config.uplink_sigma**2) / 2, config.uplink_sigma)
-        uplink = max(config.min_uplink_fraction, uplink_factor) * self._plan.uplink_bytes_per_second
-        latency_seconds = config.latency_seconds * self._random.uniform(0.1, 0.9)
-        link = Link(index, addressing, uplink, latency_seconds, self._is_local(index))
-        duration_factor = self._random.lognormvariate(0, config.cpu_sigma) * (config.slow_factor if is_slow else 1)
-        settings = NodeSettings(self._create_key(name), name, None if is_outbound_only else address)
-        self.hosts.append(Host(index, settings, link, duration_factor, self._draw_adversary() if is_hostile else None))
-        create_initial_log(self.hosts[-1].disk)
-        self.network.add_link(link)
-        return self.hosts[-1]
-
-    def _add_twin(self, original: Host) -> None:
-        index = len(self.hosts)
-        link = dataclasses.replace(original.link, host_index=index, is_local=self._is_local(index))
-        self.hosts.append(Host(index, original.settings, link, original.job_duration_factor, original.adversary))
-        self.network.add_twin(original.link, link)
+        uplink_factor = max(config.min_uplink_fraction, draw_lognormal(self._random, 1, config.uplink_sigma))
+        link = LinkProfile(
+            addressing=self._addresses.allocate_addressing(index, is_outbound_only),
+            uplink_bytes_per_second=uplink_factor * self._plan.uplink_bytes_per_second,
+            latency_seconds=config.latency_seconds * self._random.uniform(0.1, 0.9),
+            loss_rate=config.loss_fraction / 2,
+            downlink_bytes_per_second=config.downlink_bits_per_second / 8,
+            mtu_bytes=config.mtu_bytes,
+        )
+        slowdown = self._random.lognormvariate(0, config.cpu_sigma) * (config.slow_factor if is_slow else 1)
+        return HostProfile(link, slowdown, self._draw_adversary() if is_hostile else None)

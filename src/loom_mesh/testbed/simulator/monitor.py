@@ -171,7 +171,7 @@ class Monitor:
 
     def _create_abstention_test(self, host: Host) -> Callable[[int], bool]:
         adversary = host.adversary
-        has_twin = host.is_deviating and sum(other.settings is host.settings for other in self._hosts) > 1
+        has_twin = host.is_deviating and sum(other.settings.key is host.settings.key for other in self._hosts) > 1
         return lambda epoch: adversary is not None and is_abstaining(adversary, has_twin, epoch)
 
     def _close_window(self, host: Host) -> None:

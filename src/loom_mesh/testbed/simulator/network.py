@@ -9,14 +9,12 @@ from loom_mesh.network.interface import Address, Clock
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.wire import get_ip_header_bytes
 from loom_mesh.testbed.checker.history import Counters
-from loom_mesh.testbed.emulation.routing import Addressing, RoutingTable
+from loom_mesh.testbed.emulation.profile import MTU_BYTES, is_downlink_full
+from loom_mesh.testbed.emulation.routing import OTHER_PORT, Addressing, RoutingTable
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 
 PORT = 7000
-# A limited downlink drops a datagram once its queue exceeds both bounds.
-DOWNLINK_QUEUE_SECONDS = 0.1
-DOWNLINK_QUEUE_BYTES = 20_000
 
 
 @dataclass(eq=False)
@@ -27,9 +25,13 @@ class Link:
     addressing: Addressing
     uplink_bytes_per_second: float
     latency_seconds: float  # A path's delay is the sum over its two links.
-    is_local: bool  # Whether this shard runs the host's node process.
-    receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
+    loss_rate: float = 0.0  # Likewise.
+    downlink_bytes_per_second: float = 0.0  # 0: unlimited.
+    mtu_bytes: int = MTU_BYTES
     is_flooding: bool = False
+    is_local: bool = True  # Whether this shard runs the host's node process.
+    port: int = PORT
+    receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
     sent_bytes: int = 0  # At IP level.
     received_bytes: int = 0
     flood_bytes: int = 0  # The part of `received_bytes` that came from flooding hosts.
@@ -39,7 +41,7 @@ class Link:
     @property
     def address(self) -> Address:
         """The local address of the host's socket. Behind NAT it is a private one."""
-        return self.addressing.local_hosts[0], PORT
+        return self.addressing.local_hosts[0], self.port
 
     @property
     def is_outbound_only(self) -> bool:
@@ -57,7 +59,7 @@ class VirtualNetwork:
         self._random = random.Random(f"network {config.seed}")
         self._links: list[Link] = []
         self._routes = RoutingTable(config.nat_timeout_seconds)
-        self._twins: dict[int, Link] = {}  # By the index of the first host with that address.
+        self._twins: dict[int, tuple[Link, Link]] = {}  # By the index of either.
         self._faults: list[tuple[Fault, frozenset[int]]] = []
 
     def add_link(self, link: Link) -> None:
@@ -65,17 +67,21 @@ class VirtualNetwork:
         self.set_addressing(link, link.addressing)
 
     def set_addressing(self, link: Link, addressing: Addressing) -> None:
-        """The host's router forgets its flows, even if `addressing` is unchanged."""
+        """The host's router also forgets its flows."""
         link.addressing = addressing
         self._routes.set_addressing(link.host_index, addressing)
+
+    def clear_flows(self, link: Link) -> None:
+        self._routes.clear_flows(link.host_index)
 
     def add_twin(self, original: Link, twin: Link) -> None:
         """Twins share an address, and each sender reaches one of them."""
         self.add_link(twin)
-        self._twins[original.host_index] = twin
+        self._twins[original.host_index] = self._twins[twin.host_index] = original, twin
 
     def remove_twin(self, link: Link) -> None:
-        self._twins = {index: twin for index, twin in self._twins.items() if twin is not link}
+        original, _ = self._twins[link.host_index]
+        self._twins[original.host_index] = self._twins[link.host_index] = original, original
 
     def add_fault(self, fault: Fault) -> None:
         self._faults.append((fault, frozenset(fault.nodes)))
@@ -83,19 +89,24 @@ class VirtualNetwork:
     def remove_fault(self, fault: Fault) -> None:
         self._faults.remove((fault, frozenset(fault.nodes)))
 
-    def send_datagram(self, source: Link, data: bytes, address: Address, hop_limit: int | None = None) -> None:
+    def send_datagram(
+        self, source: Link, data: bytes, address: Address, hop_limit: int | None = None, port: int | None = None
+    ) -> None:
         """A datagram with a `hop_limit` passes only the sender's own router."""
         now, config, draw = self._scheduler.now, self._config, self._random.random
         packet_bytes = len(data) + get_ip_header_bytes(address)
         source.sent_bytes += packet_bytes
         byte_count = packet_bytes + TransportLimits.link_overhead_bytes
         source.idle_time = max(source.idle_time, now) + byte_count / source.uplink_bytes_per_second
-        route = self._routes.route_outbound(source.host_index, PORT, address, now)
-        if route is None or hop_limit or draw() < config.loss_fraction or packet_bytes > config.mtu_bytes:
+        route = self._routes.route_outbound(source.host_index, port or source.port, address, now)
+        if route is None or hop_limit:
             return
-        destination = self._links[route[0]]
-        if source.host_index % 2:
-            destination = self._twins.get(route[0], destination)
+        twins = self._twins.get(route[0])
+        destination = twins[source.host_index % 2] if twins else self._links[route[0]]
+        if draw() < source.loss_rate + destination.loss_rate:
+            return
+        if packet_bytes > source.mtu_bytes or packet_bytes > destination.mtu_bytes:
+            return
         delay = source.idle_time - now + source.latency_seconds + destination.latency_seconds
         delay += draw() * config.jitter_seconds
         for fault, nodes in self._faults:
@@ -119,7 +130,7 @@ class VirtualNetwork:
 
             def handle_arrival() -> None:
                 local_address = self._routes.route_inbound(host_index, sender, address, arrival_time)
-                if local_address is None or local_address[1] != PORT:
+                if local_address is None or local_address[1] != destination.port:
                     return
                 packet_bytes = len(data) + get_ip_header_bytes(sender)
                 destination.received_bytes += packet_bytes
@@ -127,11 +138,29 @@ class VirtualNetwork:
                 receive_datagram(data, sender)
 
             def queue_on_downlink() -> None:
-                now, rate = self._scheduler.now, self._config.downlink_bits_per_second / 8
-                if destination.downlink_idle_time - now <= max(DOWNLINK_QUEUE_SECONDS, DOWNLINK_QUEUE_BYTES / rate):
+                now, rate = self._scheduler.now, destination.downlink_bytes_per_second
+                if not is_downlink_full(rate, destination.downlink_idle_time - now):
                     byte_count = len(data) + get_ip_header_bytes(sender) + TransportLimits.link_overhead_bytes
                     destination.downlink_idle_time = max(destination.downlink_idle_time, now) + byte_count / rate
                     clock.call_later(destination.downlink_idle_time - now, handle_arrival)
 
-            callback = queue_on_downlink if self._config.downlink_bits_per_second else handle_arrival
+            callback = queue_on_downlink if destination.downlink_bytes_per_second else handle_arrival
             clock.call_later(arrival_time - self._scheduler.now, callback)
+
+
+@dataclass(frozen=True)
+class VirtualSocket:
+    network: VirtualNetwork
+    link: Link
+
+    def send_datagram(self, data: bytes, address: Address) -> None:
+        self.network.send_datagram(self.link, data, address)
+
+    def send_opener(self, address: Address, hop_limit: int) -> None:
+        self.network.send_datagram(self.link, b"", address, hop_limit)
+
+    def send_from_other_port(self, data: bytes, address: Address) -> None:
+        self.network.send_datagram(self.link, data, address, port=OTHER_PORT)
+
+    def list_local_addresses(self) -> list[Address]:
+        return [(host, self.link.port) for host in self.link.addressing.local_hosts]

@@ -33,7 +33,9 @@ class Scheduler:
             self.now, _, timer = heapq.heappop(timers)
             if timer.callback is None or timer.clock.is_stopped:
                 continue
-            if timer.clock.resume_time > self.now:
+            if timer.clock.suspended_timers is not None:
+                timer.clock.suspended_timers.append(timer)
+            elif timer.clock.resume_time > self.now:
                 heapq.heappush(timers, (timer.clock.resume_time, next(self._sequence), timer))
             else:
                 timer.callback()
@@ -47,6 +49,12 @@ class ProcessClock:
         self._scheduler, self._offset_seconds = scheduler, offset_seconds
         self.is_stopped = False
         self.resume_time = 0.0  # Until this scheduler time, the process is paused.
+        self.suspended_timers: list[VirtualTimer] | None = None  # The due ones, during a pause without a known end.
+
+    def set_paused(self, is_paused: bool) -> None:
+        timers, self.suspended_timers = self.suspended_timers or [], [] if is_paused else None
+        for timer in timers:
+            self._scheduler.add_timer(0, timer)
 
     def time(self) -> float:
         return self._scheduler.now + self._offset_seconds

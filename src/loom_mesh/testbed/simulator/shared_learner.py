@@ -27,6 +27,7 @@ class JobCost:
 
     seconds: float = 0.0
     task: Task | None = None
+    is_mirror_down: bool = False
 
 
 class SharedLearner:
@@ -55,6 +56,8 @@ class SharedLearner:
     def compute_update(self, base: SharedCheckpoint, task: Task, residual: Residual | None) -> Update:
         if task.is_cancelled():
             raise TaskCancelledError
+        if self.cost.is_mirror_down:
+            raise ConnectionError("the simulated data mirror is down")
         pipeline_depth = self._config.run.mesh.pipeline_depth
         task_share = get_task_share(task.epoch, pipeline_depth) if self._config.short_first_task else 1
         self.cost.seconds += self._config.training_seconds * task_share

@@ -6,6 +6,7 @@ from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.faults import FaultInjector
 from loom_mesh.testbed.simulator.host import Host
 from loom_mesh.testbed.simulator.mesh import Mesh
+from loom_mesh.testbed.simulator.timeline import SimulatedTimeline
 
 POLLS_PER_EPOCH = 20
 
@@ -13,12 +14,15 @@ POLLS_PER_EPOCH = 20
 class Simulation(Mesh):
     def __init__(self, config: SimulationConfig, shard_index: int = 0) -> None:
         super().__init__(config, shard_index)
-        for host in self.hosts:
+        self.timeline = self.host_table and SimulatedTimeline(self, self.host_table)
+        for host in () if self.timeline else self.hosts:
             self.start_process(host)
         self.faults = FaultInjector(self)
         self.faults.start()
 
     def advance_time(self, seconds: float) -> None:
+        if self.timeline:
+            self.timeline.poll_mesh()
         self.scheduler.advance_time(seconds)
 
     def run_until(self, is_done: Callable[[], object], timeout_seconds: float | None = None) -> bool:

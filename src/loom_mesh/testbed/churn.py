@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from loom_mesh.testbed.cluster.population import create_random, draw_lognormal
+from loom_mesh.testbed.hosts import create_random, draw_lognormal
 from loom_mesh.testbed.scenario import DiskState, Scenario
 
 MAX_DRAW_COUNT = 64  # A departure is skipped if this many draws all select nodes that are down.

@@ -1,0 +1,81 @@
+"""Scenarios of `loom cluster run`, in the simulator."""
+
+import json
+import tomllib
+
+import msgspec
+import pytest
+
+from loom_mesh.cli.main import main
+from loom_mesh.testbed.hosts import HostTable
+from loom_mesh.testbed.scenario import Scenario
+from loom_mesh.testbed.simulator.simulation import Simulation
+from loom_mesh.testbed.simulator.timeline import convert_scenario
+
+SCENARIO = """
+node_count = 10
+seed = 1
+duration_epochs = 30
+model = {width = 32, hidden_width = 64, layer_count = 2, head_count = 2, sequence_length = 32}
+mesh = {traffic_fraction = 1.0, uplink_bits_per_second = 20_000, payload_bytes = 3000}
+cpu.tokens_per_second = 100
+"""
+
+
+def parse_scenario(*lines):
+    return msgspec.convert(tomllib.loads("\n".join([SCENARIO, *lines])), Scenario)
+
+
+def create_simulation(*lines):
+    return Simulation(convert_scenario(parse_scenario(*lines)))
+
+
+def test_speed_sizes_the_task_and_compression_only_shortens_it():
+    tables = [HostTable(parse_scenario("cpu.task_seconds = 12.8", f"time_compression = {factor}")) for factor in (1, 4)]
+    assert {table.run_config.training.get_task_token_count(table.run_config.model) for table in tables} == {1280}
+    assert [table.task_seconds for table in tables] == [12.8, 3.2]
+
+
+def test_victims_are_chosen_by_role_or_index():
+    hosts = HostTable(
+        parse_scenario(
+            "network.outbound_only_share = 0.5",
+            "hostile = {share = 0.2, is_public = true}",
+            *(
+                f"[[faults]]\nkind = 'kill'\nat_epoch = 1\n{selection}"
+                for selection in ("role = 'hostile'\nshare = 1", "role = 'public'\nshare = 1", "nodes = [3, 4]")
+            ),
+        )
+    )
+    hostile, public, listed = (hosts.select_victims(index, range(10)) for index in range(3))
+    assert (len(hostile), len(public), listed) == (2, 6, {3, 4})
+    assert hostile < public
+
+
+def test_attack_changes_by_phase():
+    phases = "[{start_epoch = 5, behaviors = []}, {start_epoch = 9, behaviors = ['censor', 'withhold']}]"
+    hosts = HostTable(parse_scenario(f"hostile = {{share = 0.2, is_mixed = true, phases = {phases}}}"))
+    adversaries = [profile.adversary for profile in hosts.profiles if profile.adversary]
+    behaviors = [sorted(item.list_active_behaviors(epoch) for item in adversaries) for epoch in (4, 5, 9)]
+    assert behaviors == [[("forge",), ("forge",)], [(), ()], [("censor",), ("withhold",)]]
+
+
+def test_join_and_new_identity_change_the_registry():
+    replacement = "{kind = 'leave', at_epoch = 1, nodes = [2], duration_seconds = 1, disk = 'new_identity'}"
+    simulation = create_simulation(f"faults = [{{kind = 'join', at_epoch = 1, share = 0.2}}, {replacement}]")
+    assert simulation.run_until(lambda: set(simulation.monitor.latest_state.registry) == set(range(13)) - {2})
+
+
+@pytest.mark.parametrize(
+    "kind", ["'pause'", "'kill'", "'partition'", "'one_way_partition'", "'degrade_link', loss_rate = 1"]
+)
+def test_fault_of_half_the_nodes_stops_finalization_until_it_ends(kind):
+    simulation = create_simulation(f"faults = [{{kind = {kind}, at_epoch = 2, share = 0.5, duration_seconds = 200}}]")
+    assert simulation.run_to_epoch(3)
+    assert simulation.monitor.chain[3].time - simulation.monitor.chain[2].time > 200
+
+
+def test_command_simulates_a_scenario_file(tmp_path, capsys):
+    (path := tmp_path / "scenario.toml").write_text(SCENARIO)
+    assert main(["cluster", "simulate", str(path), "--duration-epochs", "3", "--json"]) == 0
+    assert json.loads(capsys.readouterr().out)["has_progress"]
