@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER
+from loom_mesh.testbed.checker.credit import compute_credit_rates
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
     FaultChanged,
@@ -24,8 +25,10 @@ from loom_mesh.testbed.checker.history import (
 from loom_mesh.testbed.checker.progress import judge_progress
 from loom_mesh.testbed.checker.promises import count_servers, find_violations
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
+from loom_mesh.testbed.checker.roofline import SNAPSHOT_BYTES_PER_PARAMETER, compute_link_roofline
 from loom_mesh.testbed.checker.traffic import replay_history
 from loom_mesh.testbed.checker.windows import TrafficWindow
+from loom_mesh.testbed.scenario import DiskState
 
 Report: TypeAlias = dict[str, Any]
 
@@ -40,7 +43,7 @@ def build_report(history: History) -> Report:
     violations = find_violations(history, chain)
     pauses, windows = replay_history(history, chain)
     progress = judge_progress(history.genesis, chain.entries, pauses.conditions, history.hostile_nodes)
-    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, windows)
+    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, chain, windows)
     durations = [round(end - start, 3) for start, end in itertools.pairwise(chain.finalization_times.values())]
     return {
         "version": REPORT_VERSION,
@@ -62,7 +65,7 @@ def build_report(history: History) -> Report:
         **_summarize_membership(history, chain),
         **_summarize_credit(history, chain),
         **_summarize_processes(history, chain),
-        "rejoin_seconds": _summarize_rejoins(history),
+        **_summarize_rejoins(history),
         "faults": _summarize_faults(history, chain),
         **learning,
         "epoch_durations_seconds": durations,
@@ -100,7 +103,7 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
         "merged_update_share": _compute_ratio(sum(update_counts), chain.last_epoch * history.genesis.plan.group_count),
         "replayed_update_count": evaluation.replayed_update_count if evaluation else 0,
         "invalid_merged_count": len(evaluation.replay_failures) if evaluation else None,
-        "compute_roofline_seconds": evaluation.task_seconds if evaluation else 0.0,
+        "compute_roofline_seconds": history.hosts.task_seconds or (evaluation.task_seconds if evaluation else 0.0),
         "median_task_seconds": _compute_median([task.seconds for task in history.select_honest(TaskFinished)]),
         "bigram_loss": evaluation.bigram_loss if evaluation else None,
         "time_to_target_seconds": {
@@ -112,7 +115,7 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     }
 
 
-def _summarize_traffic(history: History, windows: list[TrafficWindow]) -> Report:
+def _summarize_traffic(history: History, chain: RecordedChain, windows: list[TrafficWindow]) -> Report:
     plan = history.genesis.plan
     model_bytes = BYTES_PER_PARAMETER * history.genesis.config.model.parameter_count
     single = [window for window in windows if window.epoch_count == 1 and window.is_complete]
@@ -121,6 +124,9 @@ def _summarize_traffic(history: History, windows: list[TrafficWindow]) -> Report
     worst = max(windows, key=lambda window: window.charged_bytes, default=None)
     worst_literal = max(single, key=lambda window: window.total_bytes, default=None)
     mean_sent_bytes = sum(window.sent_bytes for window in single) // max(1, len(single))
+    uplinks = [profile.link.uplink_bytes_per_second for profile in history.hosts.profiles]
+    snapshot_count = sum(start.disk in ("empty", "new_identity") for start in history.select_all(NodeStarted))
+    snapshot_bytes = SNAPSHOT_BYTES_PER_PARAMETER * history.genesis.config.model.parameter_count * snapshot_count
     sources = {machine.traffic_source for machine in history.select_all(MachineStarted)}
     return {
         "traffic_source": "kernel" if sources == {"kernel"} else "process",
@@ -132,7 +138,10 @@ def _summarize_traffic(history: History, windows: list[TrafficWindow]) -> Report
         "worst_literal_window": worst_literal,
         "largest_resync_window": max(resyncs, key=lambda window: window.total_bytes, default=None),
         "mean_sent_bytes_per_epoch": mean_sent_bytes,
-        "link_roofline_seconds": round(mean_sent_bytes / plan.uplink_bytes_per_second, 3),
+        "link_roofline_seconds": round(
+            compute_link_roofline(plan, uplinks, snapshot_bytes / max(1, chain.last_epoch)), 3
+        ),
+        "uplink_busy_seconds": round(mean_sent_bytes / plan.uplink_bytes_per_second, 3),
         "payload_share": _compute_ratio(
             sum(window.payload_bytes for window in single), sum(window.total_bytes for window in single)
         ),
@@ -168,7 +177,9 @@ def _summarize_credit(history: History, chain: RecordedChain) -> Report:
     }
     tasks = [task for task in history.select_honest(TaskFinished) if task.epoch <= state.epoch - CREDIT_DELAY_EPOCHS]
     in_time = {(task.node, task.epoch) for task in tasks if task.in_time}
+    profiles = {start.node: history.hosts.profiles[start.slot] for start in history.select_honest(NodeStarted)}
     return {
+        "credit_per_node_epoch": compute_credit_rates(chain.states[1:], profiles),
         "credited_node_count": sum(credit > 0 for credit in state.credits),
         "in_time_task_count": len(in_time),
         "late_task_count": sum(not task.in_time for task in tasks),
@@ -219,18 +230,27 @@ def _summarize_resources(history: History) -> Report:
 
 
 def _summarize_rejoins(history: History) -> Report:
-    """By disk state, the time from a restart to the node's first live finalization."""
+    """By disk state, the time from a restart to the node's first live finalization, or to its stop without one."""
     restarts: dict[str, NodeStarted] = {}
     used_slots: set[int] = set()
-    durations = collections.defaultdict(list)
+    durations, unfinished_durations = collections.defaultdict(list), collections.defaultdict(list)
     for event in history.observations:
         match event:
             case NodeStarted(is_hostile=False):
-                if event.slot in used_slots:
+                if event.slot in used_slots or event.generation:
                     restarts[event.node] = event
                 used_slots.add(event.slot)
             case Finalized(is_live=True) if restart := restarts.pop(event.node, None):
                 durations[restart.disk].append(round(event.time - restart.time, 3))
+            case NodeStopped() if restart := restarts.pop(event.node, None):
+                unfinished_durations[restart.disk].append(round(event.time - restart.time, 3))
+    return {
+        "rejoin_seconds": _summarize_durations(durations),
+        "unfinished_rejoin_seconds": _summarize_durations(unfinished_durations),
+    }
+
+
+def _summarize_durations(durations: dict[DiskState, list[float]]) -> Report:
     return {
         disk: {"count": len(seconds), "median": _compute_median(seconds), "max": max(seconds)}
         for disk, seconds in durations.items()

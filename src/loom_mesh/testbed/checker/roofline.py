@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from loom_mesh.chain.planner import Plan
 
 CONTROL_BYTES = 2500
+SNAPSHOT_BYTES_PER_PARAMETER = 3.3
 
 
 def compute_link_roofline(plan: Plan, uplinks: Sequence[float], snapshot_bytes_per_epoch: float) -> float:

@@ -11,7 +11,7 @@ from loom_mesh.chain.genesis import Genesis, create_genesis, create_member, crea
 from loom_mesh.chain.planner import create_plan, create_sketch_layout
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.crypto.signatures import BLS, SignatureScheme
+from loom_mesh.crypto.signatures import BLS
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Peer
 from loom_mesh.node.core import NodeCore
@@ -28,7 +28,7 @@ from loom_mesh.testbed.simulator.config import DiskState, SimulationConfig
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint
 from loom_mesh.testbed.simulator.host import Host, Process, VirtualDisk
 from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
-from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, create_null_ciphers
+from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, TimedScheme, create_null_ciphers
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.monitor import Monitor
 from loom_mesh.testbed.simulator.network import PORT, Link, VirtualNetwork
@@ -55,7 +55,7 @@ class Mesh:
         self.network = VirtualNetwork(self.scheduler, config)
         self.hosts: list[Host] = []
         self._random = random.Random(f"mesh {config.seed}")
-        self._scheme: SignatureScheme = BLS if config.real_signatures else LinearScheme()
+        self._scheme = TimedScheme(BLS if config.real_signatures else LinearScheme(), self.scheduler)
         self._admission_key = self._create_key("admission")
         self._plan = create_plan(config.run, config.node_count)
         shares = AddressShares(
@@ -72,7 +72,7 @@ class Mesh:
         members = [host.profile.create_member(host.settings.key, host.name, PORT) for host in self.hosts]
         seed = hash_values("simulation", config.seed)
         self.genesis = create_genesis(config.run, self._admission_key.public_key, members, seed, self._scheme)
-        self.rules = SharedRules(self.genesis, self._scheme)
+        self.rules = SharedRules(self.genesis, self._scheme, self.scheduler)
         self.learner = SharedLearner(_create_learner(config, self.genesis), config)
         self.monitor = Monitor(self.scheduler, self.rules, self.learner, self.hosts)
         for host in [host for host in self.hosts if host.adversary][: config.twin_count]:
@@ -122,7 +122,7 @@ class Mesh:
 
     def start_process(self, host: Host) -> None:
         clock = ProcessClock(self.scheduler, self._random.uniform(0, MAX_CLOCK_OFFSET_SECONDS))
-        host.is_running = True
+        host.is_running, clock.has_limited_cpu = True, host.adversary is None
         host.link.is_flooding = bool(host.adversary and is_flooding(host.adversary))
         if not host.link.is_local:
             self.monitor.record_remote_start(host)

@@ -7,10 +7,16 @@ from cryptography.exceptions import InvalidTag
 
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.crypto.keys import derive_transport_key
-from loom_mesh.crypto.signatures import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
+from loom_mesh.crypto.signatures import PUBLIC_KEY_BYTES, SIGNATURE_BYTES, SignatureScheme
 from loom_mesh.network.cipher import TAG_BYTES, Cipher
+from loom_mesh.testbed.simulator.scheduler import Scheduler
 
 MODULUS = 2**61 - 1
+# Measured for BLS on one server core.
+SIGNING_SECONDS = 160e-6
+COMBINATION_SECONDS_PER_SIGNATURE = 100e-6
+VERIFICATION_SECONDS = 1650e-6
+VERIFICATION_SECONDS_PER_KEY = 4e-6
 
 
 @functools.lru_cache(maxsize=2**16)
@@ -35,6 +41,28 @@ class LinearScheme:
 
     def _compute_signature(self, public_keys: Sequence[bytes], message: bytes) -> bytes:
         return (sum(map(_hash_to_scalar, public_keys)) * _hash_to_scalar(message) % MODULUS).to_bytes(SIGNATURE_BYTES)
+
+
+class TimedScheme:
+    """Charges the CPU time of BLS to the process that calls it."""
+
+    def __init__(self, scheme: SignatureScheme, scheduler: Scheduler) -> None:
+        self._scheme, self._scheduler = scheme, scheduler
+
+    def derive_public_key(self, secret_key: bytes) -> bytes:
+        return self._scheme.derive_public_key(secret_key)
+
+    def sign_message(self, secret_key: bytes, message: bytes) -> bytes:
+        self._scheduler.work_seconds += SIGNING_SECONDS
+        return self._scheme.sign_message(secret_key, message)
+
+    def combine_signatures(self, signatures: Sequence[bytes]) -> bytes:
+        self._scheduler.work_seconds += COMBINATION_SECONDS_PER_SIGNATURE * len(signatures)
+        return self._scheme.combine_signatures(signatures)
+
+    def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        self._scheduler.work_seconds += VERIFICATION_SECONDS + VERIFICATION_SECONDS_PER_KEY * len(public_keys)
+        return self._scheme.verify_signature(public_keys, message, signature)
 
 
 class NullCipher:

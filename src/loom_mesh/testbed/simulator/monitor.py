@@ -22,6 +22,7 @@ from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
 from loom_mesh.testbed.simulator.vote_checker import VoteChecker
 
+TRACED_HOST_COUNT = 256  # The events of further hosts are checked, but kept only while they catch up.
 UNDELIVERED_LABEL = "headers and discarded"
 
 
@@ -43,6 +44,7 @@ class Monitor:
         self._sent_bytes: dict[Host, Counter[str]] = defaultdict(Counter)  # By message type, in the open window.
         self._received_bytes: dict[Host, Counter[str]] = defaultdict(Counter)
         self._hosts_with_lost_disks: set[Host] = set()  # Until their next start.
+        self._restarted_hosts: set[Host] = set()  # Until their first live finalization.
         self._reported_epochs: dict[Host, int] = {}
         self._votes = VoteChecker(hosts, self.add_violation)
         self._votes.add_state(self.latest_state)
@@ -91,7 +93,12 @@ class Monitor:
             self.pauses.record_finalization(now, host.name, fields["epoch"])
         if host.adversary:
             return
-        self.records.events.append(Event(now, host.index, name, fields))
+        if name == "started" and now:
+            self._restarted_hosts.add(host)
+        if host.index < TRACED_HOST_COUNT or name == "stopped" or host in self._restarted_hosts:
+            self.records.events.append(Event(now, host.index, name, fields))
+        if name == "finalized" and fields["is_live"]:
+            self._restarted_hosts.discard(host)
         if name in ("started", "finalized"):
             self._check_rollback(host, fields["epoch"])
         if name == "finalized":

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.testbed.checker.credit import CreditRates, compute_credit_rates
 from loom_mesh.testbed.checker.progress import ProgressVerdict, count_merged_updates
 from loom_mesh.testbed.checker.roofline import compute_link_roofline
 from loom_mesh.testbed.simulator.mesh import Mesh
@@ -33,6 +34,8 @@ class Report(Struct, frozen=True):
     uplink_busy_seconds: float  # Mean bytes sent per node and epoch, over the planned uplink rate.
     merged_fraction: float  # Share of the groups' sketch slices that reached a finalized delta.
     credited_fraction: float | None  # Share of the tasks finished in time that were credited.
+    credit_rates: CreditRates
+    max_busy_fraction: float  # The largest share of the time that a running node spent on signatures.
     catch_up_seconds: list[float]  # From each later start to the node's first live finalization.
     lagging_seconds: list[float]  # The same for nodes that had none by the end of the run.
     traffic_cap_bytes: int
@@ -100,6 +103,8 @@ def create_report(mesh: Mesh) -> Report:
         name == "started" and time > 0 and not fields["epoch"] for time, _, name, fields in records.events
     )
     snapshot_bytes = snapshot_count * len(mesh.learner.create_initial_checkpoint().encoding) / max(1, len(chain))
+    profiles = {host.name: host.profile for host in mesh.hosts if not host.adversary}
+    busy_seconds = [host.process.clock.busy_seconds for host in mesh.hosts if host.process]
     progress = monitor.judge_progress()
     catch_up_seconds, lagging_seconds = measure_catch_ups(mesh)
     return Report(
@@ -115,6 +120,8 @@ def create_report(mesh: Mesh) -> Report:
         uplink_busy_seconds=records.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
         merged_fraction=sum(merged for merged, _ in update_counts) / sum(total for _, total in update_counts),
         credited_fraction=compute_credited_fraction(mesh),
+        credit_rates=compute_credit_rates((item.state for item in chain), profiles),
+        max_busy_fraction=max(busy_seconds, default=0) / (mesh.scheduler.now or 1),
         catch_up_seconds=catch_up_seconds,
         lagging_seconds=lagging_seconds,
         traffic_cap_bytes=plan.traffic_cap_bytes,
@@ -153,6 +160,10 @@ def format_report(report: Report) -> str:
         f"  {median / (report.uplink_busy_seconds or np.nan):.2f} x sent bytes / uplink of "
         f"{report.uplink_busy_seconds:.2f} s",
         f"merged {report.merged_fraction:.1%}, credited {'n/a' if credited is None else f'{credited:.1%}'}",
+        f"credit per node and epoch: {report.credit_rates.mean}",
+        f"  by CPU decile  {report.credit_rates.by_cpu_decile}",
+        f"  by link decile {report.credit_rates.by_link_decile}",
+        f"busiest event loop: {report.max_busy_fraction:.1%}",
         f"{len(report.catch_up_seconds)} catch-ups: median {statistics.median(report.catch_up_seconds or [0]):.0f} s, "
         f"longest {max(report.catch_up_seconds, default=0):.0f} s; {len(report.lagging_seconds)} unfinished, "
         f"longest {max(report.lagging_seconds, default=0):.0f} s",

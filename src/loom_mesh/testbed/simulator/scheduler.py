@@ -21,6 +21,8 @@ class Scheduler:
 
     def __init__(self) -> None:
         self.now = 0.0
+        self.running_clock: ProcessClock | None = None  # That of the current callback.
+        self.work_seconds = 0.0  # The modelled CPU time of the current callback. Its process is busy for that long.
         self._timers: list[tuple[float, int, VirtualTimer]] = []
         self._sequence = itertools.count()
 
@@ -38,8 +40,12 @@ class Scheduler:
             elif timer.clock.resume_time > self.now:
                 heapq.heappush(timers, (timer.clock.resume_time, next(self._sequence), timer))
             else:
+                self.running_clock, self.work_seconds = timer.clock, 0.0
                 timer.callback()
-        self.now = end_time
+                if self.work_seconds and timer.clock.has_limited_cpu:
+                    timer.clock.resume_time = max(timer.clock.resume_time, self.now + self.work_seconds)
+                    timer.clock.busy_seconds += self.work_seconds
+        self.now, self.running_clock = end_time, None
 
 
 class ProcessClock:
@@ -48,6 +54,8 @@ class ProcessClock:
     def __init__(self, scheduler: Scheduler, offset_seconds: float = 0.0) -> None:
         self._scheduler, self._offset_seconds = scheduler, offset_seconds
         self.is_stopped = False
+        self.has_limited_cpu = False
+        self.busy_seconds = 0.0
         self.resume_time = 0.0  # Until this scheduler time, the process is paused.
         self.suspended_timers: list[VirtualTimer] | None = None  # The due ones, during a pause without a known end.
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from loom_mesh.testbed.checker.roofline import SNAPSHOT_BYTES_PER_PARAMETER
 from loom_mesh.testbed.hosts import HostTable
 from loom_mesh.testbed.scenario import DiskState, Scenario
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
@@ -10,7 +11,6 @@ from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.network import PORT
 from loom_mesh.testbed.timeline import ActiveFault, FaultTimeline
 
-SNAPSHOT_BYTES_PER_PARAMETER = 3.3
 MAX_CHECKPOINT_BYTES = 2**26
 PARAMETER_TOKENS_PER_SECOND = 1.5e10  # Of one core.
 
