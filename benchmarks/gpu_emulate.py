@@ -45,7 +45,7 @@ def main():
     parser.add_argument("--architecture", type=int, default=89, choices=[80, 86, 89, 120])
     arguments, pytest_arguments = parser.parse_known_args()
     intercept_launches(arguments.architecture, emulate_launch)
-    backends.count_cuda_devices = lambda: 1
+    backends.count_cuda_devices, backends._find_cuda_error = lambda: 1, lambda: None
     backend.CudaBackend = functools.partial(backend.CudaBackend, "cpu")
     sys.exit(pytest.main(pytest_arguments))
 

@@ -100,7 +100,7 @@ def test_successor_run_starts_from_the_exported_weights(run_loom, stored_chain):
     run_loom("keygen --advertise 127.0.0.1:7470")
     for old, new, expected in [
         (weights_hash, "0" * 64, f"has SHA-256 {weights_hash}"),
-        ("hidden_width = 64", "hidden_width = 96", "has shape (64, 32); the run's model has (96, 32)"),
+        ("hidden_width = 64", "hidden_width = 96", "has shape (32, 64); the run's model has (32, 96)"),
         ("layer_count = 2", "layer_count = 1", "which the run's model lacks"),
         (data_table, "", "requires a data.location"),
     ]:

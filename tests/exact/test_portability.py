@@ -3,6 +3,8 @@
 import os
 import subprocess
 import sys
+from importlib.machinery import ModuleSpec
+from unittest import mock
 
 import pytest
 
@@ -58,3 +60,31 @@ def test_unusable_devices_are_refused(monkeypatch):
     for device in ("cuda", "gpu"):
         with pytest.raises(backends.DeviceError, match=f"device='{device}'"):
             backends.select_backend(device)
+
+
+@pytest.mark.parametrize(
+    ("has_triton", "is_available", "capability", "message"),
+    [
+        (False, True, (8, 6), "triton is not installed"),
+        (True, False, (8, 6), "install a CUDA build"),
+        (True, True, (7, 5), "capability=(7, 5)"),
+    ],
+)
+def test_unusable_gpu_is_explained_and_not_selected(monkeypatch, has_triton, is_available, capability, message):
+    cuda = mock.Mock(is_available=lambda: is_available, get_device_capability=lambda: capability)
+    module = mock.Mock(cuda=cuda, __version__="2.11", __spec__=ModuleSpec("torch", None))
+    monkeypatch.setattr(backends, "count_cuda_devices", lambda: 1)
+    monkeypatch.setitem(sys.modules, "torch", module)
+    monkeypatch.setitem(sys.modules, "triton", module if has_triton else None)
+    assert message in backends.explain_unused_gpu()
+    assert backends.select_backend("auto").name == "cpu"
+
+
+@pytest.mark.parametrize(("vendor_id", "message"), [("0x10de", "install its driver"), ("0x1002", "only NVIDIA")])
+def test_gpu_without_a_cuda_driver_is_explained(monkeypatch, tmp_path, vendor_id, message):
+    (tmp_path / "device").mkdir()
+    (tmp_path / "device/class").write_text("0x030000\n")
+    (tmp_path / "device/vendor").write_text(f"{vendor_id}\n")
+    monkeypatch.setattr(backends, "count_cuda_devices", lambda: 0)
+    monkeypatch.setattr(backends, "_PCI_DIRECTORY", tmp_path)
+    assert message in backends.explain_unused_gpu()

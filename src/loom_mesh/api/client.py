@@ -11,7 +11,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from loom_mesh.api.http_client import MissingDataError, fetch_json, redact_url, stream_response
+from loom_mesh.api.http_client import MissingDataError, fetch_json, stream_response
 from loom_mesh.api.views import CheckpointView, CreditsView, describe_checkpoint, describe_credits
 from loom_mesh.audit.ledger import create_initial_tip, iterate_ledger
 from loom_mesh.chain.checkpoints import Tip
@@ -21,7 +21,9 @@ from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.learning.data.urls import redact_url
 from loom_mesh.learning.interface import Learner
+from loom_mesh.learning.model_config import split_llama_tensors
 from loom_mesh.storage.files import open_atomic_file
 
 WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply or restore many deltas before it sends the first byte.
@@ -126,6 +128,10 @@ class MeshClient:
             self.download_weights(path, epoch)
             tensors = safetensors.numpy.load_file(path)
         return {name: tensor for name, tensor in tensors.items() if not name.startswith(STATE_TENSOR_PREFIX)}
+
+    def fetch_llama_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:
+        """Return the verified weights under the tensor names of `loom export`, which `transformers` loads."""
+        return split_llama_tensors(self.genesis.config.model, self.fetch_weights(epoch))
 
 
 def _write_chunks(chunks: Iterator[bytes], file: BinaryIO) -> Iterator[bytes]:

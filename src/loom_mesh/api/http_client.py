@@ -2,16 +2,14 @@
 
 import contextlib
 import http.client
-import re
 import time
 from collections.abc import Iterator
 from typing import TypeVar
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import quote, urlsplit
 
 import msgspec
-from urllib3 import make_headers
 
-from loom_mesh.learning.data.file_store import is_url
+from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 MAX_JSON_BYTES = 32 << 20
@@ -40,10 +38,6 @@ _ERROR_TYPES: dict[int, type[ApiError]] = {
 }
 
 
-def redact_url(url: str) -> str:
-    return re.sub(r"(^|//)[^/]*@", r"\1", url, count=1)
-
-
 def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
     """`timeout_seconds` limits each socket operation, and the time for which the request is repeated to a busy node."""
     deadline = time.monotonic() + timeout_seconds
@@ -58,13 +52,12 @@ def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float)
 
 
 def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
+    headers, url = create_authorization_headers(url), redact_url(url)
     parts = urlsplit(url)
-    url = redact_url(url)
     if not is_url(url) or not parts.hostname:
         raise ValueError(f"{url=} is invalid; expected http://HOST:PORT")
     connection_type = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
     port, error_type = parts.port or connection_type.default_port, ApiError
-    headers = make_headers(basic_auth=unquote(parts.netloc.rpartition("@")[0]), basic_auth_encoding="utf-8")
     try:
         with contextlib.closing(connection_type(parts.hostname, port, timeout=timeout_seconds)) as connection:
             connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path, headers=headers)

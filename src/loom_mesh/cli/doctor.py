@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+import msgspec
 import psutil
 
 from loom_mesh import __version__
@@ -32,6 +33,8 @@ from loom_mesh.cli.options import add_training_options
 from loom_mesh.cli.probes import poll_peers, probe_own_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning.data.dataset import pin_data_config
+from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.interface import Task, TaskCancelledError
 from loom_mesh.learning.ranks import RANK_WARMUP_EPOCHS
 from loom_mesh.learning.self_test import run_self_test
@@ -90,6 +93,7 @@ class Doctor:
         if self._key:
             yield "admission", functools.partial(self._check_admission, files, self._key)
         yield "disk", functools.partial(self._check_disk, files.genesis)
+        yield "data", functools.partial(self._check_data, files.genesis)
         yield "memory", functools.partial(self._check_memory, files.genesis)
         if self._device and self._has_memory:
             yield "speed", functools.partial(self._check_speed, files.genesis)
@@ -102,6 +106,13 @@ class Doctor:
         run_self_test(backend)
         self._device = backend.name
         return Finding("ok", f"device {backend.name} computes the reference bits")
+
+    def _check_data(self, genesis: Genesis) -> Finding:
+        config = genesis.config.data
+        if config.source == "synthetic" or is_url(location := self._arguments.training_data or config.location):
+            return Finding("ok", "there is no local copy to verify")
+        pin_data_config(msgspec.structs.replace(config, location=str(location)), show_progress=True)
+        return Finding("ok", f"all training data in {location} is intact")
 
     def _check_key(self) -> Finding:
         path = self._directory.key_path

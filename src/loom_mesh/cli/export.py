@@ -1,7 +1,6 @@
 """Write a finalized checkpoint, verified from the genesis, as a Llama model that `transformers` loads."""
 
 import argparse
-import hashlib
 from collections.abc import Mapping
 
 from loom_mesh.api.client import MeshClient
@@ -10,8 +9,8 @@ from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_any_source, select_epoch
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.data.file_store import is_url
-from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model
+from loom_mesh.learning.data.urls import is_url
+from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model, hash_weights_file
 from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.node.learner_setup import create_learner
 
@@ -30,8 +29,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
     config = genesis.config
     export_model(weights, config.model, config.data, arguments.output_directory, arguments.training_data)
-    with (arguments.output_directory / WEIGHTS_FILE_NAME).open("rb") as file:
-        weights_hash = hashlib.file_digest(file, "sha256").hexdigest()
+    weights_hash = hash_weights_file(arguments.output_directory / WEIGHTS_FILE_NAME)
     print_fields(
         [
             ("Run id", genesis.run_id.hex()),

@@ -4,6 +4,8 @@ import re
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
+from loom_mesh.learning.data.urls import redact_url
+
 if TYPE_CHECKING:
     from tqdm import tqdm
 
@@ -29,7 +31,9 @@ def format_duration(seconds: float) -> str:
 def describe_error(error: Exception) -> str:
     if isinstance(error, MemoryError):
         return "out of memory; `loom doctor` compares the memory that the run needs with this process's limit"
-    return f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else str(error)
+    return redact_url(
+        f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else str(error)
+    )
 
 
 def escape_text(text: str) -> str:

@@ -6,14 +6,13 @@ import functools
 from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
-from loom_mesh.api.http_client import redact_url
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
-from loom_mesh.learning.data.file_store import is_url
+from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.migration.records import RELEASED_VERSION
 from loom_mesh.migration.records import Genesis as ReleasedGenesis
 from loom_mesh.migration.released_run import ReleasedRun

@@ -1,9 +1,10 @@
 """Writing weights as a Hugging Face Llama model: safetensors, configuration and tokenizer."""
 
+import hashlib
 import json
-import shutil
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import safetensors.numpy
@@ -12,6 +13,7 @@ from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import load_tokenizer_definition
 from loom_mesh.learning.data.output_directory import create_output_directory
+from loom_mesh.learning.llama_config import create_llama_config
 from loom_mesh.learning.model_config import ModelConfig, split_llama_tensors
 
 WEIGHTS_FILE_NAME = "model.safetensors"
@@ -37,37 +39,29 @@ def export_model(
     # Training adds no special token at the start of a document, so the exported tokenizer must not add one either.
     tokenizer_definition = json.loads(tokenizer.content) | {"post_processor": None}
     json_files = {
-        "config.json": _create_llama_config(model, tokenizer.separator_token_id),
+        "config.json": create_llama_config(model, tokenizer.separator_token_id),
         "tokenizer_config.json": tokenizer_config,
         "tokenizer.json": tokenizer_definition,
     }
     with create_output_directory(output_directory) as staging_directory:
         for file_name, content in json_files.items():
-            (staging_directory / file_name).write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8")
-        try:
-            safetensors.numpy.save_file(tensors, staging_directory / WEIGHTS_FILE_NAME, metadata={"format": "pt"})
-        except safetensors.SafetensorError as error:
-            raise OSError(f"cannot write {output_directory / WEIGHTS_FILE_NAME}: {error}") from error
-        # safetensors creates the file with mode 600, whatever the umask.
-        shutil.copymode(staging_directory / "config.json", staging_directory / WEIGHTS_FILE_NAME)
+            (staging_directory / file_name).write_text(
+                json.dumps(content, indent=2) + "\n", encoding="utf-8", newline="\n"
+            )
+        write_weights_file(tensors, staging_directory / WEIGHTS_FILE_NAME)
 
 
-def _create_llama_config(model: ModelConfig, separator_token_id: int) -> dict[str, object]:
-    return {
-        "architectures": ["LlamaForCausalLM"],
-        "model_type": "llama",
-        "vocab_size": model.vocabulary_size,
-        "hidden_size": model.width,
-        "intermediate_size": model.hidden_width,
-        "num_hidden_layers": model.layer_count,
-        "num_attention_heads": model.head_count,
-        "num_key_value_heads": model.key_value_width // model.head_width,
-        "max_position_embeddings": model.sequence_length,
-        "hidden_act": "silu",
-        "rms_norm_eps": model.norm_epsilon,
-        "rope_theta": float(model.rotary_base),
-        "tie_word_embeddings": model.tie_embeddings,
-        "bos_token_id": separator_token_id,
-        "eos_token_id": separator_token_id,
-        "torch_dtype": "float32",
-    }
+def write_weights_file(tensors: dict[str, Any], path: Path) -> None:
+    path.touch()
+    file_mode = path.stat().st_mode  # safetensors replaces the file with one of mode 600, whatever the umask.
+    try:
+        safetensors.numpy.save_file(tensors, path, metadata={"format": "pt"})
+    except safetensors.SafetensorError as error:
+        raise OSError(f"cannot write {path}: {error}") from error
+    path.chmod(file_mode)
+
+
+def hash_weights_file(path: Path) -> str:
+    """Return the value of `initial_weights_hash` for a run that starts from this file."""
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

@@ -33,6 +33,7 @@ class DataDirectory:
         self.key_path = path / "node.key"
         self.ticket_path = path / "ticket.json"  # Absent on a node that the genesis registers.
         self.store_path = path / "store"
+        self.mirror_cache_path = path / "mirror-cache"
         self.event_log_path = path / "events.jsonl"
         self.runtime_info_path = path / "runtime.json"
 

@@ -1,6 +1,7 @@
 """Builds the learner of a run on this machine."""
 
 import functools
+from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
@@ -20,12 +21,16 @@ MAX_LEARNER_THREAD_COUNT = 4  # Each holds several copies of one weight matrix w
 
 
 def create_learner(
-    genesis: Genesis, data_location: str | None = None, device: str = "auto", thread_count: int | None = None
+    genesis: Genesis,
+    data_location: str | None = None,
+    device: str = "auto",
+    thread_count: int | None = None,
+    cache_directory: Path | None = None,
 ) -> SketchLearner:
     """Raise ValueError if the device fails the self-test or the data differs. `thread_count` limits the process."""
     config = genesis.config
     try:
-        dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
+        dataset = open_dataset(config.data, config.model.vocabulary_size, data_location, cache_directory)
     except (DataError, OSError) as error:
         advice = "pass a copy or a mirror of the run's data as --training-data"
         raise DataError(f"cannot use the training data: {error}; {advice}") from error

@@ -112,7 +112,11 @@ class _NodeProcess:
                 tuple(map(resolve_peer, options.bootstrap_peers)),
             )
             learner = components.learner or create_learner(
-                rules.genesis, options.data_location, options.device, options.thread_count
+                rules.genesis,
+                options.data_location,
+                options.device,
+                options.thread_count,
+                self._directory.mirror_cache_path,
             )
             gc.freeze()  # Later collections skip the modules, the genesis and the learner.
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))

@@ -1,14 +1,17 @@
 import codecs
 import gzip
 import json
+import re
 import sys
 
 import pytest
 
-from loom_mesh.learning.data import prepare
+from loom_mesh.learning.data import documents, prepare
 from loom_mesh.learning.data.config import DataConfig, DataError
 from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.data.documents import zstd
 from loom_mesh.learning.data.prepare import prepare_shards
+from loom_mesh.learning.data.tokenizer import create_byte_tokenizer_definition
 
 DOCUMENTS = [f"def función_{index}():\n    return '<|endoftext|> \u2028 {index}'\n" for index in range(50)]
 JSON_LINES = "".join(json.dumps({"id": 1, "text": text}, ensure_ascii=False) + "\n" for text in DOCUMENTS).encode()
@@ -35,11 +38,16 @@ def json_lines_path(tmp_path):
         ("crlf_in_text.ndjson", JSON_LINES.replace(rb"\n", rb"\r\n")),
         ("null_and_duplicates.jsonl", b'{"text": null}\n' + JSON_LINES * 2),
         ("compressed.jsonl.gz", gzip.compress(JSON_LINES)),
+        ("two_frames.jsonl.zst", zstd.compress(JSON_LINES[:99]) + zstd.compress(JSON_LINES[99:])),
+        ("lines.json", JSON_LINES),
+        ("array.json", json.dumps([{"text": text, "flag": True} for text in DOCUMENTS], indent=2).encode()),
+        ("odd_fields.jsonl", JSON_LINES.replace(b'"id": 1', b'"id": [NaN, 1e999, "\\ud800\xff", %b]' % (b"9" * 5000))),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
 def test_json_lines_variants_give_the_same_tokens(tmp_path, monkeypatch, file_name, content):
     monkeypatch.setattr(prepare, "BATCH_BYTES", 100)
+    monkeypatch.setattr(documents, "_READ_LENGTH", 7)
     (tmp_path / file_name).write_bytes(content)
     assert prepare_tokens(tmp_path / file_name, tmp_path / "output", shard_bytes=400)[0] == BYTE_TOKENS
 
@@ -54,31 +62,73 @@ def test_parquet_gives_the_same_tokens(tmp_path):
         prepare_shards([path], tmp_path / "truncated")
 
 
-def test_source_directory_reports_what_it_drops(tmp_path, capsys):
+def test_source_directory_reports_what_it_drops(tmp_path):
     contents = {"a.py": b"a\n", "b.rs": b"b\n", "c.py": b"a\r\n", "d.py": b"", "e.py": b"caf\xe9", "f.png": b"image"}
+    contents |= {
+        ".hidden.py": b"c",
+        "package.json": b'{"name": "a"}',
+        "g.jsonl": b'{"text": "\xe9"}\n{"text": "\\u0000"}',
+    }
     for name, content in contents.items():
         (tmp_path / name).write_bytes(content)
     tokens, summary = prepare_tokens(tmp_path, tmp_path / "output", show_progress=True)
     assert sorted(bytes(tokens).split(b"\0")) == [b"", b"a\n", b"b\n"]
     assert (summary.document_count, summary.duplicate_document_count, summary.empty_document_count) == (2, 1, 1)
-    assert ["e.py is not UTF-8" in message for message in summary.skipped_file_errors] == [True]
-    assert "100%" in capsys.readouterr().err
+    file_errors, record_errors = sorted(summary.skipped_file_errors), summary.skipped_record_errors
+    expected_texts = [
+        "e.py is not UTF-8",
+        "package.json, line 1",
+        "record 1: the text is not valid",
+        "record 2: the text encodes to a special",
+    ]
+    assert all(text in message for text, message in zip(expected_texts, file_errors + record_errors, strict=True))
+    assert summary.omitted_file_counts == {".png": 1, "hidden": 1}
 
 
-@pytest.mark.parametrize("added_token_count", [0, 66_000], ids=["16-bit", "32-bit"])
-def test_tokens_decode_to_the_documents(tmp_path, json_lines_path, added_token_count):
-    tokenizers = pytest.importorskip("tokenizers")
-    tokenizer = tokenizers.ByteLevelBPETokenizer()
-    tokenizer.train_from_iterator(DOCUMENTS, vocab_size=300, show_progress=False)
-    tokenizer.add_tokens([f"<unused {index}>" for index in range(added_token_count)])
-    tokenizer.add_special_tokens(["<|endoftext|>"])
-    tokenizer.enable_truncation(4)
-    tokenizer.enable_padding(length=100)
-    tokenizer.save(str(tmp_path / "tokenizer.json"))
+def write_tokenizer(directory, document, special_tokens):
+    """The file is written directly, so that these tests run with every release of `tokenizers`."""
+    pytest.importorskip("tokenizers")
+    flags = {"special": True, **dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)}
+    added_tokens = [{"id": token_id, "content": token, **flags} for token, token_id in special_tokens.items()]
+    (directory / "tokenizer.json").write_text(json.dumps({"version": "1.0", **document, "added_tokens": added_tokens}))
 
+
+def test_unigram_text_never_becomes_a_special_token_and_unknown_tokens_are_counted(tmp_path):
+    vocabulary = ["<unk>", "</s>", *"as</> "]
+    model = {"type": "Unigram", "unk_id": 0, "vocab": [[token, -3.0 * (len(token) == 1)] for token in vocabulary]}
+    write_tokenizer(tmp_path, {"model": model}, {"<unk>": 0, "</s>": 1})
+    (tmp_path / "input.txt").write_text("<s>a</s> {a}")
+    tokens, summary = prepare_tokens(tmp_path / "input.txt", tmp_path / "output", tokenizer=tmp_path)
+    assert [vocabulary[token] for token in tokens] == [*"<s>a</s> ", "<unk>", "a", "<unk>", "</s>"]
+    assert summary.unknown_token_count == 2
+
+
+@pytest.mark.parametrize("has_tokenizer", [False, True])
+def test_fill_in_the_middle_reorders_a_share_of_the_documents(tmp_path, json_lines_path, has_tokenizer):
+    write_tokenizer(tmp_path, json.loads(create_byte_tokenizer_definition().content), {"\0": 0})
+    options = {"tokenizer": tmp_path, "separator_token": "\0"} if has_tokenizer else {}
+    tokens, summary = prepare_tokens(json_lines_path, tmp_path / "output", fill_in_middle_rate=0.5, **options)
+    assert summary.vocabulary_size == 256 + 3 * has_tokenizer
+    stream = bytes(token - 3 * (token > 255) for token in tokens)
+    restored, reordered_count = re.subn(rb"(?s)\xfd(.*?)\xfe(.*?)\xff([^\0]*)", rb"\1\3\2", stream)
+    assert list(restored) == BYTE_TOKENS
+    assert 15 < reordered_count < 35
+
+
+@pytest.mark.parametrize("separator_id", [300, 66_000], ids=["16-bit", "32-bit"])
+def test_tokens_decode_to_the_documents(tmp_path, json_lines_path, separator_id):
+    document = json.loads(create_byte_tokenizer_definition(separator_id).content)
+    document["truncation"] = {"max_length": 4, "strategy": "LongestFirst", "stride": 0, "direction": "Right"}
+    document["padding"] = {
+        "strategy": {"Fixed": 100},
+        "direction": "Right",
+        "pad_id": 1,
+        "pad_type_id": 0,
+        "pad_token": "a",
+    }
+    write_tokenizer(tmp_path, document, {"<|endoftext|>": separator_id})
     tokens, _ = prepare_tokens(json_lines_path, tmp_path / "output", tokenizer=tmp_path, shard_bytes=400)
-    assert tokens.count(tokenizer.token_to_id("<|endoftext|>")) == len(DOCUMENTS)
-    assert tokenizer.decode(tokens) == "".join(DOCUMENTS)
+    assert tokens == [token or separator_id for token in BYTE_TOKENS]
     with pytest.raises(DataError, match="has no token <end>"):
         prepare_shards([json_lines_path], tmp_path / "other", tokenizer=tmp_path, separator_token="<end>")
     with pytest.raises(DataError, match="cannot load tokenizer"):
@@ -89,7 +139,9 @@ def test_tokens_decode_to_the_documents(tmp_path, json_lines_path, added_token_c
     ("file_name", "content", "message"),
     [
         ("a.jsonl", b'{"text": "a"}\n{"text": "b', "line 2: expected one JSON object"),
-        ("a.jsonl", b'[{"text": "a"}]', "line 1: expected one JSON object"),
+        ("a.jsonl", b'["a"]', "line 1: expected one JSON object"),
+        ("a.json", b'[{"text": "a"},\n{"text": "b"}', "line 2: .*Expecting ',' or"),
+        ("a.jsonl.zst", zstd.compress(JSON_LINES)[:-5], "cannot read"),
         ("a.jsonl", b'{"body": "a"}', r"fields are \['body'\]; set text_field"),
         ("a.jsonl", b'{"text": "a", "code": "b"}', "exactly one field"),
         ("a.jsonl", b'{"text": "a"}\n{"code": "b"}', "line 2: expected exactly one field named 'text'"),
@@ -98,7 +150,7 @@ def test_tokens_decode_to_the_documents(tmp_path, json_lines_path, added_token_c
         ("a.jsonl.gz", gzip.compress(JSON_LINES, mtime=0)[:30], "cannot read"),
         ("a.jsonl", b"\n", "contain no text"),
         ("a.py", "text".encode("utf-16-le"), "NUL bytes"),
-        ("a.json", b'{"text": "a"}', "none of the suffixes"),
+        ("a.csv", b"text", "none of the suffixes"),
     ],
 )
 def test_bad_input_is_refused_without_output(tmp_path, file_name, content, message):

@@ -1,15 +1,19 @@
+import base64
 import contextlib
 import http.server
 import json
 import re
+import shutil
+import socket
 import threading
+import types
 
 import msgspec
 import numpy as np
 import pytest
 
 from loom_mesh.learning.data import file_store
-from loom_mesh.learning.data.config import DataConfig, DataError
+from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
 from loom_mesh.learning.data.dataset import load_tokenizer_definition, open_dataset, pin_data_config
 from loom_mesh.learning.data.prepare import prepare_shards
 
@@ -40,6 +44,7 @@ class MirrorHandler(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         content = (self.server.data_directory / self.path[1:]).read_bytes()
+        self.server.authorization = self.headers["Authorization"]
         first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
         body = content[first : last + 1]
         headers = {"Content-Range": f"bytes {first}-{first + len(body) - 1}/{len(content)}"}
@@ -63,8 +68,16 @@ class Mirror(http.server.ThreadingHTTPServer):
 
 
 @pytest.fixture
-def mirror(data_directory, monkeypatch):
-    monkeypatch.setattr(file_store, "HTTP_RETRY_DELAYS_SECONDS", (0, 0))
+def clock(monkeypatch):
+    """The clock of the backoff, which only sleeping advances."""
+    clock = types.SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+    clock.sleep = lambda seconds: setattr(clock, "seconds", clock.seconds + seconds + 1e-9)
+    monkeypatch.setattr(file_store, "time", clock)
+    return clock
+
+
+@pytest.fixture
+def mirror(data_directory, clock):
     with Mirror(data_directory) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
@@ -110,9 +123,9 @@ def test_corrupt_shard_is_refused(config, location, data_directory, byte_offset)
     content = bytearray(path.read_bytes())
     content[byte_offset] ^= 1
     path.write_bytes(content)
-    with pytest.raises(DataError, match=f"{path.name} is corrupt"):
+    with pytest.raises(DataUnavailableError, match=f"{path.name} is corrupt"):
         open_dataset(config, 256, location).read_windows([0], 10)
-    with pytest.raises(DataError, match="is corrupt"):
+    with pytest.raises(DataUnavailableError, match="is corrupt"):
         pin_data_config(config)
 
 
@@ -120,7 +133,7 @@ def test_corrupt_shard_is_refused(config, location, data_directory, byte_offset)
 def test_truncated_shard_is_refused_on_open(config, location, data_directory, length):
     path = get_shard_path(data_directory, -1)
     path.write_bytes(path.read_bytes()[:length])
-    with pytest.raises(DataError, match=f"has {path.stat().st_size} bytes.*truncated"):
+    with pytest.raises(DataUnavailableError, match=f"has {path.stat().st_size} bytes.*truncated"):
         open_dataset(config, 256, location)
 
 
@@ -129,7 +142,7 @@ def test_modified_manifest_and_tokenizer_are_refused(config, location, data_dire
     with pytest.raises(DataError, match="tokenizer_hash"):
         load_tokenizer_definition(config, 256, location)
     update_manifest(data_directory, vocabulary_size=200)
-    with pytest.raises(DataError, match=config.content_hash):
+    with pytest.raises(DataUnavailableError, match=config.content_hash):
         open_dataset(config, 256, location)
 
 
@@ -145,7 +158,7 @@ def test_modified_manifest_and_tokenizer_are_refused(config, location, data_dire
 )
 def test_inconsistent_manifest_is_refused_before_a_run_exists(data_directory, fields, message):
     update_manifest(data_directory, **fields)
-    with pytest.raises(DataError, match=message):
+    with pytest.raises((DataError, DataUnavailableError), match=message):
         pin_data_config(DataConfig("shards", str(data_directory)))
 
 
@@ -155,20 +168,20 @@ def test_small_model_vocabulary_is_refused(config):
 
 
 @pytest.mark.parametrize(
-    ("status", "headers", "message", "request_count"),
+    ("status", "headers", "message"),
     [
-        (200, {}, "must support range requests", 1),
-        (206, {}, "Content-Range", 1),
-        (302, {"Location": "/tokenizer.json"}, "redirects to '/tokenizer.json'", 1),
-        (404, {}, "status 404", 1),
-        (503, {}, "status 503", 3),
+        (200, {}, "must support range requests"),
+        (206, {}, "Content-Range"),
+        (302, {"Location": "/tokenizer.json"}, "redirects to '/tokenizer.json'"),
+        (404, {}, "status 404"),
+        (503, {}, "status 503"),
     ],
 )
-def test_unusable_response_names_its_cause(config, mirror, status, headers, message, request_count):
+def test_unusable_response_names_its_cause(config, mirror, status, headers, message):
     mirror.transform_response = lambda *_: (status, headers, b"")
-    with pytest.raises(OSError, match=message):
+    with pytest.raises(DataUnavailableError, match=message):
         open_dataset(config, 256, mirror.url)
-    assert len(mirror.response_sizes) == request_count
+    assert len(mirror.response_sizes) in (4, 5)
 
 
 def test_transient_failure_is_retried(config, mirror):
@@ -189,5 +202,83 @@ def test_response_is_neither_read_past_the_range_nor_decompressed(mirror):
 def test_stalled_mirror_times_out(config, mirror, monkeypatch):
     monkeypatch.setattr(file_store, "HTTP_TIMEOUT_SECONDS", 0.05)
     mirror.transform_response = lambda status, headers, body: (status, headers | {"Content-Length": len(body)}, b"{")
-    with pytest.raises(ConnectionError, match="cannot read"):
+    with pytest.raises(DataUnavailableError, match="cannot read"):
         open_dataset(config, 256, mirror.url)
+
+
+def test_one_corrupt_response_is_retried(config, mirror):
+    dataset, masks = open_dataset(config, 256, mirror.url), iter([0, 0, 1])
+    mirror.transform_response = lambda status, headers, body: (
+        status,
+        headers,
+        bytes([body[0] ^ next(masks, 0)]) + body[1:],
+    )
+    assert np.array_equal(dataset.read_windows([0], 100), [TOKENS[:100]])
+
+
+def test_requests_back_off_during_an_outage_and_resume_after_it(config, mirror, clock):
+    dataset = open_dataset(config, 256, mirror.url)
+    mirror.transform_response = lambda *_: (503, {"Retry-After": "soon"}, b"")
+    for _ in range(300):
+        with pytest.raises(DataUnavailableError, match="status 503") as failure:
+            dataset.read_windows([0], 100)
+        clock.sleep(1)
+    assert len(mirror.response_sizes) < 35
+    mirror.transform_response = lambda *response: response
+    clock.sleep(failure.value.retry_after_seconds)
+    assert np.array_equal(dataset.read_windows([0], 100), [TOKENS[:100]])
+
+
+@pytest.mark.parametrize(("header", "expected_seconds"), [("120", 120), ("9" * 400, 600)], ids=["2 minutes", "huge"])
+def test_no_request_precedes_retry_after(config, mirror, header, expected_seconds):
+    dataset = open_dataset(config, 256, mirror.url)
+    mirror.response_sizes.clear()
+    mirror.transform_response = lambda *_: (429, {"Retry-After": header}, b"")
+    for _ in range(3):
+        with pytest.raises(DataUnavailableError) as failure:
+            dataset.read_windows([0], 100)
+    assert (failure.value.retry_after_seconds, len(mirror.response_sizes)) == (expected_seconds, 1)
+
+
+def test_mirror_replaces_a_lost_local_shard_but_not_a_mistyped_directory(config, mirror, data_directory, tmp_path):
+    config = msgspec.structs.replace(config, mirrors=(mirror.url,))
+    shutil.copytree(data_directory, tmp_path / "copy")
+    get_shard_path(tmp_path / "copy", 0).unlink()
+    assert np.array_equal(open_dataset(config, 256, tmp_path / "copy").read_windows([0], 100), [TOKENS[:100]])
+    with pytest.raises(FileNotFoundError, match="cpy is not a directory"):
+        open_dataset(config, 256, tmp_path / "cpy")
+
+
+def test_second_mirror_serves_while_the_first_is_down(config, mirror, clock):
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        config = msgspec.structs.replace(config, mirrors=(mirror.url,))
+        dataset = open_dataset(config, 256, f"http://127.0.0.1:{closed_socket.getsockname()[1]}")
+        assert np.array_equal(dataset.read_windows([0], 100), [TOKENS[:100]])
+    assert clock.seconds == 0
+
+
+def test_cache_serves_a_restart_during_an_outage_and_its_damage_is_a_miss(config, mirror, tmp_path):
+    def read_window():
+        return open_dataset(config, 256, mirror.url, tmp_path / "cache").read_windows([SHARD_BYTES - 5000], 6000)
+
+    expected_window = read_window()
+    mirror.transform_response = lambda *_: (503, {}, b"")
+    assert np.array_equal(read_window(), expected_window)
+    mirror.transform_response = lambda *response: response
+    for path in (tmp_path / "cache").iterdir():
+        path.write_bytes(b"damaged")
+    assert np.array_equal(read_window(), expected_window)
+
+
+def test_credentials_are_sent_but_neither_printed_nor_pinned(config, mirror):
+    url = mirror.url.replace("//", "//user:secret%2F@")
+    assert pin_data_config(DataConfig("shards", url, mirrors=(url,))) == DataConfig(
+        "shards", mirror.url, config.content_hash, mirrors=(mirror.url,)
+    )
+    assert mirror.authorization == f"Basic {base64.b64encode(b'user:secret/').decode()}"
+    mirror.transform_response = lambda *_: (401, {}, b"")
+    for location in (url, url.replace("%2F", "/")):
+        with pytest.raises((OSError, ValueError), match=r"status 401|percent-encoded") as failure:
+            open_dataset(config, 256, location)
+        assert "secret" not in str(failure.value)

@@ -8,7 +8,6 @@ import torch
 import triton
 from torch import Tensor
 
-from loom_mesh.exact.backends import DeviceError
 from loom_mesh.exact.cuda import layers
 from loom_mesh.exact.cuda.arithmetic import launch_kernel
 from loom_mesh.exact.cuda.attention import Attention
@@ -24,7 +23,6 @@ from loom_mesh.exact.cuda.matmul import (
 from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, AdamWCoefficients
 from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward
 
-MIN_COMPUTE_CAPABILITY = (8, 0)
 _TILE_SIZE = 2048
 
 # Checkpoints are read-only arrays, and upload_array only reads them.
@@ -51,16 +49,6 @@ def _scale_totals(totals: Tensor, magnitudes: Tensor) -> Tensor:
     return outputs
 
 
-def _validate_device() -> None:
-    if not torch.cuda.is_available():
-        raise DeviceError(
-            f"torch {torch.__version__} cannot use the GPU; install a CUDA build that the driver supports, "
-            "or pass --device cpu"
-        )
-    if (capability := torch.cuda.get_device_capability()) < MIN_COMPUTE_CAPABILITY:
-        raise DeviceError(f"the GPU has compute {capability=}, below {MIN_COMPUTE_CAPABILITY}; pass --device cpu")
-
-
 def measure_free_bytes() -> int:
     """Return how much GPU memory this process may still allocate."""
     free_bytes, total_bytes = torch.cuda.mem_get_info()
@@ -74,7 +62,6 @@ class CudaBackend:
 
     def __init__(self, device: str = "cuda") -> None:
         if device == "cuda":
-            _validate_device()
             triton.knobs.cache.manager_class = CheckedCacheManager
         self._device = torch.device(device)
 

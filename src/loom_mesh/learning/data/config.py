@@ -5,6 +5,8 @@ from typing import Literal
 
 import msgspec
 
+from loom_mesh.learning.data.urls import is_url
+
 SOURCE_FILE_SUFFIXES = (
     *(".c", ".cc", ".cpp", ".cs", ".css", ".cu", ".go", ".h", ".hpp", ".hs", ".html", ".java", ".jl", ".js", ".jsx"),
     *(".kt", ".lua", ".md", ".ml", ".php", ".pl", ".py", ".pyi", ".r", ".rb", ".rs", ".rst", ".scala", ".sh"),
@@ -14,6 +16,43 @@ SOURCE_FILE_SUFFIXES = (
 
 class DataError(ValueError):
     """The training data is malformed, or differs from the data that the run was created with."""
+
+
+class DataUnavailableError(OSError):
+    """No location gave intact data. The same call may succeed after `retry_after_seconds`."""
+
+    def __init__(self, message: str, retry_after_seconds: float = 0.0) -> None:
+        super().__init__(message)
+        self.retry_after_seconds = retry_after_seconds
+
+
+def _check_hash_format(name: str, value: str) -> None:
+    if value and not re.fullmatch("[0-9a-f]{64}", value):
+        raise DataError(f"{name}={value!r} is not 64 lowercase hexadecimal digits")
+
+
+def check_content_hash(location: str, content_hash: str, expected_hash: str) -> None:
+    """An empty `expected_hash` accepts any data."""
+    if expected_hash and content_hash != expected_hash:
+        raise DataError(
+            f"the data at {location} has hash {content_hash}, but the run requires "
+            f"data.content_hash={expected_hash}; get an unmodified copy from the run's operator"
+        )
+
+
+class MixtureComponent(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    directory: str  # An output directory of `loom data prepare`, directly under `data.location`.
+    weight: float  # Relative share of the sequences.
+    content_hash: str = ""
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"\w[\w .+-]*", self.directory):
+            raise DataError(
+                f"data.mixture directory={self.directory!r} must be the name of a subdirectory of data.location"
+            )
+        if not 0 < self.weight <= 1e18:
+            raise DataError(f"data.mixture weight={self.weight} of {self.directory!r} must be in (0, 1e18]")
+        _check_hash_format("data.mixture content_hash", self.content_hash)
 
 
 class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -27,6 +66,10 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     seed: int = 0
     # "directory" only: files with other suffixes are ignored.
     file_suffixes: tuple[str, ...] = SOURCE_FILE_SUFFIXES
+    # "shards" only: URLs of further copies of `location`, which are tried in order when a read fails.
+    mirrors: tuple[str, ...] = ()
+    # "shards" only: several prepared data sets with one tokenizer. Each has its own hash in place of `content_hash`.
+    mixture: tuple[MixtureComponent, ...] = ()
 
     def __post_init__(self) -> None:
         if self.source == "synthetic" and (self.location or self.content_hash):
@@ -36,14 +79,14 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
         if self.source != "synthetic" and not self.location:
             raise DataError(f"data.source={self.source!r} requires data.location")
-        if self.content_hash and not re.fullmatch("[0-9a-f]{64}", self.content_hash):
-            raise DataError(f"data.content_hash={self.content_hash!r} is not 64 lowercase hexadecimal digits")
+        _check_hash_format("data.content_hash", self.content_hash)
+        if self.source != "shards" and (self.mirrors or self.mixture):
+            raise DataError(f"data.mirrors and data.mixture require data.source='shards', not {self.source!r}")
+        if not all(map(is_url, self.mirrors)):
+            raise DataError(f"data.mirrors={self.mirrors} must be http:// or https:// URLs")
+        if self.mixture and self.content_hash:
+            raise DataError("data.mixture takes a content_hash in each component, and no data.content_hash")
+        if len({component.directory for component in self.mixture}) < len(self.mixture):
+            raise DataError("data.mixture lists a directory twice")
         if not 0 <= self.seed < 2**63:
             raise DataError(f"data.seed={self.seed} is outside [0, 2**63)")
-
-    def check_content_hash(self, location: str, content_hash: str) -> None:
-        if self.content_hash and content_hash != self.content_hash:
-            raise DataError(
-                f"the data at {location} has hash {content_hash}, but the run requires "
-                f"data.content_hash={self.content_hash}; get an unmodified copy from the run's operator"
-            )

@@ -3,47 +3,86 @@
 import functools
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
-from loom_mesh.learning.data.config import DataConfig, DataError
+from loom_mesh.learning.data.config import DataConfig, DataError, check_content_hash
 from loom_mesh.learning.data.directory import DirectoryDataset
-from loom_mesh.learning.data.file_store import is_url, open_file_store
+from loom_mesh.learning.data.file_store import ReplicatedStore
+from loom_mesh.learning.data.mirror_cache import MirrorCache
+from loom_mesh.learning.data.mixture import MixtureDataset
 from loom_mesh.learning.data.sampling import Dataset
-from loom_mesh.learning.data.shards import ShardDataset, read_manifest, read_tokenizer_definition
+from loom_mesh.learning.data.shards import ShardDataset
 from loom_mesh.learning.data.synthetic import SyntheticDataset
 from loom_mesh.learning.data.tokenizer import (
     BYTE_VOCABULARY_SIZE,
     TokenizerDefinition,
     create_byte_tokenizer_definition,
 )
+from loom_mesh.learning.data.urls import is_url, redact_url
 
 
-def open_dataset(config: DataConfig, vocabulary_size: int, location_override: str | Path | None = None) -> Dataset:
-    """Open the data at `location_override` or `config.location`, and check it against `config.content_hash`."""
+def open_dataset(
+    config: DataConfig,
+    vocabulary_size: int,
+    location_override: str | Path | None = None,
+    cache_directory: Path | None = None,
+) -> Dataset:
+    """Open the data at `location_override` or `config.location`, and check it against the hashes in `config`.
+
+    Reads from a mirror are kept in `cache_directory`, from which the data later opens without a request.
+    """
     if config.source == "synthetic":
         return SyntheticDataset(config.seed, vocabulary_size)
     location = resolve_location(config, location_override)
     if config.source == "directory":
         _check_vocabulary_size(location, BYTE_VOCABULARY_SIZE, vocabulary_size)
         return (_open_pinned_directory if config.content_hash else _open_directory)(config, location)
-    store = open_file_store(location)
-    manifest, _ = read_manifest(store, config)
-    _check_vocabulary_size(location, manifest.vocabulary_size, vocabulary_size)
-    return ShardDataset(store, manifest)
+    cache = MirrorCache(cache_directory) if cache_directory and is_url(location) else None
+    datasets = _open_shards(config, open_store(config, location_override), cache)
+    for dataset in datasets:
+        _check_vocabulary_size(redact_url(location), dataset.manifest.vocabulary_size, vocabulary_size)
+        if not dataset.is_cached:
+            dataset.probe_shards()
+    return MixtureDataset(datasets, [item.weight for item in config.mixture]) if config.mixture else datasets[0]
+
+
+def open_store(config: DataConfig, location_override: str | Path | None) -> ReplicatedStore:
+    location = resolve_location(config, location_override)
+    if location_override and not is_url(location) and not Path(location).is_dir():  # Mirrors must not hide a typo.
+        raise FileNotFoundError(f"{location} is not a directory")
+    return ReplicatedStore([location, *config.mirrors])
+
+
+def _open_shards(config: DataConfig, store: ReplicatedStore, cache: MirrorCache | None = None) -> list[ShardDataset]:
+    hashes = {f"{item.directory}/": item.content_hash for item in config.mixture} or {"": config.content_hash}
+    datasets = [ShardDataset(store, path_prefix, content_hash, cache) for path_prefix, content_hash in hashes.items()]
+    if len({dataset.manifest.tokenizer_hash for dataset in datasets}) > 1:
+        raise DataError(
+            f"the components {list(hashes)} of data.mixture have different tokenizers; prepare all with the same "
+            "--tokenizer, and all or none with --fill-in-middle-rate"
+        )
+    return datasets
 
 
 def pin_data_config(config: DataConfig, show_progress: bool = False) -> DataConfig:
-    """Verify all of the data, and return `config` with its `content_hash` and an absolute `location`."""
+    """Verify all data at `location`, and return `config` with hashes, an absolute `location` and no credentials."""
     if config.source == "synthetic":
         return config
     location = resolve_location(config, None)
     if config.source == "directory":
-        content_hash = _open_directory(config, location).content_hash
-    else:
-        store = open_file_store(location)
-        manifest, content_hash = read_manifest(store, config)
-        ShardDataset(store, manifest).verify_shards(show_progress)
-    return msgspec.structs.replace(config, location=location, content_hash=content_hash)
+        return replace(config, location=location, content_hash=_open_directory(config, location).content_hash)
+    datasets = _open_shards(config, ReplicatedStore([location]))
+    for dataset in datasets:
+        dataset.verify_shards(show_progress)
+    return replace(
+        config,
+        location=redact_url(location),
+        mirrors=tuple(map(redact_url, config.mirrors)),
+        content_hash="" if config.mixture else datasets[0].content_hash,
+        mixture=tuple(
+            replace(item, content_hash=datasets[index].content_hash) for index, item in enumerate(config.mixture)
+        ),
+    )
 
 
 def load_tokenizer_definition(
@@ -52,9 +91,11 @@ def load_tokenizer_definition(
     """Return the run's tokenizer. Only prepared data is read for it, and only its manifest and tokenizer files."""
     if config.source != "shards":
         return create_byte_tokenizer_definition(vocabulary_size)
-    store = open_file_store(resolve_location(config, location_override))
-    manifest, _ = read_manifest(store, config)
-    return read_tokenizer_definition(store, manifest)
+    try:
+        return _open_shards(config, open_store(config, location_override))[0].read_tokenizer_definition()
+    except OSError as error:
+        advice = "pass a mirror, or a directory with the run's manifest.json and tokenizer.json, as --training-data"
+        raise DataError(f"cannot read the tokenizer: {error}; {advice}") from error
 
 
 def resolve_location(config: DataConfig, location_override: str | Path | None) -> str:
@@ -62,7 +103,7 @@ def resolve_location(config: DataConfig, location_override: str | Path | None) -
     if not is_url(location):
         return str(Path(location).expanduser().resolve())
     if config.source != "shards":
-        raise DataError(f"{location=} is a URL, which requires data.source='shards', not {config.source!r}")
+        raise DataError(f"the URL {redact_url(location)} requires data.source='shards', not {config.source!r}")
     return location
 
 
@@ -76,7 +117,7 @@ def _check_vocabulary_size(location: str, data_vocabulary_size: int, vocabulary_
 
 def _open_directory(config: DataConfig, location: str) -> DirectoryDataset:
     dataset = DirectoryDataset(Path(location), config.file_suffixes)
-    config.check_content_hash(location, dataset.content_hash)
+    check_content_hash(location, dataset.content_hash, config.content_hash)
     return dataset
 
 

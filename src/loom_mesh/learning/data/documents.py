@@ -1,42 +1,44 @@
-"""Reading documents from source files, JSON Lines and Parquet."""
+"""Reading documents from source files, JSON and Parquet."""
 
 import gzip
 import io
+import json
+import re
+import sys
 import zlib
 from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
-
-import msgspec
+from typing import IO, Any
 
 from loom_mesh.learning.data.config import DataError
 from loom_mesh.learning.data.optional_dependency import import_data_dependency
-from loom_mesh.learning.data.source_files import has_suffix, normalize_content
+from loom_mesh.learning.data.source_files import has_suffix
 
-JSON_LINES_SUFFIXES = (".jsonl", ".ndjson", ".jsonl.gz", ".ndjson.gz", ".json.gz")
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
+
+JSON_SUFFIXES = tuple(name + codec for name in (".jsonl", ".ndjson", ".json") for codec in ("", ".gz", ".zst", ".zstd"))
 PARQUET_SUFFIX = ".parquet"
 DEFAULT_TEXT_FIELDS = ("content", "text", "code")
+MAX_RECORD_LENGTH = 2**28
+_READ_LENGTH = 2**20
+_NOT_WHITESPACE = re.compile(r"\S")
 
 
-class SourceEncodingError(DataError):
-    """A source file is not UTF-8 text."""
+class UnusableFileError(DataError):
+    """A source file is not UTF-8 text, or a .json file is not a data set."""
 
 
-class Document(NamedTuple):
-    content: bytes  # Valid UTF-8; empty for a null value.
-    file_offset: int  # Bytes of the file consumed so far, for progress reports.
+def read_documents(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
+    """Yield each record of a JSON or Parquet file, or any other file as one document, with the bytes consumed so far.
 
-
-def read_documents(path: Path, text_field: str | None) -> Iterator[Document]:
-    """Yield each record of a JSON Lines or Parquet file, or any other file as one document."""
-    if has_suffix(path.name, JSON_LINES_SUFFIXES):
-        records = _read_json_lines(path, text_field)
-    elif has_suffix(path.name, [PARQUET_SUFFIX]):
-        records = _read_parquet(path, text_field)
-    else:
-        records = _read_source_file(path)
-    for text, file_offset in records:
-        yield Document(normalize_content((text or "").encode()), file_offset)
+    A null value is None. Bytes of a record that are not UTF-8 become lone surrogates.
+    """
+    if has_suffix(path.name, JSON_SUFFIXES):
+        return _read_json(path, text_field)
+    return _read_parquet(path, text_field) if has_suffix(path.name, [PARQUET_SUFFIX]) else _read_source_file(path)
 
 
 def _read_source_file(path: Path) -> Iterator[tuple[str | None, int]]:
@@ -44,29 +46,105 @@ def _read_source_file(path: Path) -> Iterator[tuple[str | None, int]]:
     try:
         text = content.decode()
     except UnicodeDecodeError as error:
-        raise SourceEncodingError(f"{path} is not UTF-8 text: {error}") from error
+        raise UnusableFileError(f"{path} is not UTF-8 text: {error}") from error
     if "\0" in text:
-        raise SourceEncodingError(f"{path} is not UTF-8 text: it contains NUL bytes")
+        raise UnusableFileError(f"{path} is not UTF-8 text: it contains NUL bytes")
     yield text, len(content)
 
 
-def _read_json_lines(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
-    decoder = msgspec.json.Decoder(dict[str, Any])
+class _JsonReader:
+    """Reads consecutive JSON values, or the elements of top-level arrays, in bounded memory.
+
+    Unlike streaming parsers, the standard library accepts NaN and lone surrogates, which other fields often hold.
+    """
+
+    def __init__(self, stream: IO[str]) -> None:
+        self._stream, self._buffer, self._offset = stream, "", 0
+        self._decoder = json.JSONDecoder(parse_int=lambda digits: 0)  # int() refuses more than 4,300 digits.
+        self.line_number = 1
+
+    def _advance_to(self, offset: int) -> None:
+        self.line_number += self._buffer.count("\n", self._offset, offset)
+        self._offset = offset
+
+    def _extend_buffer(self) -> bool:
+        remainder = self._buffer[self._offset :]
+        text = self._stream.read(max(_READ_LENGTH, len(remainder))) if len(remainder) < MAX_RECORD_LENGTH else ""
+        self._buffer, self._offset = remainder + text, 0
+        return bool(text)
+
+    def _peek_character(self) -> str:
+        while not (match := _NOT_WHITESPACE.search(self._buffer, self._offset)):
+            self._advance_to(len(self._buffer))
+            if not self._extend_buffer():
+                return ""
+        self._advance_to(match.start())
+        return match[0]
+
+    def _skip_character(self, character: str) -> bool:
+        is_found = self._peek_character() == character
+        self._offset += is_found
+        return is_found
+
+    def _read_value(self) -> Any:
+        self._peek_character()
+        while True:
+            try:
+                value, end_offset = self._decoder.raw_decode(self._buffer, self._offset)
+            except json.JSONDecodeError as error:
+                if "\n" in self._buffer[error.pos :] or not self._extend_buffer():  # No token spans lines.
+                    raise ValueError(error.msg) from None
+            else:
+                self._advance_to(end_offset)
+                return value
+
+    def __iter__(self) -> Iterator[Any]:
+        while self._peek_character():
+            if not self._skip_character("["):
+                yield self._read_value()
+            elif not self._skip_character("]"):
+                yield self._read_value()
+                while self._skip_character(","):
+                    yield self._read_value()
+                if not self._skip_character("]"):
+                    raise ValueError("Expecting ',' or ']'")
+
+
+def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
+    has_records = False
+    try:
+        for record in _read_json_records(path, text_field):
+            has_records = True
+            yield record
+    except DataError as error:
+        if has_records or not has_suffix(path.name, [".json"]):
+            raise
+        raise UnusableFileError(str(error)) from error  # Source trees are full of files like package.json.
+
+
+def _read_json_records(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
     with path.open("rb") as file:
-        stream = gzip.GzipFile(fileobj=file) if path.suffix.lower() == ".gz" else file
+        stream: Any = file
+        if has_suffix(path.name, [".gz"]):
+            stream = gzip.GzipFile(fileobj=file)
+        elif has_suffix(path.name, [".zst", ".zstd"]):
+            stream = zstd.ZstdFile(file, options={zstd.DecompressionParameter.window_log_max: 31})
+        reader = _JsonReader(io.TextIOWrapper(stream, encoding="utf-8-sig", errors="surrogateescape"))
         try:
-            for line_number, line in enumerate(io.TextIOWrapper(stream, encoding="utf-8-sig"), start=1):
-                if line.isspace():
-                    continue
-                origin = f"{path}, line {line_number}"
-                try:
-                    record = decoder.decode(line)
-                except msgspec.DecodeError as error:
-                    raise DataError(f"{origin}: expected one JSON object per line: {error}") from error
+            for record in reader:
+                origin = f"{path}, line {reader.line_number}"
+                if not isinstance(record, dict):
+                    raise ValueError(f"found {type(record).__name__}")
                 text_field = _select_text_field(record, text_field, origin)
                 yield _validate_text(record[text_field], text_field, origin), file.tell()
-        except (UnicodeDecodeError, EOFError, gzip.BadGzipFile, zlib.error) as error:
-            raise DataError(f"cannot read {path} as UTF-8 JSON Lines: {error}") from error
+        except DataError:
+            raise
+        except (ValueError, RecursionError) as error:
+            raise DataError(
+                f"{path}, line {reader.line_number}: expected one JSON object per record: {error}"
+            ) from error
+        except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
+            raise DataError(f"cannot read {path}: {error}") from error
 
 
 def _read_parquet(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:

@@ -1,34 +1,35 @@
-"""Bounded reads of byte ranges from a directory or an untrusted HTTP mirror. Callers verify the content."""
+"""Bounded, verified reads of byte ranges from directories and untrusted HTTP mirrors."""
 
+import contextlib
+import functools
+import math
 import os
+import random
 import re
+import threading
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, TypeVar
+from urllib.parse import quote
+
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
+from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url
 
 HTTP_CONNECTION_COUNT = 16
 HTTP_TIMEOUT_SECONDS = 20.0
-HTTP_RETRY_DELAYS_SECONDS = (0.2, 1.0, 3.0)
 MIN_HTTP_BYTES_PER_SECOND = 10_000
+MIN_BACKOFF_SECONDS = 0.25
+MAX_BACKOFF_SECONDS = 30.0
+MAX_RETRY_AFTER_SECONDS = 600.0
+RETRY_TIMEOUT_SECONDS = 3.0  # A read starts no further attempt after this time.
+
+Result = TypeVar("Result")
 
 
 class FileRange(NamedTuple):
     content: bytes  # Shorter than requested at the end of the file.
     file_size: int
-
-
-class FileStore(Protocol):
-    location: str
-
-    def read_range(self, file_name: str, offset: int, length: int) -> FileRange: ...
-
-
-def is_url(location: str) -> bool:
-    return location.lower().startswith(("http://", "https://"))
-
-
-def open_file_store(location: str) -> FileStore:
-    return HttpStore(location) if is_url(location) else DirectoryStore(location)
 
 
 class DirectoryStore:
@@ -45,39 +46,106 @@ class DirectoryStore:
 class HttpStore:
     """Redirects are not followed, because they would let a mirror send requests into a volunteer's network."""
 
-    def __init__(self, location: str) -> None:
+    def __init__(self, url: str) -> None:
         import urllib3  # Deferred: nodes without a mirror save its import time and memory.
 
-        self.location = location.rstrip("/")
+        self.location, self._headers = redact_url(url).rstrip("/"), create_authorization_headers(url)
         self._pool = urllib3.PoolManager(maxsize=HTTP_CONNECTION_COUNT, timeout=HTTP_TIMEOUT_SECONDS, retries=False)
-        self._transient_errors = (urllib3.exceptions.HTTPError, ConnectionError, TimeoutError)
+        self._http_error, self._retry_policy = urllib3.exceptions.HTTPError, urllib3.Retry()
 
     def read_range(self, file_name: str, offset: int, length: int) -> FileRange:
-        url = f"{self.location}/{file_name}"
-        for delay_seconds in (0.0, *HTTP_RETRY_DELAYS_SECONDS):
-            time.sleep(delay_seconds)
-            try:
-                return self._request_range(url, offset, length)
-            except self._transient_errors as error:
-                last_error = error
-        raise ConnectionError(f"cannot read {url}: {last_error}") from last_error
+        url = f"{self.location}/{quote(file_name)}"
+        try:
+            return self._request_range(url, offset, length)
+        except (self._http_error, TimeoutError) as error:
+            raise ConnectionError(f"cannot read {url}: {error}") from error
 
     def _request_range(self, url: str, offset: int, length: int) -> FileRange:
-        headers = {"Range": f"bytes={offset}-{offset + length - 1}"}
+        headers = self._headers | {"Range": f"bytes={offset}-{offset + length - 1}"}
         deadline = time.monotonic() + HTTP_TIMEOUT_SECONDS
         with self._pool.request("GET", url, headers=headers, redirect=False, preload_content=False) as response:
-            if response.status == 429 or response.status >= 500:
-                raise ConnectionError(f"HTTP status {response.status}")
             if redirect_url := response.get_redirect_location():
                 raise OSError(f"{url} redirects to {redirect_url[:200]!r}; use the mirror's final URL as the location")
             if response.status == 200:
                 raise OSError(f"{url} ignored the Range header; the mirror must support range requests")
             size_match = re.fullmatch(r"bytes \S+/([0-9]{1,18})", response.headers.get("Content-Range", ""))
             if response.status not in (206, 416) or not size_match:
-                raise OSError(f"{url} returned HTTP status {response.status}; expected 206 with a Content-Range")
+                error = DataUnavailableError(
+                    f"{url} returned HTTP status {response.status}; expected 206 with a Content-Range"
+                )
+                with contextlib.suppress(self._http_error, OverflowError, ValueError):  # Retry-After is malformed.
+                    error.retry_after_seconds = min(
+                        self._retry_policy.get_retry_after(response) or 0, MAX_RETRY_AFTER_SECONDS
+                    )
+                raise error
             content = bytearray()
             while response.status == 206 and (chunk := response.read1(length - len(content), decode_content=False)):
                 content += chunk
                 if time.monotonic() > deadline + len(content) / MIN_HTTP_BYTES_PER_SECOND:
                     raise TimeoutError(f"the mirror sends fewer than {MIN_HTTP_BYTES_PER_SECOND} bytes per second")
             return FileRange(bytes(content), int(size_match[1]))
+
+
+FileStore = DirectoryStore | HttpStore
+
+
+class _Backoff:
+    """Exponential backoff with jitter for one mirror. Concurrent requests that fail together count once."""
+
+    def __init__(self, has_fallback: bool) -> None:
+        self._lock, self._has_fallback = threading.Lock(), has_fallback
+        self._delay_seconds, self._retry_time, self._message = 0.0, -math.inf, ""
+
+    def attempt_read(self, read_data: Callable[[], Result]) -> Result:
+        start_time = time.monotonic()
+        if start_time >= self._retry_time:
+            try:
+                result = read_data()
+            except (OSError, DataError) as error:
+                self._record_failure(error, start_time)
+            else:
+                self._delay_seconds = 0.0
+                return result
+        raise DataUnavailableError(self._message, max(0.0, self._retry_time - time.monotonic()))
+
+    def _record_failure(self, error: Exception, start_time: float) -> None:
+        with self._lock:
+            if start_time >= self._retry_time:
+                self._delay_seconds = min(max(2 * self._delay_seconds, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS)
+            end_time, self._message = time.monotonic(), str(error)
+            delay_seconds = max(
+                self._delay_seconds * random.uniform(0.5, 1),
+                getattr(error, "retry_after_seconds", 0.0),
+                # A mirror that times out may take only a tenth of the time that the next one could use.
+                min(9 * (end_time - start_time), MAX_RETRY_AFTER_SECONDS) if self._has_fallback else 0.0,
+            )
+            self._retry_time = max(self._retry_time, end_time + delay_seconds)
+
+
+class ReplicatedStore:
+    """Copies of one directory tree, in order of preference. Threads may share it."""
+
+    def __init__(self, locations: Sequence[str]) -> None:
+        self._stores: list[FileStore] = [
+            HttpStore(item) if is_url(item) else DirectoryStore(item) for item in locations
+        ]
+        self._backoffs = {
+            store: _Backoff(store is not self._stores[-1]) for store in self._stores if is_url(store.location)
+        }
+        self.location = self._stores[0].location
+
+    def read_verified(self, read_data: Callable[[FileStore], Result]) -> Result:
+        """Return the first result of `read_data` that passes its checks, or raise DataUnavailableError."""
+        deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+        while True:
+            errors = []
+            for store in self._stores:
+                try:
+                    backoff = self._backoffs.get(store)
+                    return backoff.attempt_read(functools.partial(read_data, store)) if backoff else read_data(store)
+                except (OSError, DataError) as error:
+                    errors.append(error)
+            delays = [error.retry_after_seconds for error in errors if isinstance(error, DataUnavailableError)]
+            if not delays or time.monotonic() + min(delays) > deadline:
+                raise DataUnavailableError("; ".join(map(str, errors)), min(delays, default=MAX_BACKOFF_SECONDS))
+            time.sleep(min(delays))

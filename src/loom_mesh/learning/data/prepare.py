@@ -1,25 +1,31 @@
-"""Tokenizing source files, JSON Lines and Parquet into content-addressed shards."""
+"""Tokenizing source files, JSON and Parquet into content-addressed shards."""
 
 import collections
+import functools
 import hashlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from tqdm import tqdm
 
 from loom_mesh.learning.data import shard_format
 from loom_mesh.learning.data.config import SOURCE_FILE_SUFFIXES, DataError
-from loom_mesh.learning.data.documents import JSON_LINES_SUFFIXES, PARQUET_SUFFIX, SourceEncodingError, read_documents
+from loom_mesh.learning.data.documents import JSON_SUFFIXES, PARQUET_SUFFIX, UnusableFileError, read_documents
+from loom_mesh.learning.data.encoding import Document, EncodedBatch, encode_documents
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest, Shard
-from loom_mesh.learning.data.source_files import find_files, has_suffix
+from loom_mesh.learning.data.source_files import find_files, has_suffix, normalize_content
 from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenizer, Tokenizer
 
 BATCH_BYTES = 2**22
-CONCURRENT_BATCH_COUNT = 4
+CONCURRENT_BATCH_COUNT = 4  # Reading, writing and a batch's longest document then leave no core idle.
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
 
 
 @dataclass
@@ -31,7 +37,13 @@ class PreparationSummary:
     document_count: int = 0
     duplicate_document_count: int = 0
     empty_document_count: int = 0
-    skipped_file_errors: list[str] = field(default_factory=list)  # One message per source file that is not UTF-8.
+    unknown_token_count: int = 0
+    skipped_file_errors: list[str] = field(default_factory=list)
+    skipped_record_errors: list[str] = field(default_factory=list)
+    omitted_file_counts: collections.Counter[str] = field(default_factory=collections.Counter)  # By suffix or kind.
+
+    def skip_record(self, path: Path, record_number: int, reason: str) -> None:
+        self.skipped_record_errors.append(f"{path}, record {record_number}: {reason}")
 
 
 def prepare_shards(
@@ -41,33 +53,44 @@ def prepare_shards(
     tokenizer: str | Path | None = None,
     separator_token: str | None = None,
     text_field: str | None = None,
-    file_suffixes: Sequence[str] = (*SOURCE_FILE_SUFFIXES, *JSON_LINES_SUFFIXES, PARQUET_SUFFIX),
+    fill_in_middle_rate: float | None = None,
+    file_suffixes: Sequence[str] = (*SOURCE_FILE_SUFFIXES, *JSON_SUFFIXES, PARQUET_SUFFIX),
     shard_bytes: int = MAX_SHARD_TOKEN_BYTES,
     show_progress: bool = False,
 ) -> PreparationSummary:
     """Tokenize files, and directories' files with `file_suffixes`, dropping empty and duplicate documents.
 
     `tokenizer` is a tokenizer.json, its directory, or a Hugging Face Hub name; None selects one token per byte.
+    Any `fill_in_middle_rate`, 0 included, gives the tokenizer the three tokens that mark the parts of a document.
     The output depends only on the inputs' relative paths and content.
     """
     if not 0 < shard_bytes <= MAX_SHARD_TOKEN_BYTES or shard_bytes % 4:
         raise DataError(f"{shard_bytes=} must be a multiple of 4 in [4, {MAX_SHARD_TOKEN_BYTES}]")
     if tokenizer is None and separator_token is not None:
         raise DataError(f"{separator_token=} requires a tokenizer")
-    paths = _list_input_files(input_paths, file_suffixes)
-    encoder: Tokenizer = ByteTokenizer() if tokenizer is None else HuggingFaceTokenizer(tokenizer, separator_token)
+    if not 0 <= (fill_in_middle_rate or 0) <= 1:
+        raise DataError(f"{fill_in_middle_rate=} must be between 0 and 1")
+    summary = PreparationSummary()
+    paths = _list_input_files(input_paths, file_suffixes, summary)
+    encoder: Tokenizer = ByteTokenizer()
+    if tokenizer is not None:
+        encoder = HuggingFaceTokenizer(tokenizer, separator_token, fill_in_middle_rate is not None)
+    summary.vocabulary_size = encoder.vocabulary_size
     token_width_bytes = shard_format.compute_token_width(encoder.vocabulary_size)
-    summary = PreparationSummary(vocabulary_size=encoder.vocabulary_size)
+    encode_batch = functools.partial(encode_documents, encoder, fill_in_middle_rate or 0.0)
 
     with create_output_directory(output_directory) as staging_directory:
         documents = _deduplicate_documents(_read_files(paths, text_field, summary, show_progress), summary)
-        token_chunks = _encode_batches(_batch_documents(documents), encoder, token_width_bytes)
-        shards = tuple(
-            _write_shard(staging_directory, token_bytes, token_width_bytes)
-            for token_bytes in _resize_chunks(token_chunks, shard_bytes)
+        token_chunks = _collect_tokens(
+            _map_ahead(encode_batch, _batch_documents(documents), CONCURRENT_BATCH_COUNT), summary
         )
+        write_shard = functools.partial(_write_shard, staging_directory, token_width_bytes)
+        shards = tuple(_map_ahead(write_shard, _resize_chunks(token_chunks, shard_bytes), 1))
         if not shards:
-            causes = [f"the {len(paths)} input files contain no text", *summary.skipped_file_errors[:3]]
+            causes = [
+                f"the {len(paths)} input files contain no text",
+                *(summary.skipped_file_errors + summary.skipped_record_errors)[:3],
+            ]
             raise DataError("; ".join(causes))
         manifest = Manifest(
             format_version=shard_format.FORMAT_VERSION,
@@ -87,12 +110,17 @@ def prepare_shards(
     return summary
 
 
-def _list_input_files(input_paths: Sequence[Path], file_suffixes: Sequence[str]) -> list[Path]:
+def _list_input_files(
+    input_paths: Sequence[Path], file_suffixes: Sequence[str], summary: PreparationSummary
+) -> list[Path]:
     """Order files by the hash of their relative path, so that the validation split is a random sample of files."""
     sort_keys = {}
     for input_path in input_paths:
         root_directory = input_path if input_path.is_dir() else input_path.parent
-        for path in find_files(input_path, file_suffixes) if input_path.is_dir() else [input_path]:
+        paths = (
+            find_files(input_path, file_suffixes, summary.omitted_file_counts) if input_path.is_dir() else [input_path]
+        )
+        for path in paths:
             if not path.exists():
                 raise FileNotFoundError(f"input path {path} does not exist")
             if not has_suffix(path.name, file_suffixes):
@@ -104,59 +132,76 @@ def _list_input_files(input_paths: Sequence[Path], file_suffixes: Sequence[str])
 
 def _read_files(
     paths: Sequence[Path], text_field: str | None, summary: PreparationSummary, show_progress: bool
-) -> Iterator[bytes]:
+) -> Iterator[tuple[str, Path, int]]:
     file_sizes = [path.stat().st_size for path in paths]
-    with tqdm(desc="tokenize", total=sum(file_sizes), unit="B", unit_scale=True, disable=not show_progress) as progress:
+    with tqdm(
+        desc="tokenize", total=sum(file_sizes), unit="B", unit_scale=True, disable=None if show_progress else True
+    ) as progress:
         for path, file_size in zip(paths, file_sizes, strict=True):
             file_offset = 0
             try:
-                for document in read_documents(path, text_field):
-                    yield document.content
-                    progress.update(document.file_offset - file_offset)
-                    file_offset = document.file_offset
-            except SourceEncodingError as error:
+                for record_number, (text, end_offset) in enumerate(read_documents(path, text_field), start=1):
+                    yield text or "", path, record_number
+                    if end_offset > file_offset:
+                        progress.update(end_offset - file_offset)
+                        file_offset = end_offset
+            except UnusableFileError as error:
                 summary.skipped_file_errors.append(str(error))
             progress.update(file_size - file_offset)
 
 
-def _deduplicate_documents(documents: Iterable[bytes], summary: PreparationSummary) -> Iterator[bytes]:
+def _deduplicate_documents(records: Iterable[tuple[str, Path, int]], summary: PreparationSummary) -> Iterator[Document]:
     digests = set()
-    for document in documents:
-        if not document or document.isspace():
+    for text, path, record_number in records:
+        try:
+            content = text.encode()
+        except UnicodeEncodeError:
+            summary.skip_record(path, record_number, "the text is not valid UTF-8")
+            continue
+        if "\r" in text or text.startswith("\ufeff"):
+            text = (content := normalize_content(content)).decode()
+        if not content or content.isspace():
             summary.empty_document_count += 1
-        elif (digest := hashlib.sha256(document).digest()[:15]) in digests:
+        elif (digest := hashlib.sha256(content).digest())[:15] in digests:
             summary.duplicate_document_count += 1
         else:
-            digests.add(digest)
+            digests.add(digest[:15])
             summary.document_count += 1
-            yield document
+            yield Document(text, digest, path, record_number)
 
 
-def _batch_documents(documents: Iterable[bytes]) -> Iterator[list[str]]:
-    batch, byte_count = [], 0
+def _batch_documents(documents: Iterable[Document]) -> Iterator[list[Document]]:
+    batch, character_count = [], 0
     for document in documents:
-        batch.append(document.decode())
-        byte_count += len(document)
-        if byte_count >= BATCH_BYTES:
+        batch.append(document)
+        character_count += len(document.text)
+        if character_count >= BATCH_BYTES:
             yield batch
-            batch, byte_count = [], 0
+            batch, character_count = [], 0
     if batch:
         yield batch
 
 
-def _encode_batches(batches: Iterable[list[str]], encoder: Tokenizer, token_width_bytes: int) -> Iterator[bytes]:
-    """Encode several batches at once, so that reading, writing and a batch's longest document leave no core idle."""
-
-    def encode_batch(batch: list[str]) -> bytes:
-        return encoder.encode_documents(batch).astype(f"<u{token_width_bytes}").tobytes()
-
-    pending: collections.deque[Future[bytes]] = collections.deque()
-    with ThreadPoolExecutor(CONCURRENT_BATCH_COUNT) as executor:
-        for batch in batches:
-            pending.append(executor.submit(encode_batch, batch))
-            if len(pending) > CONCURRENT_BATCH_COUNT:
+def _map_ahead(function: Callable[[Item], Result], items: Iterable[Item], thread_count: int) -> Iterator[Result]:
+    """Like `Executor.map`, but with at most `thread_count` + 1 items in memory."""
+    pending: collections.deque[Future[Result]] = collections.deque()
+    with ThreadPoolExecutor(thread_count) as executor:
+        for item in items:
+            pending.append(executor.submit(function, item))
+            if len(pending) > thread_count:
                 yield pending.popleft().result()
         yield from (future.result() for future in pending)
+
+
+def _collect_tokens(batches: Iterable[EncodedBatch], summary: PreparationSummary) -> Iterator[bytes]:
+    for batch in batches:
+        summary.unknown_token_count += batch.unknown_token_count
+        summary.document_count -= len(batch.dropped_documents)
+        for document in batch.dropped_documents:
+            summary.skip_record(
+                document.path, document.record_number, "the text encodes to a special token, such as the separator"
+            )
+        yield batch.token_bytes
 
 
 def _resize_chunks(chunks: Iterable[bytes], chunk_bytes: int) -> Iterator[bytes]:
@@ -170,7 +215,7 @@ def _resize_chunks(chunks: Iterable[bytes], chunk_bytes: int) -> Iterator[bytes]
         yield bytes(buffer)
 
 
-def _write_shard(directory: Path, token_bytes: bytes, token_width_bytes: int) -> Shard:
+def _write_shard(directory: Path, token_width_bytes: int, token_bytes: bytes) -> Shard:
     shard, levels = shard_format.encode_shard(token_bytes, token_width_bytes)
     path = directory / shard.file_name
     path.parent.mkdir(exist_ok=True)

@@ -15,6 +15,7 @@ Split: TypeAlias = Literal["training", "validation"]
 VALIDATION_SEQUENCE_COUNT = 128  # The losses in benchmarks/targets.toml are means over this many sequences.
 VALIDATION_PERCENT = 5
 MAX_VALIDATION_TOKEN_COUNT = 2**26
+MAX_SHIFT_DIVISOR = 16  # Shifts of up to a sixteenth of a window make a pass miss about 1% of the tokens.
 
 
 def generate_random_integers(seed: bytes, *shape: int) -> NDArray[np.int64]:
@@ -23,24 +24,69 @@ def generate_random_integers(seed: bytes, *shape: int) -> NDArray[np.int64]:
     return np.array(np.frombuffer(stream, dtype="<u8") >> np.uint64(1), dtype=np.int64).reshape(shape)
 
 
+def permute_index(index: int, count: int, key: bytes) -> int:
+    """Return element `index` of a pseudorandom permutation of `range(count)`: a Feistel network with cycle walking."""
+    half_bit_count = (count.bit_length() + 1) // 2
+    mask = (1 << half_bit_count) - 1
+    while True:
+        left, right = index >> half_bit_count, index & mask
+        for round_index in range(4):
+            digest = hashlib.shake_128(b"%d/%d/%b" % (round_index, right, key)).digest(8)
+            left, right = right, left ^ int.from_bytes(digest) & mask
+        if (index := left << half_bit_count | right) < count:
+            return index
+
+
+def _check_batch_shape(sequence_count: int, sequence_length: int) -> None:
+    if sequence_count < 1 or sequence_length < 1:
+        raise DataError(f"{sequence_count=} and {sequence_length=} must be positive")
+
+
 class Dataset(ABC):
     """A thread-safe source of batches of shape [sequence_count, sequence_length + 1]: inputs and shifted targets."""
 
     def sample_batch(self, seed: bytes, sequence_count: int, sequence_length: int) -> TokenArray:
-        """Return training sequences. The first rows are the same for every `sequence_count`."""
+        """Return training sequences, drawn with replacement. The first rows are the same for every `sequence_count`."""
         return self._sample_split("training", seed, sequence_count, sequence_length)
+
+    def sample_task_batch(
+        self,
+        epoch_seed: bytes,
+        epoch: int,
+        group_index: int,
+        group_count: int,
+        sequence_count: int,
+        sequence_length: int,
+    ) -> TokenArray:
+        """Return one group's training sequences. No two tasks share one until the training split is used up.
+
+        The epoch takes the next sequences of a shuffled order. `epoch_seed`, which is the same for all groups, divides
+        them among the groups. Another number of sequences per epoch selects another order.
+        """
+        _check_batch_shape(sequence_count, sequence_length)
+        if not 0 <= group_index < group_count or epoch < 0:
+            raise DataError(f"{group_index=} must be in [0, {group_count=}), and {epoch=} must not be negative")
+        total_count, seed = group_count * sequence_count, b"loom-data-v1/task/" + epoch_seed
+        rows = range(group_index * sequence_count, (group_index + 1) * sequence_count)
+        indices = [epoch * total_count + permute_index(row, total_count, seed) for row in rows]
+        return self.read_shuffled_rows(
+            b"%d" % total_count, indices, b"%b/%d/%d" % (seed, epoch, group_index), sequence_length + 1
+        )
 
     def get_validation_batch(self, sequence_count: int, sequence_length: int) -> TokenArray:
         """Return the first `sequence_count` rows of a fixed list of held-out sequences."""
         return self._sample_split("validation", b"", sequence_count, sequence_length)
 
     def _sample_split(self, split: Split, seed: bytes, sequence_count: int, sequence_length: int) -> TokenArray:
-        if sequence_count < 1 or sequence_length < 1:
-            raise DataError(f"{sequence_count=} and {sequence_length=} must be positive")
-        return self._sample_rows(split, f"loom-data-v1/{split}/".encode() + seed, sequence_count, sequence_length + 1)
+        _check_batch_shape(sequence_count, sequence_length)
+        return self.sample_rows(split, f"loom-data-v1/{split}/".encode() + seed, sequence_count, sequence_length + 1)
 
     @abstractmethod
-    def _sample_rows(self, split: Split, seed: bytes, row_count: int, row_length: int) -> TokenArray: ...
+    def sample_rows(self, split: Split, seed: bytes, row_count: int, row_length: int) -> TokenArray: ...
+
+    def read_shuffled_rows(self, order_key: bytes, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
+        """Return the rows `indices` of the endless order that `order_key` selects. An unbounded source just samples."""
+        return self.sample_rows("training", seed, len(indices), row_length)
 
 
 class TokenStreamDataset(Dataset):
@@ -51,7 +97,8 @@ class TokenStreamDataset(Dataset):
         validation_token_count = min(token_count * VALIDATION_PERCENT // 100, MAX_VALIDATION_TOKEN_COUNT)
         self.training_token_count = token_count - validation_token_count
 
-    def _sample_rows(self, split: Split, seed: bytes, row_count: int, row_length: int) -> TokenArray:
+    def _locate_split(self, split: Split, row_length: int) -> tuple[int, int]:
+        """Return the first offset of a window in `split`, and the number of such offsets."""
         boundary = self.training_token_count
         start, stop = (0, boundary) if split == "training" else (boundary, self.token_count)
         if stop - start < row_length:
@@ -59,8 +106,24 @@ class TokenStreamDataset(Dataset):
                 f"the {split} split has {stop - start} of the data's {self.token_count} tokens, but "
                 f"sequence_length={row_length - 1} requires {row_length}; add data"
             )
-        offsets = start + generate_random_integers(seed, row_count) % (stop - start - row_length + 1)
-        return self.read_windows(offsets.tolist(), row_length)
+        return start, stop - start - row_length + 1
+
+    def sample_rows(self, split: Split, seed: bytes, row_count: int, row_length: int) -> TokenArray:
+        start, offset_count = self._locate_split(split, row_length)
+        return self.read_windows(
+            (start + generate_random_integers(seed, row_count) % offset_count).tolist(), row_length
+        )
+
+    def read_shuffled_rows(self, order_key: bytes, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
+        """Each pass shuffles adjacent windows. `seed` shifts each a little, so no batch is known before the beacon."""
+        offset_count, stride = self._locate_split("training", row_length)[1], row_length - 1
+        window_count, offsets = -(-offset_count // stride), []
+        shifts = generate_random_integers(seed, len(indices)) % (stride // MAX_SHIFT_DIVISOR + 1)
+        for index, shift in zip(indices, shifts.tolist(), strict=True):
+            pass_index, position = divmod(index, window_count)
+            window = permute_index(position, window_count, b"loom-data-v1/pass/%d/%b" % (pass_index, order_key))
+            offsets.append(min(window * stride + shift, offset_count - 1))
+        return self.read_windows(offsets, row_length)
 
     @abstractmethod
     def read_windows(self, offsets: list[int], length: int) -> TokenArray:

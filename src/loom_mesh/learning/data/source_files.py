@@ -2,6 +2,7 @@
 
 import codecs
 import os
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -12,18 +13,27 @@ def has_suffix(file_name: str, suffixes: Sequence[str]) -> bool:
     return file_name.lower().endswith(tuple(map(str.lower, suffixes)))
 
 
-def find_files(directory: Path, suffixes: Sequence[str]) -> list[Path]:
-    """Return the regular files with one of `suffixes`, recursively, without hidden files and directories."""
+def find_files(directory: Path, suffixes: Sequence[str], omitted_counts: Counter[str] | None = None) -> list[Path]:
+    """Return the regular files with one of `suffixes`, recursively. Count all other entries by kind."""
+    omitted_counts = Counter() if omitted_counts is None else omitted_counts
 
     def raise_error(error: OSError) -> None:
         raise error
 
     paths = []
     for parent, directory_names, file_names in os.walk(directory, onerror=raise_error):
+        for name in [*directory_names, *file_names]:
+            path = Path(parent, name)
+            if name.startswith("."):
+                omitted_counts["hidden"] += 1
+            elif path.is_file():
+                if has_suffix(name, suffixes):
+                    paths.append(path)
+                else:
+                    omitted_counts[path.suffix.lower() or "without a suffix"] += 1
+            elif path.is_symlink() or not path.is_dir():
+                omitted_counts["links or special files"] += 1
         directory_names[:] = [name for name in directory_names if not name.startswith(".")]
-        for name in file_names:
-            if not name.startswith(".") and has_suffix(name, suffixes) and Path(parent, name).is_file():
-                paths.append(Path(parent, name))
     if not paths:
         raise DataError(f"{directory} contains no file with one of the suffixes {' '.join(suffixes)}")
     return paths

@@ -45,7 +45,7 @@ class SyntheticDataset(Dataset):
         self._spellings[np.arange(WORD_COUNT), self._word_lengths - 1] = SEPARATOR_TOKEN
         self._successors = sample_zipf(generate_table("successors", SUCCESSOR_COUNT), WORD_COUNT)
 
-    def _sample_rows(self, split: Split, seed: bytes, row_count: int, row_length: int) -> TokenArray:
+    def sample_rows(self, split: Split, seed: bytes, row_count: int, row_length: int) -> TokenArray:
         random_integers = generate_random_integers(seed, row_count, row_length // MIN_WORD_LENGTH + 1)
         choices, transition_indices = np.divmod(random_integers, len(TRANSITIONS))
         independent_words = sample_zipf(choices, WORD_COUNT)

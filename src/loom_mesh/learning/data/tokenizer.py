@@ -14,6 +14,10 @@ from loom_mesh.learning.data.optional_dependency import import_data_dependency
 BYTE_VOCABULARY_SIZE = 256
 BYTE_SEPARATOR = "\0"
 END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>")
+# The spellings of the prefix, suffix and middle tokens. A tokenizer that has none gets the first.
+FILL_IN_MIDDLE_TOKENS = [
+    [pattern % part for part in ("prefix", "suffix", "middle")] for pattern in ("<fim_%s>", "<|fim_%s|>")
+]
 
 
 class TokenizerDefinition(NamedTuple):
@@ -25,9 +29,16 @@ class TokenizerDefinition(NamedTuple):
 class Tokenizer(Protocol):
     definition: TokenizerDefinition
     vocabulary_size: int
+    fill_in_middle_ids: Sequence[int]
+    reserved_ids: Sequence[int]  # Special tokens, which no text may produce.
+    unknown_id: int | None
 
-    def encode_documents(self, documents: Sequence[str]) -> NDArray[Any]:
-        """Return the concatenated tokens, with the separator after each document."""
+    def encode_texts(self, texts: Sequence[str]) -> list[NDArray[Any]]: ...
+
+
+def _describe_special_token(token: str, token_id: int) -> dict[str, Any]:
+    matching_options = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
+    return {"id": token_id, "content": token, "special": True, **matching_options}
 
 
 def create_byte_tokenizer_definition(vocabulary_size: int = BYTE_VOCABULARY_SIZE) -> TokenizerDefinition:
@@ -37,10 +48,9 @@ def create_byte_tokenizer_definition(vocabulary_size: int = BYTE_VOCABULARY_SIZE
     tokens = [chr(0x100 + remapped_bytes.index(byte) if byte in remapped_bytes else byte) for byte in range(1, 256)]
     tokens = [BYTE_SEPARATOR, *tokens, *(f"<{token_id}>" for token_id in range(256, vocabulary_size))]
     byte_level = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": False, "use_regex": False}
-    matching_options = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
     definition = {
         "version": "1.0",
-        "added_tokens": [{"id": 0, "content": BYTE_SEPARATOR, "special": True, **matching_options}],
+        "added_tokens": [_describe_special_token(BYTE_SEPARATOR, 0)],
         "pre_tokenizer": byte_level,
         "decoder": byte_level,
         "model": {"type": "BPE", "vocab": dict(zip(tokens, range(vocabulary_size), strict=False)), "merges": []},
@@ -49,42 +59,96 @@ def create_byte_tokenizer_definition(vocabulary_size: int = BYTE_VOCABULARY_SIZE
 
 
 class ByteTokenizer:
+    vocabulary_size = BYTE_VOCABULARY_SIZE
+    fill_in_middle_ids: Sequence[int] = (0xFD, 0xFE, 0xFF)  # UTF-8 never uses these bytes.
+    reserved_ids: Sequence[int] = (0, *fill_in_middle_ids)
+    unknown_id: int | None = None
+
     def __init__(self) -> None:
         self.definition = create_byte_tokenizer_definition()
-        self.vocabulary_size = BYTE_VOCABULARY_SIZE
 
-    def encode_documents(self, documents: Sequence[str]) -> NDArray[Any]:
-        return np.frombuffer(b"".join((document + BYTE_SEPARATOR).encode() for document in documents), dtype=np.uint8)
+    def encode_texts(self, texts: Sequence[str]) -> list[NDArray[Any]]:
+        return [np.frombuffer(text.encode(), np.uint8) for text in texts]
+
+
+def read_tokenizer_file(name: str | Path) -> dict[str, Any]:
+    """`name` is a tokenizer.json, a directory that contains one, or a model name on the Hugging Face Hub."""
+    path = Path(name, "tokenizer.json") if Path(name).is_dir() else Path(name)
+    try:
+        if not (path.exists() or path.is_absolute() or path.suffix == ".json"):
+            path = Path(import_data_dependency("huggingface_hub").hf_hub_download(str(name), "tokenizer.json"))
+        document: dict[str, Any] = json.loads(path.read_text(encoding="utf-8-sig"))
+        if "vocab" not in document.get("model", ()):
+            raise ValueError("the file has no model.vocab")
+    except Exception as error:  # The Hub client raises the errors of its HTTP library.
+        raise DataError(f"cannot load tokenizer={str(name)!r}: {error}") from error
+    return document
 
 
 class HuggingFaceTokenizer:
-    def __init__(self, name: str | Path, separator_token: str | None) -> None:
-        """`name` is a tokenizer.json, a directory that contains one, or a model name on the Hugging Face Hub."""
-        tokenizer_class = import_data_dependency("tokenizers").Tokenizer
-        path = Path(name, "tokenizer.json") if Path(name).is_dir() else Path(name)
-        try:
-            if path.exists() or path.is_absolute() or path.suffix == ".json":
-                self._tokenizer = tokenizer_class.from_str(path.read_text(encoding="utf-8-sig"))
-            else:
-                self._tokenizer = tokenizer_class.from_pretrained(str(name))
-        except Exception as error:  # The library raises the base class.
-            raise DataError(f"cannot load tokenizer={str(name)!r}: {error}") from error
-        self._tokenizer.no_truncation()
-        self._tokenizer.no_padding()
-        self._tokenizer.encode_special_tokens = True  # Source code may spell a special token; encode that as text.
+    """Works with tokenizers 1, and with the earlier releases that `transformers` requires.
 
+    The stored definition is edited as JSON, because release 1 saves a format that the earlier ones cannot load.
+    """
+
+    def __init__(self, name: str | Path, separator_token: str | None, has_fill_in_middle: bool = False) -> None:
+        self._name, self._library = str(name), import_data_dependency("tokenizers")
+        self._is_compiled = hasattr(self._library, "CompiledTokenizer")
+        document: dict[str, Any] = read_tokenizer_file(name) | {"truncation": None, "padding": None}
+        self._tokenizer = self._load_document(document)
         vocabulary: dict[str, int] = self._tokenizer.get_vocab()
         candidates = END_OF_TEXT_TOKENS if separator_token is None else (separator_token,)
         separator = next((token for token in candidates if token in vocabulary), None)
         if separator is None:
             raise DataError(
-                f"tokenizer={str(name)!r} has no token {' or '.join(candidates)}; "
+                f"tokenizer={self._name!r} has no token {' or '.join(candidates)}; "
                 "set separator_token to its end-of-text token"
             )
+        added_tokens, model = document.setdefault("added_tokens", []), document["model"]
+        self.fill_in_middle_ids: Sequence[int] = (
+            _add_fill_in_middle_tokens(vocabulary, added_tokens) if has_fill_in_middle else ()
+        )
         self.vocabulary_size = max(vocabulary.values()) + 1
-        self.definition = TokenizerDefinition(self._tokenizer.to_str().encode(), separator, vocabulary[separator])
+        self.definition = TokenizerDefinition(json.dumps(document).encode(), separator, vocabulary[separator])
+        self.unknown_id: int | None = model.get("unk_id", vocabulary.get(model.get("unk_token")))
+        special_ids = {vocabulary[token["content"]] for token in added_tokens if token["special"]} - {self.unknown_id}
+        self.reserved_ids: Sequence[int] = sorted({*special_ids, vocabulary[separator], *self.fill_in_middle_ids})
+        if isinstance(model["vocab"], list):  # A Unigram model would match its own special tokens in text.
+            for token_id in {*self.reserved_ids, self.unknown_id} & set(range(len(model["vocab"]))):
+                model["vocab"][token_id][0] = f"\0reserved {token_id}"
+            ordinary_tokens = [token for token in added_tokens if not token["special"]]
+            if all(token["id"] < len(model["vocab"]) for token in ordinary_tokens):  # Later ids would shift.
+                self._tokenizer = self._load_document(
+                    document | {"added_tokens": ordinary_tokens, "post_processor": None}
+                )
 
-    def encode_documents(self, documents: Sequence[str]) -> NDArray[Any]:
-        encodings = self._tokenizer.encode_batch_fast(documents, add_special_tokens=False)  # Runs on all cores.
-        suffix = [self.definition.separator_token_id]
-        return np.concatenate([np.array(encoding.ids + suffix, dtype=np.uint32) for encoding in encodings])
+    def _load_document(self, document: dict[str, Any]) -> Any:
+        try:
+            tokenizer = self._library.Tokenizer.from_str(json.dumps(document))
+            if self._is_compiled:
+                return tokenizer.compile()
+        except Exception as error:  # The library raises the base class.
+            raise DataError(f"cannot load tokenizer={self._name!r}: {error}") from error
+        tokenizer.encode_special_tokens = True  # Source code may spell a special token; encode that as text.
+        return tokenizer
+
+    def encode_batch(self, texts: Sequence[str]) -> Any:
+        """Return the library's encodings. It runs on all cores."""
+        if self._is_compiled:
+            return self._tokenizer.encode_batch(texts, add_special_tokens=False, encode_special_tokens=True)
+        return self._tokenizer.encode_batch_fast(texts, add_special_tokens=False)
+
+    def encode_texts(self, texts: Sequence[str]) -> list[NDArray[Any]]:
+        return [
+            np.from_dlpack(item.ids_dlpack) if self._is_compiled else np.array(item.ids, np.uint32)
+            for item in self.encode_batch(texts)
+        ]
+
+
+def _add_fill_in_middle_tokens(vocabulary: dict[str, int], added_tokens: list[dict[str, Any]]) -> list[int]:
+    tokens = next((names for names in FILL_IN_MIDDLE_TOKENS if names[0] in vocabulary), FILL_IN_MIDDLE_TOKENS[0])
+    for token in tokens:
+        if token not in vocabulary:
+            vocabulary[token] = max(vocabulary.values()) + 1
+            added_tokens.append(_describe_special_token(token, vocabulary[token]))
+    return [vocabulary[token] for token in tokens]

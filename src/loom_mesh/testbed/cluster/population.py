@@ -6,7 +6,7 @@ from loom_mesh.chain.genesis import Member, create_genesis
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.dataset import pin_data_config
-from loom_mesh.learning.data.file_store import is_url
+from loom_mesh.learning.data.urls import is_url
 from loom_mesh.node.options import DEFAULT_PORT
 from loom_mesh.testbed.hosts import HostTable
 from loom_mesh.testbed.scenario import Scenario

@@ -1,0 +1,50 @@
+"""Makes a published Hugging Face Llama model the initial weights of a run."""
+
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from loom_mesh.learning.data.config import DataError
+from loom_mesh.learning.data.shard_format import MANIFEST_FILE_NAME, decode_manifest
+from loom_mesh.learning.data.tokenizer import read_tokenizer_file
+from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file, write_weights_file
+from loom_mesh.learning.exported_weights import read_llama_tensors
+from loom_mesh.learning.llama_config import parse_llama_config
+from loom_mesh.learning.model_config import ModelConfig
+
+
+def import_model(model_directory: Path, data_directory: Path) -> tuple[ModelConfig, str]:
+    """Write the model's weights as one file in `data_directory`. Return its settings and the file's SHA-256."""
+    config_path, target_path = model_directory / "config.json", data_directory / WEIGHTS_FILE_NAME
+    try:
+        model = parse_llama_config(msgspec.json.decode(config_path.read_text("utf-8-sig"), type=dict[str, Any]))
+    except ValueError as error:
+        raise DataError(f"cannot import {config_path}: {error}") from error
+    _check_tokenizers(model, model_directory, data_directory)
+    if target_path.exists():
+        raise FileExistsError(f"{target_path} exists; a run may start from it")
+    paths = sorted(model_directory.glob(WEIGHTS_FILE_NAME)) or sorted(model_directory.glob("model-*.safetensors"))
+    if not paths:
+        raise DataError(f"{model_directory} has no {WEIGHTS_FILE_NAME} and no model-*.safetensors")
+    with tempfile.TemporaryDirectory(prefix=".partial-", dir=data_directory) as directory:
+        write_weights_file(dict(read_llama_tensors(model, paths)), Path(directory, WEIGHTS_FILE_NAME))
+        Path(directory, WEIGHTS_FILE_NAME).rename(target_path)
+    return model, hash_weights_file(target_path)
+
+
+def _check_tokenizers(model: ModelConfig, model_directory: Path, data_directory: Path) -> None:
+    advice = f"run `loom data prepare` with --tokenizer {model_directory}"
+    manifest_paths = [*data_directory.glob(MANIFEST_FILE_NAME), *data_directory.glob(f"*/{MANIFEST_FILE_NAME}")]
+    if not manifest_paths:
+        raise DataError(f"{data_directory} has no prepared data; first {advice}")
+    expected_vocabulary = read_tokenizer_file(model_directory)["model"]["vocab"]
+    for path in manifest_paths:
+        if read_tokenizer_file(path.parent)["model"]["vocab"] != expected_vocabulary:
+            raise DataError(f"the data in {path.parent} has another tokenizer than the model; {advice}")
+        if (token_count := decode_manifest(path.read_bytes()).vocabulary_size) > model.vocabulary_size:
+            raise DataError(
+                f"the data in {path.parent} has {token_count} token ids, but the model has {model.vocabulary_size}; "
+                f"{advice} and without --fill-in-middle-rate"
+            )

@@ -1,0 +1,78 @@
+import json
+import os
+import tomllib
+
+import msgspec
+import numpy as np
+import pytest
+
+from loom_mesh.cli.main import main
+from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning.data.config import DataConfig, DataError
+from loom_mesh.learning.data.prepare import prepare_shards
+from loom_mesh.learning.data.tokenizer import create_byte_tokenizer_definition
+from loom_mesh.learning.export import export_model
+from loom_mesh.learning.exported_weights import load_exported_weights
+from loom_mesh.learning.model import Decoder
+from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.model_import import import_model
+
+torch, transformers = pytest.importorskip("torch"), pytest.importorskip("transformers")
+TOKENS = np.random.default_rng(0).integers(256, size=(4, 33))
+
+
+@pytest.fixture(autouse=True)
+def write_inputs(tmp_path):
+    """Write prepared data, and a model in bfloat16, in several files, with grouped queries and tied embeddings."""
+    torch.manual_seed(0)
+    shape = {"vocab_size": 256, "hidden_size": 48, "intermediate_size": 80, "num_hidden_layers": 2}
+    heads = {"num_attention_heads": 6, "num_key_value_heads": 2, "rope_theta": 50.0, "max_position_embeddings": 32}
+    config = transformers.LlamaConfig(
+        **shape, **heads, tie_word_embeddings=True, initializer_range=0.2, rms_norm_eps=0.05
+    )
+    transformers.LlamaForCausalLM(config).bfloat16().save_pretrained(tmp_path / "model", max_shard_size="40KB")
+    (tmp_path / "model/tokenizer.json").write_bytes(create_byte_tokenizer_definition().content)
+    (tmp_path / "input.py").write_text("value = 1\n")
+    prepare_shards([tmp_path / "input.py"], tmp_path / "data")
+
+
+def compute_transformers_losses(directory):
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory, dtype=torch.float32)
+    return [model(row, labels=row).loss.item() for row in torch.from_numpy(TOKENS[:, None])]
+
+
+def test_imported_model_keeps_its_loss_and_exports_again(tmp_path, capsys):
+    assert main(["data", "import-model", str(tmp_path / "model"), str(tmp_path / "data")]) == 0
+    settings, data = tomllib.loads(capsys.readouterr().out), DataConfig("shards", str(tmp_path / "data"))
+    model = msgspec.convert(settings["model"], ModelConfig)
+    weights = load_exported_weights(model, data, settings["initial_weights_hash"])
+    losses = [Decoder(model, select_backend("cpu")).compute_loss(weights, row) for row in TOKENS[:, None]]
+    expected_losses = compute_transformers_losses(tmp_path / "model")
+    assert losses == pytest.approx(expected_losses, rel=0.005)
+
+    previous_umask = os.umask(0o027)
+    try:
+        export_model(weights, model, data, tmp_path / "export")
+    finally:
+        os.umask(previous_umask)
+    assert {path.stat().st_mode & 0o777 for path in (tmp_path / "export").iterdir()} == {0o640}
+    assert compute_transformers_losses(tmp_path / "export") == pytest.approx(expected_losses, rel=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "fields", "message"),
+    [
+        ("config.json", {"model_type": "gemma"}, "model_type='gemma' is not supported"),
+        ("config.json", {"rope_scaling": {"rope_type": "llama3"}}, "rope_type='llama3'"),
+        ("config.json", {"head_dim": 16}, "head_dim=16"),
+        ("config.json", {"hidden_size": None}, "hidden_size.* missing"),
+        ("config.json", {"tie_word_embeddings": False}, "lack the tensor lm_head"),
+        ("tokenizer.json", {"model": {"vocab": {"a": 0}}}, "another tokenizer"),
+    ],
+)
+def test_unsupported_model_is_refused_without_output(tmp_path, file_name, fields, message):
+    path = tmp_path / "model" / file_name
+    path.write_text(json.dumps(json.loads(path.read_text()) | fields))
+    with pytest.raises(DataError, match=message):
+        import_model(tmp_path / "model", tmp_path / "data")
+    assert {path.name for path in (tmp_path / "data").iterdir()} == {"manifest.json", "tokenizer.json", "shards"}
