@@ -4,7 +4,6 @@ The entries are synthetic, with real signatures: all receipts, an attendance in 
 """
 
 import argparse
-import functools
 import random
 import statistics
 import time
@@ -12,9 +11,11 @@ import time
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.chain.admission import build_admission_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.genesis import build_admission_message, create_genesis, create_member
+from loom_mesh.chain.credit import build_receipt_message, get_period_topic
+from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.records import (
     Aggregate,
     Attendance,
@@ -29,6 +30,7 @@ from loom_mesh.chain.records import (
     Receipt,
     SliceEntry,
     Topic,
+    build_possession_message,
     hash_block,
 )
 from loom_mesh.chain.signing import build_operation_message, build_vote_message
@@ -72,18 +74,30 @@ class SyntheticChain:
             key = self.keys[node_id] = NodeKey(hash_values("node", node_id))
             identity = Identity(key.public_key, key.transport_key, f"node{node_id}")
             admission = self.admission_key.sign_message(build_admission_message(self.genesis.run_id, identity))
-            yield self.sign_operation(Join(identity, ADDRESS, admission, b""), key.sign_message)
+            yield self.sign_operation(
+                Join(
+                    identity,
+                    ADDRESS,
+                    admission,
+                    b"",
+                    epoch=epoch,
+                    possession_proof=key.sign_message(build_possession_message(identity)),
+                ),
+                key.sign_message,
+            )
         for node_id in self.random.sample(state.registry, presence_count):
-            yield self.sign_operation(Presence(node_id, epoch, ADDRESS, False, b""), self.keys[node_id].sign_message)
+            yield self.sign_operation(Presence(node_id, epoch, ADDRESS, b""), self.keys[node_id].sign_message)
+        for period in (period for period in state.credit_periods if period.claim_epoch == epoch):
+            key = derive_update_key(secret := hash_values("period", epoch, period.group))
+            attestation = self.aggregate_votes(get_period_topic(period), key, period.attesters, period.threshold)
+            tally = ((period.epoch_mask, encode_mask(2 ** len(period.members) - 1)),)
+            receipt = Receipt(period.last_epoch, period.group, tally, b"", key, attestation)
+            yield replace(
+                receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt))
+            )
         for assignment in (merged.assignment for merged in state.recent[-1:]):
-            for group, members in enumerate(assignment.groups):
-                receipt = Receipt(epoch, group, encode_mask(2 ** len(members) - 1), b"")
-                yield self.sign_operation(
-                    receipt, functools.partial(sign_with_update, hash_values("change", epoch, group))
-                )
-            if epoch % 2 == 0:
-                topic, registry = Topic(Kind.HEARTBEAT, epoch), assignment.registry
-                yield Attendance(epoch, self.aggregate_votes(topic, b"", registry, len(registry) * 9 // 10))
+            topic, registry = Topic(Kind.HEARTBEAT, epoch), assignment.registry
+            yield Attendance(epoch, self.aggregate_votes(topic, b"", registry, len(registry) * 9 // 10))
 
     def create_entry(self, body):
         state, epoch, plan, draw = self.state, self.state.epoch + 1, self.genesis.plan, self.random.randbytes

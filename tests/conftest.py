@@ -8,6 +8,7 @@ import threading
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
@@ -16,26 +17,24 @@ from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root, create_commitment, create_task
 from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.credit import build_receipt_message, derive_period_secret, get_period_topic
 from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.records import (
     Aggregate,
-    AttestedReceipt,
     Block,
     Certificate,
     Kind,
     LedgerEntry,
     Receipt,
     SliceEntry,
-    Statement,
     Topic,
     hash_block,
-    hash_statement,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
-from loom_mesh.crypto.keys import NodeKey, sign_with_update
+from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
@@ -136,18 +135,20 @@ class StoredChain:
     def fetch_delta(self, entry):
         """A stored chain has no peers."""
 
-    def create_attested_receipt(self, epoch, group):
-        """Credit all members of `group`."""
-        assignment, update = self.tip.state.find_merged_epoch(epoch).assignment, self.updates[epoch][group]
-        statement, members = Statement(bytes(32), b"", create_commitment(update)), assignment.groups[group]
-        topic, bitmap = Topic(Kind.ATTEST, epoch, 0, group), encode_mask(2 ** len(members) - 1)
-        message = build_vote_message(self.genesis.run_id, topic, hash_statement(statement) + assignment.task_id)
-        votes = [self.keys[node_id].sign_message(message) for node_id in members]
-        attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
-        message = build_operation_message(self.genesis.run_id, Receipt(epoch, group, bitmap, b""))
-        return AttestedReceipt(
-            epoch, group, bitmap, sign_with_update(update.change_hash, message), statement, attestation
+    def create_receipt(self, period):
+        """Credit all members for all epochs of `period`."""
+        hashes = {epoch: self.updates[epoch][period.group].change_hash for epoch in period.epochs}
+        secret, bitmap = (
+            derive_period_secret(period, hashes, period.epoch_mask),
+            encode_mask(2 ** len(period.members) - 1),
         )
+        message = build_vote_message(self.genesis.run_id, get_period_topic(period), derive_update_key(secret))
+        votes = [self.keys[node_id].sign_message(message) for node_id in period.members]
+        attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
+        receipt = Receipt(
+            period.last_epoch, period.group, ((period.epoch_mask, bitmap),), b"", derive_update_key(secret), attestation
+        )
+        return replace(receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt)))
 
     def _certify_block(self, manifest, weights_root, body):
         state, run_id, epoch = self.tip.state, self.genesis.run_id, self.tip.state.epoch + 1

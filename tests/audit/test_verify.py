@@ -88,14 +88,13 @@ def test_one_update_replays_alone_and_with_its_residual(stored_chain, epoch):
 def test_omitted_update_is_replayed_once_it_is_credited(create_stored_chain, forged_group, expected_failures):
     chain = create_stored_chain()
     arguments = chain.archive, chain.create_learner
-    for group in (forged_group, None):
-        chain.append_epoch(contributors=((), ()), forged_group=group)
-    assert verify_chain(*arguments).failures == []
-    with pytest.raises(ValueError, match="no credited update"):
+    chain.append_epoch(contributors=((), ()), forged_group=forged_group)
+    with pytest.raises(ValueError, match="no merged update"):
         replay_update(*arguments, 1, 1, include_sketch=True)
-    chain.append_epoch(contributors=((), ()), body=(chain.create_attested_receipt(1, 1),))
-    chain.append_epoch(contributors=((), ()))
-    assert any(chain.tip.state.credits)
-    assert [failure[:2] for failure in verify_chain(*arguments, stop_at_failure=False).failures] == expected_failures
-    committed, replayed = replay_update(*arguments, 1, 1, include_sketch=True)
-    assert (committed == replayed) == (forged_group is None)
+    chain.append_epoch()
+    assert 1 not in [failure.epoch for failure in verify_chain(*arguments, stop_at_failure=False).failures]
+    chain.append_epoch(body=tuple(map(chain.create_receipt, chain.tip.state.credit_periods)))
+    assert set(chain.tip.state.credits) == {2}
+    failures = verify_chain(*arguments, stop_at_failure=False).failures
+    assert [failure[:2] for failure in failures if failure.epoch == 1] == expected_failures
+    assert bool(failures) == bool(expected_failures)

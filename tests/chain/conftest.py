@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import MeshConfig, RunConfig
@@ -10,13 +11,20 @@ from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Aggregate,
+    Attendance,
     Block,
     Certificate,
     Commitment,
+    Departure,
+    Identity,
+    Join,
     Kind,
     LedgerEntry,
+    Presence,
+    Profile,
     SliceEntry,
     Topic,
+    build_possession_message,
     hash_block,
 )
 from loom_mesh.chain.signing import build_operation_message, build_vote_message
@@ -45,6 +53,10 @@ class ChainBuilder:
 
     def sign_operation(self, operation, key=None):
         key = key or self.keys[operation.node_id]
+        if isinstance(operation, Join):
+            operation = replace(
+                operation, possession_proof=key.sign_message(build_possession_message(operation.identity))
+            )
         return replace(operation, signature=key.sign_message(build_operation_message(self.genesis.run_id, operation)))
 
     def create_certificate(self, topic, digest, committee, signers, task_id=b""):
@@ -52,6 +64,25 @@ class ChainBuilder:
             [self.sign_vote(node_id, topic, digest + task_id) for node_id in signers]
         )
         return Certificate(topic, digest, Aggregate(encode_mask(build_mask(map(committee.index, signers))), signature))
+
+    def create_join(self, name, admission_key=None, address=("127.0.0.1", 2000)):
+        key, run_id = self.create_key(name), self.genesis.run_id
+        identity = Identity(key.public_key, key.transport_key, str(name))
+        ticket = create_ticket(run_id, admission_key or self.admission_key, identity, 0, run_id)
+        return self.sign_operation(Join(identity, address, ticket.admission, b"", epoch=self.state.epoch), key)
+
+    def create_presence(self, node_id, **profile):
+        return self.sign_operation(Presence(node_id, self.state.epoch, ("127.0.0.1", 3000), b"", Profile(**profile)))
+
+    def create_departure(self, *node_ids):
+        assignment = self.state.assignments[-1]
+        topic = Topic(Kind.LEAVE, assignment.epoch)
+        return Departure(assignment.epoch, self.create_certificate(topic, b"", assignment.registry, node_ids).aggregate)
+
+    def create_attendance(self, absent, epoch=None):
+        assignment = self.state.find_assignment(epoch or self.state.epoch)
+        topic, present = Topic(Kind.HEARTBEAT, assignment.epoch), set(assignment.registry) - set(absent)
+        return Attendance(assignment.epoch, self.create_certificate(topic, b"", assignment.registry, present).aggregate)
 
     def get_change_hash(self, epoch, group):
         return hash_values("change", epoch, group)

@@ -1,11 +1,10 @@
 import pytest
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
+from loom_mesh.chain.credit import build_receipt_message, get_period_topic
 from loom_mesh.chain.records import (
-    AttestedReceipt,
     Equivocation,
     FalseResult,
     Forgery,
@@ -16,29 +15,18 @@ from loom_mesh.chain.records import (
     Verdict,
     hash_statement,
 )
-from loom_mesh.chain.signing import build_operation_message
-from loom_mesh.crypto.keys import sign_with_update
+from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 
 DIGESTS = (bytes(32), bytes(range(32)))
 
 
-def create_receipt(chain, mask, change_hash):
-    receipt = Receipt(1, 0, encode_mask(mask), b"")
-    message = build_operation_message(chain.genesis.run_id, receipt)
-    return replace(receipt, signature=sign_with_update(change_hash, message))
-
-
-def create_attested_receipt(chain, mask, change_epoch=1, attested_topic=None, missing_signer_count=0):
-    assignment = chain.state.find_merged_epoch(1).assignment
-    statement, members = Statement(bytes(32), b"\1", chain.create_commitment(change_epoch, 0)), assignment.groups[0]
-    attestation = chain.create_certificate(
-        attested_topic or Topic(Kind.ATTEST, 1),
-        hash_statement(statement) + assignment.task_id,
-        members,
-        members[: assignment.era.threshold - missing_signer_count],
+def create_receipt(chain, period, member_mask, missing_signer_count=0, secret=bytes(32)):
+    key, signers = derive_update_key(secret), period.attesters[: period.threshold - missing_signer_count]
+    attestation = chain.create_certificate(get_period_topic(period), key, period.attesters, signers).aggregate
+    receipt = Receipt(
+        period.last_epoch, period.group, ((period.epoch_mask, encode_mask(member_mask)),), b"", key, attestation
     )
-    receipt = create_receipt(chain, mask, chain.get_change_hash(change_epoch, 0))
-    return AttestedReceipt(*astuple(receipt), statement, attestation.aggregate)
+    return replace(receipt, signature=sign_with_update(secret, build_receipt_message(chain.genesis.run_id, receipt)))
 
 
 def create_equivocation(chain, topic, digests):
@@ -66,54 +54,66 @@ def chain_with_jury(create_chain):
 
 
 def test_receipt_credits_each_listed_member_once(chain):
-    members = chain.append_block().recent[0].assignment.groups[0]
-    receipts = [create_receipt(chain, mask, chain.get_change_hash(1, 0)) for mask in (0b011, 0b110, 0b011)]
+    period = chain.append_block().credit_periods[0]
+    receipts = [create_receipt(chain, period, mask) for mask in (0b011, 0b110, 0b011)]
     chain.append_block(*receipts)
-    assert chain.append_block(*receipts).credits == tuple(int(node_id in members[:3]) for node_id in range(16))
+    assert chain.append_block(*receipts).credits == tuple(int(node_id in period.members[:3]) for node_id in range(16))
 
 
-def test_receipt_needs_the_change_hash_and_a_merged_update(chain):
-    assert not chain.is_accepted(create_receipt(chain, 1, chain.get_change_hash(1, 0)))
-    chain.append_block()
-    assert not chain.is_accepted(create_receipt(chain, 1, chain.get_change_hash(1, 1)))
-    assert not chain.is_accepted(create_receipt(chain, 1 << 16, chain.get_change_hash(1, 0)))
-
-
-def test_omitted_update_is_credited_only_with_its_training_attestation(chain):
-    members = chain.append_block(is_empty=True).recent[0].assignment.groups[0]
-    receipt, other = create_attested_receipt(chain, 0b11), create_attested_receipt(chain, 0b11, change_epoch=2)
+def test_receipt_needs_the_secret_that_its_group_attested(chain):
+    period, other_period = chain.append_block().credit_periods[:2]
+    receipt, other = create_receipt(chain, period, 0b01), create_receipt(chain, period, 0b10, secret=DIGESTS[1])
     invalid_receipts = [
-        create_receipt(chain, 0b11, chain.get_change_hash(1, 0)),
-        create_attested_receipt(chain, 0b11, missing_signer_count=1),
-        create_attested_receipt(chain, 0b11, attested_topic=Topic(Kind.ATTEST, 1, 1)),
-        create_attested_receipt(chain, 0b11, attested_topic=Topic(Kind.ATTEST, 2)),
+        create_receipt(chain, period, 1, missing_signer_count=1),
+        create_receipt(chain, period, 1 << 16),
+        replace(receipt, attestation=None),
+        replace(receipt, attestation=create_receipt(chain, other_period, 1).attestation),
+        replace(receipt, tally=other.tally),
         replace(other, attestation=receipt.attestation),
-        replace(receipt, members=encode_mask(0b111)),
     ]
     assert not any(map(chain.is_accepted, invalid_receipts))
-    assert chain.append_block(receipt, receipt).credits == tuple(int(node_id in members[:2]) for node_id in range(16))
+    assert sum(chain.append_block(receipt).credits) == 1
+    assert not chain.is_accepted(other)
+    assert chain.is_accepted(replace(create_receipt(chain, period, 0b10), key=b"", attestation=None))
 
 
-@pytest.mark.parametrize("is_empty", [False, True])
-def test_a_group_earns_credit_for_one_commitment_per_epoch(chain, is_empty):
-    chain.append_block(is_empty=is_empty)
-    assert sum(chain.append_block(create_attested_receipt(chain, 0b01)).credits) == 1
-    assert not chain.is_accepted(create_attested_receipt(chain, 0b10, change_epoch=2))
-    assert chain.is_accepted(create_receipt(chain, 0b10, chain.get_change_hash(1, 0)))
+def test_omitted_update_earns_credit_once_a_later_one_is_merged(chain):
+    assert chain.append_block(is_empty=True).credit_periods == ()
+    period = chain.append_block().credit_periods[0]
+    assert chain.append_block(create_receipt(chain, period, 1)).credits[period.members[0]] == 2
 
 
-@pytest.mark.parametrize("age", [RECENT_EPOCH_COUNT - 2, RECENT_EPOCH_COUNT - 1])
-def test_credit_for_an_omitted_update_leaves_its_commitment_in_the_state(chain, age):
-    for _ in range(1 + age):
-        chain.append_block(is_empty=True)
-    state = chain.append_block(create_attested_receipt(chain, 1))
-    assert any(state.credits) == bool(state.recent[0].omitted_commitments) == (age < RECENT_EPOCH_COUNT - 1)
+def test_many_groups_credit_every_update_once_with_few_receipts_per_block(create_chain):
+    chain = create_chain(
+        64, group_count=16, max_hostile_fraction=0.0, era_epochs=20, final_epoch=50, traffic_fraction=1.0
+    )
+    receipt_counts = []
+    while not (state := chain.state).is_finished:
+        due = [period for period in state.credit_periods if period.claim_epoch == state.epoch]
+        receipt_counts.append(len(due))
+        receipts = [create_receipt(chain, period, 0b1111) for period in due]
+        chain.append_block(*receipts, is_empty=state.epoch % 7 == 3 or not state.assignments[0].has_task)
+    assert set(state.credits) == {50}
+    assert (sorted(receipt_counts)[len(receipt_counts) // 2], max(receipt_counts)) == (2, 4)
+
+
+def test_result_of_another_task_neither_bans_its_signer_nor_adds_to_an_attestation(chain):
+    assignment, topic = chain.append_block().recent[0].assignment, Topic(Kind.ATTEST, 1)
+    members, sibling_task_id = assignment.era.groups[0], replace(assignment, base_hash=DIGESTS[1]).task_id
+    attestation = chain.create_certificate(topic, DIGESTS[0], members, members[:-1], assignment.task_id)
+    signature = chain.sign_vote(members[-1], topic, DIGESTS[1] + sibling_task_id)
+    assert not chain.is_accepted(FalseResult(members[-1], DIGESTS[1], signature, attestation))
+    verifier = chain.rules.create_verifier(chain.state)
+    assert verifier.verify_attestation(assignment, attestation)
+    assert not verifier.verify_attestation(
+        assignment, chain.create_certificate(topic, DIGESTS[0], members, members, sibling_task_id)
+    )
 
 
 @pytest.mark.parametrize("kind", list(Kind))
 def test_two_signatures_are_an_offence_only_in_consensus(chain, kind):
     state = chain.append_block(create_equivocation(chain, Topic(kind, 1), DIGESTS))
-    assert state.banned == ((3,) if kind in (Kind.PROPOSE, Kind.PREPARE, Kind.COMMIT) else ())
+    assert tuple(state.banned) == ((3,) if kind in (Kind.PROPOSE, Kind.PREPARE, Kind.COMMIT) else ())
 
 
 def test_honest_votes_are_no_evidence_of_equivocation(chain):
@@ -144,13 +144,13 @@ def test_jury_raises_an_alarm_at_its_threshold_and_the_signers_are_banned(chain_
     assert not chain.append_block(*verdicts[: case.threshold - 1], verdicts[0]).audits.alarms
     assert not chain.is_accepted(create_forgery(chain, case))
     assert [alarm.epoch for alarm in chain.append_block(verdicts[-1]).audits.alarms] == [case.epoch]
-    assert chain.append_block(create_forgery(chain, case)).banned == tuple(sorted(case.members[:4]))
+    assert set(chain.append_block(create_forgery(chain, case)).banned) == (set(case.members[:4]))
 
 
 def test_jury_dismisses_a_false_accusation(chain_with_jury):
     chain, case = chain_with_jury, chain_with_jury.state.audits.pending[0]
     state = chain.append_block(*create_verdicts(chain, case, is_valid=True), create_forgery(chain, case))
-    assert (state.audits.alarms, state.audits.passed_count, state.banned) == ((), 1, ())
+    assert (state.audits.alarms, state.audits.passed_count, state.banned) == ((), 1, {})
 
 
 def test_audit_backlog_is_bounded_without_any_verdict(create_chain):

@@ -1,150 +1,218 @@
+import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.genesis import create_ticket
-from loom_mesh.chain.operations import MIN_REGISTRY_SIZE, RECENT_EPOCH_COUNT
-from loom_mesh.chain.records import Attendance, Identity, Join, Kind, Presence, Topic
-from loom_mesh.consensus.operation_pool import MAX_SENDER_COUNT, OperationPool
+from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.operations import MAX_OPERATION_COUNTS
+from loom_mesh.chain.records import Attendance, hash_public_key
+from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS, MIN_REGISTRY_SIZE
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Ban
+from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
 
 MISS_COUNT = 8
 
 
-def create_join(chain, name, admission_key=None, address=("127.0.0.1", 2000)):
-    key, run_id = chain.create_key(name), chain.genesis.run_id
-    identity = Identity(key.public_key, key.transport_key, name)
-    ticket = create_ticket(run_id, admission_key or chain.admission_key, identity, 0, run_id)
-    return chain.sign_operation(Join(identity, address, ticket.admission, b""), key)
+def select_body(chain, *operations):
+    pool = OperationPool()
+    for operation in operations:
+        pool.add_operation(b"sender", operation)
+    return pool.select_body(chain.rules, chain.state)
 
 
-def create_presence(chain, node_id, is_leaving=False):
-    return chain.sign_operation(Presence(node_id, chain.state.epoch, ("127.0.0.1", 3000), is_leaving, b""))
+def create_invited_join(chain, name, invitation):
+    join = chain.create_join(name)
+    proof = invitation.sign_identity(chain.genesis.run_id, join.identity)
+    return chain.sign_operation(replace(join, admission=invitation.admission, invitation=proof), chain.create_key(name))
 
 
-def create_attendance(chain, absent, epoch=None):
-    assignment = chain.state.find_merged_epoch(epoch or chain.state.epoch).assignment
-    topic, present = Topic(Kind.HEARTBEAT, assignment.epoch), set(assignment.registry) - set(absent)
-    return Attendance(assignment.epoch, chain.create_certificate(topic, b"", assignment.registry, present).aggregate)
+@pytest.fixture
+def verified_messages(chain, monkeypatch):
+    messages, verify_signature = [], chain.scheme.verify_signature
+
+    def record_message(public_keys, message, signature):
+        messages.append(message)
+        return verify_signature(public_keys, message, signature)
+
+    monkeypatch.setattr(chain.scheme, "verify_signature", record_message)
+    return messages
 
 
-def test_join_needs_a_ticket_its_own_signature_and_a_unicast_address(chain):
-    join = create_join(chain, "joiner")
-    assert not chain.is_accepted(create_join(chain, "joiner", admission_key=chain.keys[0]))
-    assert not chain.is_accepted(create_join(chain, "joiner", address=("224.0.0.1", 1)))
-    assert not chain.is_accepted(replace(join, address=("127.0.0.1", 1)))
+def test_join_needs_a_ticket_and_its_own_signature(chain):
+    join = chain.create_join("joiner")
+    assert not chain.is_accepted(chain.create_join("joiner", admission_key=chain.keys[0]))
+    assert not chain.is_accepted(replace(join, nonce=b"altered"))
     assert chain.append_block(join).registry == tuple(range(17))
     assert not chain.is_accepted(join)
 
 
 def test_join_with_a_known_key_is_skipped_in_the_same_block_and_in_later_ones(create_chain):
     chain = create_chain(node_count=64)
-    parent, key, other_key = chain.state, chain.create_key("joiner"), chain.create_key("other")
+    parent, join, other = chain.state, chain.create_join("joiner"), chain.create_join("other")
     duplicates = []
-    for signer, transport_key in [(key, other_key.transport_key), (other_key, key.transport_key)]:
-        identity = Identity(signer.public_key, transport_key, "duplicate")
-        ticket = create_ticket(chain.genesis.run_id, chain.admission_key, identity, 0, chain.genesis.run_id)
-        duplicates.append(chain.sign_operation(Join(identity, None, ticket.admission, b""), signer))
+    for index, (original, donor) in enumerate([(join, other), (other, join)]):
+        identity = replace(original.identity, transport_key=donor.identity.transport_key)
+        invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes([index]) * 32, 9)
+        proof = invitation.sign_identity(chain.genesis.run_id, identity)
+        duplicate = replace(original, identity=identity, admission=invitation.admission, invitation=proof)
+        duplicates.append(chain.sign_operation(duplicate, chain.create_key(identity.name)))
     assert all(map(chain.is_accepted, duplicates))
-    state = chain.append_block(create_join(chain, "joiner"), *duplicates)
+    state, transport_key = chain.append_block(join, *duplicates), join.identity.transport_key
     assert len(state.accounts) == 65 and not any(map(chain.is_accepted, duplicates))
-    assert (parent.find_node_id(key.transport_key), state.find_node_id(key.transport_key)) == (None, 64)
+    assert (parent.find_node_id(transport_key), state.find_node_id(transport_key)) == (None, 64)
 
 
-def test_registry_changes_at_a_bounded_rate(create_chain):
+def test_invitation_admits_one_key_until_it_expires(chain):
+    invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes(32), expiry_epoch=2)
+    first, second = (create_invited_join(chain, name, invitation) for name in ("first", "second"))
+    assert chain.is_accepted(second)
+    chain.keys.append(chain.create_key("first"))
+    assert len(chain.append_block(first, second).registry) == 17
+    for _ in range(3):
+        assert len(chain.append_block(create_invited_join(chain, "second", invitation)).registry) == 17
+    assert chain.state.used_invitations == {}
+
+
+def test_relay_cannot_use_the_invitation_in_a_join_for_its_own_key(chain):
+    invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes(32), expiry_epoch=2)
+    join = create_invited_join(chain, "volunteer", invitation)
+    stolen = replace(join, identity=chain.create_join("relay").identity)
+    assert not chain.is_accepted(chain.sign_operation(stolen, chain.create_key("relay")))
+    assert not chain.is_accepted(create_invited_join(chain, "volunteer", replace(invitation, expiry_epoch=3)))
+
+
+@pytest.mark.parametrize("is_banned", [False, True])
+def test_expired_account_frees_its_id_and_keeps_its_credit_and_ban(create_chain, is_banned):
+    chain = create_chain(era_epochs=4)
+    old_join = chain.create_join(3)
+    chain.state = replace(chain.state, credits=(7,) * 16, banned={3: Ban("removal", 0)} if is_banned else {})
+    chain.append_block(chain.create_departure(3))
+    assert len(chain.append_block(chain.create_join(16)).accounts) == 17
+    chain.keys.append(chain.create_key(16))
+    for _ in range(2 * 4 + EXPIRY_MARGIN_EPOCHS):
+        chain.append_block()
+    old_key, state = chain.keys[3], chain.append_block(chain.create_join("newcomer"))
+    chain.keys[3] = chain.create_key("newcomer")
+    assert [state.find_node_id(key.transport_key) for key in (old_key, chain.keys[3])] == [None, 3]
+    assert (state.credits[3], state.banned) == (0, {})
+    assert state.find_expired_account(hash_public_key(old_key.public_key)).credit == 7
+    assert not chain.is_accepted(old_join)
+    state = chain.append_block(chain.sign_operation(replace(chain.create_join(3), admission=b""), old_key))
+    assert state.credits[17:] == (() if is_banned else (7,))
+
+
+def test_joins_have_a_bounded_rate_and_departures_have_none(create_chain):
     chain = create_chain(32)
-    joins = [create_join(chain, f"joiner{index}") for index in range(5)]
-    leaves = [create_presence(chain, node_id, is_leaving=True) for node_id in range(5)]
-    assert chain.append_block(*joins, *leaves).registry == tuple(range(2, 34))
+    joins = [chain.create_join(f"joiner{index}") for index in range(6)]
+    assert chain.append_block(*joins, chain.create_departure(*range(25))).registry == tuple(range(25, 36))
 
 
-def test_registry_keeps_its_minimum_size(create_chain):
-    chain = create_chain(MIN_REGISTRY_SIZE)
-    assert len(chain.append_block(create_presence(chain, 0, is_leaving=True)).registry) == MIN_REGISTRY_SIZE
+@pytest.mark.parametrize(("leaver_count", "expected_size"), [(12, 4), (13, MIN_REGISTRY_SIZE), (14, 16), (16, 16)])
+def test_registry_keeps_its_minimum_size_and_all_nodes_if_the_whole_mesh_stops(chain, leaver_count, expected_size):
+    state = chain.append_block(chain.create_departure(*range(leaver_count)))
+    assert len(state.registry) == expected_size
+    assert state.retained_leavers == tuple(node_id for node_id in state.registry if node_id < leaver_count)
 
 
-def test_leave_cannot_be_forged_or_replayed(chain):
-    leave = create_presence(chain, 3, is_leaving=True)
-    assert not chain.is_accepted(replace(leave, node_id=4))
-    assert not chain.is_accepted(replace(leave, node_id=99))
-    assert 3 not in chain.append_block(leave).registry
-    assert 3 in chain.append_block(create_presence(chain, 3)).registry
-    assert 3 in chain.append_block(leave).registry
+def test_departure_cannot_be_forged_or_replayed(chain):
+    departure = chain.create_departure(3)
+    assert not chain.is_accepted(replace(departure, aggregate=replace(departure.aggregate, signers=b"\x10")))
+    assert not chain.is_accepted(replace(departure, epoch=1))
+    assert 3 not in chain.append_block(departure).registry
+    assert 3 in chain.append_block(chain.create_presence(3)).registry
+    assert 3 in chain.append_block(departure).registry
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_presence_of_a_restarted_node_cancels_its_departure_of_the_same_epoch(create_chain, step):
+    chain = create_chain(10)
+    operations = chain.create_departure(0, 1, 2, 3), chain.create_presence(3)
+    assert chain.append_block(*operations[::step]).registry == tuple(range(3, 10))
+    assert not chain.is_accepted(operations[0])
+
+
+def test_body_holds_the_departures_of_an_epoch_as_one_aggregate(chain):
+    departures = [chain.create_departure(*node_ids) for node_ids in [(1, 2), (2,), (3,), (4, 5, 6)]]
+    assert select_body(chain, *departures) == (chain.create_departure(*range(1, 7)),)
 
 
 def test_presence_expires(chain):
-    presence = create_presence(chain, 3)
+    presence = chain.create_presence(3)
     for _ in range(RECENT_EPOCH_COUNT):
         assert chain.is_accepted(presence)
         chain.append_block()
     assert not chain.is_accepted(presence)
 
 
-def test_eviction_takes_consecutive_misses_under_distinct_leaders(create_chain):
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_eviction_takes_consecutive_misses_under_distinct_leaders(create_chain, is_empty):
     chain, leaders = create_chain(24), []
     chain.append_block()
-    while 3 in chain.state.registry:
+    while 3 in chain.state.registry and len(leaders) < 4 * MISS_COUNT:
         leaders.append(chain.state.assignments[0].leader)
-        chain.append_block(*(create_attendance(chain, [3], item.assignment.epoch) for item in chain.state.recent[-2:]))
+        chain.append_block(chain.create_attendance([3]), is_empty=is_empty)
     assert len(set(leaders[:-1])) + 1 == len(set(leaders)) == MISS_COUNT
 
 
-def test_body_holds_no_departure_beyond_the_removal_limit(chain):
-    pool = OperationPool(chain.rules)
-    for node_id in (3, 4, 5):
-        pool.add_operation(b"relay", create_presence(chain, node_id, is_leaving=True))
-    assert [len(chain.append_block(*pool.select_body(chain.state, ())).registry) for _ in range(3)] == [15, 14, 13]
+def test_block_counts_one_miss_however_many_attendances_it_holds(chain):
+    for _ in range(3):
+        chain.append_block()
+    assert chain.append_block(*(chain.create_attendance([3], epoch) for epoch in (1, 2, 3))).missed_heartbeats == {3: 1}
 
 
 def test_leader_clears_late_heartbeats_and_then_counts_the_newest_attendance(chain):
     chain.append_block()
-    chain.append_block(create_attendance(chain, [3]))
+    chain.append_block(chain.create_attendance([3]))
     chain.append_block()
-    pool = OperationPool(chain.rules)
-    for epoch, absent in [(1, []), (2, []), (3, [3, 4])]:
-        pool.add_operation(b"root", create_attendance(chain, absent, epoch))
-    state = chain.append_block(*pool.select_body(chain.state, ()))
+    attendances = [chain.create_attendance(absent, epoch) for epoch, absent in [(1, []), (2, []), (3, [3, 4])]]
+    state = chain.append_block(*select_body(chain, *attendances))
     assert (state.attendance_epoch, state.missed_heartbeats) == (3, {3: 1, 4: 1})
 
 
 def test_body_holds_a_repeated_presence_once(chain):
-    pool, first = OperationPool(chain.rules), create_presence(chain, 3)
-    chain.append_block()
-    for presence in (first, create_presence(chain, 3)):
-        pool.add_operation(b"author", presence)
-    assert pool.select_body(chain.state, ()) == (first,)
+    pool = OperationPool()
+    for sender_key in (b"author", b"relay"):
+        pool.add_operation(sender_key, chain.create_presence(3))
+        chain.append_block()
+    assert len(pool.select_body(chain.rules, chain.state)) == 1
 
 
 def test_heartbeat_or_presence_cancels_an_eviction(chain):
     chain.append_block()
     for _ in range(MISS_COUNT - 1):
-        chain.append_block(create_attendance(chain, [3, 4]))
-    state = chain.append_block(create_attendance(chain, [3]), create_presence(chain, 3))
+        chain.append_block(chain.create_attendance([3, 4]))
+    state = chain.append_block(chain.create_attendance([3]), chain.create_presence(3))
     assert (len(state.registry), state.missed_heartbeats) == (16, {})
 
 
 def test_attendance_needs_a_quorum(chain):
     chain.append_block()
-    assert chain.is_accepted(create_attendance(chain, range(5)))
-    assert not chain.is_accepted(create_attendance(chain, range(6)))
+    assert chain.is_accepted(chain.create_attendance(range(5)))
+    assert not chain.is_accepted(chain.create_attendance(range(6)))
 
 
 def test_nodes_that_keep_leaving_and_returning_block_neither_joins_nor_evictions(chain):
     chain.keys.append(chain.create_key("joiner"))
-    chain.append_block(create_presence(chain, 0, is_leaving=True))
+    chain.append_block(chain.create_departure(0, 1))
     for _ in range(3 * MISS_COUNT):
-        pool = OperationPool(chain.rules)
-        for node_id in (0, 1):
-            pool.add_operation(b"hostile", create_presence(chain, node_id, node_id in chain.state.registry))
-        pool.add_operation(b"relay", create_attendance(chain, [9, 16]))
-        pool.add_operation(b"relay", create_join(chain, "joiner"))
-        chain.append_block(*pool.select_body(chain.state, ()))
+        hostile = [
+            (chain.create_departure if node in chain.state.registry else chain.create_presence)(node)
+            for node in range(4)
+        ]
+        chain.append_block(*select_body(chain, *hostile, chain.create_attendance([9]), chain.create_join("joiner")))
     assert (len(chain.state.accounts), 9 in chain.state.registry) == (17, False)
 
 
-def test_unknown_keys_cannot_fill_the_operation_pool(chain):
-    pool, presence = OperationPool(chain.rules), create_presence(chain, 3)
-    join = create_join(chain, "joiner")
-    for index in range(MAX_SENDER_COUNT):
-        key = index.to_bytes(32)
-        pool.add_join(key, join if index % 2 else replace(join, identity=replace(join.identity, transport_key=key)))
-    pool.add_join(join.identity.transport_key, join)
-    pool.add_operation(chain.keys[3].transport_key, presence)
-    assert pool.select_body(chain.state, ()) == (presence, join)
+def test_block_of_invalid_attendances_costs_few_verifications(chain, verified_messages):
+    chain.append_block()
+    entry = chain.create_entry((replace(chain.create_attendance([]), epoch=2),) * 1000)
+    verified_messages.clear()
+    assert chain.rules.apply_entry(chain.state, entry).attendance_epoch == 0
+    assert len(verified_messages) == MAX_OPERATION_COUNTS[Attendance]
+
+
+def test_pool_ignores_a_sender_after_one_invalid_signature(chain, verified_messages):
+    pool, presence = OperationPool(), chain.create_presence(15)
+    for node_id in range(MAX_OPERATIONS_PER_SENDER):
+        pool.add_operation(b"hostile", replace(presence, node_id=node_id))
+    pool.add_operation(b"honest", presence)
+    assert pool.select_body(chain.rules, chain.state) == (presence,)
+    assert len(verified_messages) == 2

@@ -48,5 +48,5 @@ def test_stalled_audits_neither_block_finalization_nor_accumulate():
 def test_copier_earns_nothing():
     adversary = AdversaryConfig(("copy_update",))
     simulation = run_simulation(create_small_config(hostile_fraction=0.15, adversary=adversary))
-    assert simulation.monitor.latest_state.banned == ()
+    assert simulation.monitor.latest_state.banned == {}
     assert all(bool(simulation.get_credit(host)) == (host.adversary is None) for host in simulation.hosts)

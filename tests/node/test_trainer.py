@@ -1,5 +1,6 @@
 import pytest
 
+from loom_mesh.chain.credit import iterate_credited_updates
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.gossip.aggregation import Aggregation
@@ -54,7 +55,7 @@ def test_merged_work_is_credited_after_a_restart_of_all_nodes():
         simulation.stop_process(host)
     for host in simulation.hosts:
         simulation.start_process(host)
-    assert not any(simulation.monitor.latest_state.find_merged_epoch(5).credited)
+    assert 6 not in dict(iterate_credited_updates(simulation.monitor.latest_state))
     assert simulation.run_to_epoch(11)
-    for epoch in (4, 5):
-        assert all(simulation.monitor.latest_state.find_merged_epoch(epoch).credited)
+    credited = set(iterate_credited_updates(simulation.monitor.latest_state))
+    assert credited >= {(epoch, host.index) for epoch in (4, 5, 6) for host in simulation.hosts}

@@ -106,8 +106,10 @@ def test_joiner_without_a_log_votes_as_soon_as_the_quorum_needs_it(restart_with_
 
 def test_joiner_without_a_log_votes_after_a_restart_during_its_registration(restart_with_empty_disk):
     simulation, joiner = admit_joiner_to_bare_quorum(restart_with_empty_disk)
-    bodies = simulation.hosts[1].process.core._bodies
-    assert simulation.run_until(lambda: any(isinstance(item, Join) for item in bodies.list_pending_operations()))
+    membership = simulation.hosts[1].process.core.membership
+    assert simulation.run_until(
+        lambda: any(isinstance(item, Join) for body in membership._bodies.values() for item in body)
+    )
     simulation.stop_process(joiner)
     simulation.start_process(joiner)
     assert wait_for_vote(simulation, joiner)

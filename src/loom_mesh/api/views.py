@@ -89,7 +89,7 @@ def describe_overview(genesis: Genesis, state: ChainState, recent_entries: list[
         "run_name": genesis.config.name,
         "parameter_count": genesis.config.model.parameter_count,
         "epoch": state.epoch,
-        "final_epoch": genesis.config.mesh.final_epoch,
+        "final_epoch": state.controls.final_epoch or None,
         "checkpoints": [msgspec.structs.replace(describe_checkpoint(entry), entry=None) for entry in recent_entries],
         "membership": {
             "account_count": len(nodes),
@@ -110,6 +110,6 @@ def describe_overview(genesis: Genesis, state: ChainState, recent_entries: list[
             "dropped_count": state.audits.dropped_count,
             "alarms": [{"epoch": case.epoch, "group": case.group} for case in state.audits.alarms],
         },
-        "banned": [nodes[node_id] for node_id in state.banned[-MAX_OVERVIEW_ROW_COUNT:]],
+        "banned": [nodes[node_id] for node_id in list(state.banned)[-MAX_OVERVIEW_ROW_COUNT:]],
         "leaderboard": heapq.nlargest(MAX_OVERVIEW_ROW_COUNT, nodes, key=lambda node: node.credit),
     }

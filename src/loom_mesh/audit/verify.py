@@ -24,7 +24,7 @@ from loom_mesh.audit.replay import Replayer, get_base_epoch
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment
-from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
+from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, is_valid_period_key, list_attested_periods
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.state import ChainState
@@ -71,11 +71,12 @@ def verify_chain(
     genesis = source.rules.genesis
     last_epoch = source.read_latest_epoch() if last_epoch is None else last_epoch
     result = Verification(0, genesis.run_id)
-    unchecked: dict[int, dict[int, Commitment]] = {}  # Replayed commitments of omitted updates, by epoch and group.
+    change_hashes: dict[int, dict[int, bytes]] = {}
     try:
         _check_records(source, last_epoch)
         learner = create_learner()
         tip = create_initial_tip(source.rules, learner)
+        parent = tip.state
         with open_update_pool(learner, create_learner, worker_count) as submit_update:
             pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), submit_update)
             for pending in _read_ahead(pending_epochs, worker_count):
@@ -84,7 +85,9 @@ def verify_chain(
                 result.update_count += len(list_merged_groups(entry.manifest))
                 result.slice_count += sum(item is not None for item in entry.manifest)
                 result.failures += _compare_epoch(learner, genesis.plan, entry, updates)
-                result.failures += _compare_omitted_updates(pending.state, updates, unchecked)
+                change_hashes[result.last_epoch] = {group: update.change_hash for group, update in updates.items()}
+                result.failures += _compare_credit(parent, pending.state, change_hashes)
+                parent = pending.state
                 if result.failures and stop_at_failure:
                     break
                 on_epoch(result.last_epoch)
@@ -109,13 +112,10 @@ def replay_update(
     and so every task of the group since the start of the era.
     """
     state = load_verified_state(source, epoch)
-    if (merged := state.recent[-1]).commitments[group] is None:
-        last_epoch = min(source.read_latest_epoch(), epoch + RECENT_EPOCH_COUNT - 1)
-        for _, later_state in iterate_ledger(source, last_epoch, state):
-            merged = later_state.find_merged_epoch(epoch) or merged
-    if (commitment := merged.get_commitment(group)) is None:
-        committed_groups = list(filter(merged.get_commitment, range(len(merged.commitments))))
-        raise ValueError(f"{epoch=} has no credited update of {group=}; it has those of groups {committed_groups}")
+    merged = state.recent[-1]
+    if (commitment := merged.commitments[group]) is None:
+        merged_groups = [index for index, item in enumerate(merged.commitments) if item]
+        raise ValueError(f"{epoch=} has no merged update of {group=}; it has those of groups {merged_groups}")
     epochs = range(merged.assignment.residual_start_epochs[group] if include_sketch else epoch, epoch + 1)
     learner = create_learner()
     base_epoch = get_base_epoch(source.rules.genesis, epochs[0])
@@ -180,18 +180,19 @@ def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> I
     yield from queue
 
 
-def _compare_omitted_updates(
-    state: ChainState, updates: Mapping[int, Update], unchecked: dict[int, dict[int, Commitment]]
-) -> list[Failure]:
-    """A later block can credit an omitted update, so `unchecked` keeps its replayed commitment until then."""
-    omitted_groups = (group for group in updates if state.recent[-1].commitments[group] is None)
-    unchecked[state.epoch] = {group: create_commitment(updates[group]) for group in omitted_groups}
-    unchecked.pop(state.epoch - RECENT_EPOCH_COUNT, None)
+def _compare_credit(parent: ChainState, state: ChainState, change_hashes: dict[int, dict[int, bytes]]) -> list[Failure]:
+    """Check the periods that the block of `state` credits first. `change_hashes` is by epoch and group."""
+    first_epoch = min([state.epoch - MAX_OMITTED_EPOCHS, *(period.first_epoch for period in state.credit_periods)])
+    for epoch in [epoch for epoch in change_hashes if epoch < first_epoch]:
+        del change_hashes[epoch]
     return [
-        Failure(epoch, group, f"the omitted update of group {group} is credited, but does not replay to its commitment")
-        for merged in state.recent
-        for group, commitment in merged.omitted_commitments.items()
-        if unchecked[epoch := merged.assignment.epoch].pop(group, commitment) != commitment
+        Failure(
+            period.first_epoch,
+            period.group,
+            f"the credited updates of group {period.group} up to epoch {period.last_epoch} do not replay",
+        )
+        for period in list_attested_periods(parent, state)
+        if not is_valid_period_key(period, {epoch: change_hashes[epoch][period.group] for epoch in period.epochs})
     ]
 
 

@@ -5,7 +5,7 @@ therefore the registry of `LAG_EPOCHS` blocks earlier. See journal/frozen-draws.
 """
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -58,11 +58,11 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
     )
 
 
-def record_omissions(parent: ChainState, leader: int, is_merged: Iterable[object]) -> dict[int, tuple[int, ...]]:
+def record_omissions(parent: ChainState, leader: int, merged_groups: Container[int]) -> dict[int, tuple[int, ...]]:
     """An omission does not count while a reset of the group's residual is pending."""
     latest, omissions = parent.assignments[-1], {}
-    for group, (has_merged, start_epoch) in enumerate(zip(is_merged, latest.residual_start_epochs, strict=False)):
-        if not has_merged and start_epoch <= parent.epoch + 1:
+    for group, start_epoch in enumerate(latest.residual_start_epochs):
+        if group not in merged_groups and start_epoch <= parent.epoch + 1:
             previous = parent.omitting_leaders.get(group, ()) if start_epoch <= parent.epoch else ()
             omissions[group] = tuple(dict.fromkeys((*previous, leader)))
     return omissions
@@ -83,7 +83,7 @@ def count_required_leaders(state: ChainState, limit: int) -> int:
 def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignment) -> tuple[int, ...]:
     limit = count_required_leaders(state, MAX_OMISSION_COUNT)
     return tuple(
-        epoch if len(state.omitting_leaders.get(group, ())) >= limit else start_epoch
+        epoch if len(state.omitting_leaders.get(group, ())) >= limit or not previous.has_task else start_epoch
         for group, start_epoch in enumerate(previous.residual_start_epochs)
     )
 
@@ -114,5 +114,6 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         candidates,
         relays,
         leader,
+        state.controls,
     )
     return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)

@@ -11,7 +11,18 @@ from msgspec import Struct
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan, create_plan
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, Reachability
-from loom_mesh.chain.records import Digest, Identity, Index, NodeAddress, Profile, PublicKey, Signature
+from loom_mesh.chain.records import (
+    Digest,
+    ExpiredAccount,
+    Identity,
+    Index,
+    NodeAddress,
+    Profile,
+    PublicKey,
+    Signature,
+    build_possession_message,
+    hash_public_key,
+)
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
@@ -31,6 +42,16 @@ class Member(Struct, frozen=True, forbid_unknown_fields=True):
         return Profile(self.reachability or (PUBLIC if self.address else OUTBOUND_ONLY), self.uplink_bytes_per_second)
 
 
+class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
+    """The run that this one continues."""
+
+    run_id: Digest
+    epoch: Index
+    block_hash: Digest
+    weights_root: Digest  # Of this run's checkpoint 0.
+    accounts: tuple[ExpiredAccount, ...]
+
+
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     config: RunConfig
     plan: Plan
@@ -38,22 +59,12 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     members: tuple[Member, ...]
     seed: bytes
     version: Literal[3] = 3  # Also the version of every record and message of the run.
+    predecessor: Predecessor | None = None
 
     @functools.cached_property
     def run_id(self) -> bytes:
         """The hash of checkpoint 0. Every signature of the run is bound to it."""
         return hash_values("genesis", self)
-
-
-class Ticket(Struct, frozen=True, forbid_unknown_fields=True):
-    """Admits one key to one run. The joiner refuses a chain that lacks `trusted_hash` at `trusted_epoch`."""
-
-    run_id: Digest
-    public_key: PublicKey
-    admission: Signature
-    trusted_epoch: Index
-    trusted_hash: Digest
-    version: Literal[1] = 1
 
 
 def is_valid_address(address: NodeAddress | None) -> bool:
@@ -68,7 +79,7 @@ def is_valid_address(address: NodeAddress | None) -> bool:
 
 def create_member(key: NodeKey, name: str, address: NodeAddress | None) -> Member:
     identity = Identity(key.public_key, key.transport_key, name)
-    member = Member(identity, address, key.sign_message(hash_values("possession", identity)))
+    member = Member(identity, address, key.sign_message(build_possession_message(identity)))
     try:
         return msgspec.json.decode(msgspec.json.encode(member), type=Member)
     except msgspec.ValidationError as error:
@@ -76,13 +87,21 @@ def create_member(key: NodeKey, name: str, address: NodeAddress | None) -> Membe
 
 
 def create_genesis(
-    config: RunConfig, admission_key: bytes, members: Sequence[Member], seed: bytes, scheme: SignatureScheme = BLS
+    config: RunConfig,
+    admission_key: bytes,
+    members: Sequence[Member],
+    seed: bytes,
+    scheme: SignatureScheme = BLS,
+    predecessor: Predecessor | None = None,
 ) -> Genesis:
     keys: set[bytes] = set()
+    proven_hashes = {account.key_hash for account in predecessor.accounts} if predecessor else set()
     for member in members:
         identity = member.identity
-        message = hash_values("possession", identity)
-        if not scheme.verify_signature([identity.public_key], message, member.possession_proof):
+        message = build_possession_message(identity)
+        if hash_public_key(identity.public_key) not in proven_hashes and not scheme.verify_signature(
+            [identity.public_key], message, member.possession_proof
+        ):
             raise ValueError(f"member {identity.name!r} has an invalid possession_proof")
         if not is_valid_address(member.address):
             raise ValueError(f"member {identity.name!r} has address={member.address}, expected a unicast IP address")
@@ -93,7 +112,7 @@ def create_genesis(
         raise ValueError(f"none of the {len(members)} members has an address; at least one must be reachable")
     plan = create_plan(config, len(members))
     create_plan(_pin_group_count(config, plan.group_count), len(members))  # The first era must be able to attest too.
-    genesis = Genesis(config, plan, admission_key, tuple(members), seed)
+    genesis = Genesis(config, plan, admission_key, tuple(members), seed, predecessor=predecessor)
     # Decoding validates the settings and converts integers in float fields, so `run_id` equals that of the stored file.
     return msgspec.json.decode(msgspec.json.encode(genesis), type=Genesis)
 
@@ -101,14 +120,3 @@ def create_genesis(
 def _pin_group_count(config: RunConfig, group_count: int) -> RunConfig:
     mesh = msgspec.structs.replace(config.mesh, group_count=group_count, expected_node_count=None)
     return msgspec.structs.replace(config, mesh=mesh)
-
-
-def build_admission_message(run_id: bytes, identity: Identity) -> bytes:
-    return hash_values("admission", run_id, identity.public_key, identity.transport_key)
-
-
-def create_ticket(
-    run_id: bytes, admission_key: NodeKey, identity: Identity, trusted_epoch: int, trusted_hash: bytes
-) -> Ticket:
-    admission = admission_key.sign_message(build_admission_message(run_id, identity))
-    return Ticket(run_id, identity.public_key, admission, trusted_epoch, trusted_hash)

@@ -11,11 +11,23 @@ from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
 MAX_BITMAP_BYTES = 4096
 RECOVERY_NONCE_BYTES = 8
+KEY_HASH_BYTES = 16
+INVITATION_ID_BYTES = 8
+MAX_PERIOD_EPOCHS = 40
+MAX_TALLY_LENGTH = 24
+MAX_STEERING_KEY_COUNT = 7
+PROTOCOL_VERSION = 1  # The latest that this build implements. A run activates a later one with an Upgrade.
 
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
 OptionalDigest: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Signature: TypeAlias = Annotated[bytes, Meta(min_length=48, max_length=48)]
+OptionalSignature: TypeAlias = Annotated[bytes, Meta(max_length=48)]
+Ed25519Signature: TypeAlias = Annotated[bytes, Meta(max_length=64)]
+KeyHash: TypeAlias = Annotated[bytes, Meta(min_length=KEY_HASH_BYTES, max_length=KEY_HASH_BYTES)]
+EpochMask: TypeAlias = Annotated[
+    int, Meta(ge=0, lt=2**MAX_PERIOD_EPOCHS)
+]  # Bit i stands for epoch i of a credit period.
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
 Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=MAX_BITMAP_BYTES)]
 RecoveryNonce: TypeAlias = Annotated[bytes, Meta(max_length=RECOVERY_NONCE_BYTES)]
@@ -37,6 +49,7 @@ class Profile(Record, frozen=True):
 
     reachability: Reachability = PUBLIC
     uplink_bytes_per_second: Index = 0  # 0 stands for the planned rate.
+    protocol_version: Index = PROTOCOL_VERSION
 
 
 class Kind(IntEnum):
@@ -48,6 +61,7 @@ class Kind(IntEnum):
     HEARTBEAT = 5
     CREDIT = 6
     BODY = 7
+    LEAVE = 8
 
 
 class Topic(Record, frozen=True):
@@ -94,25 +108,52 @@ class SliceEntry(Record, frozen=True):
 Manifest: TypeAlias = tuple[SliceEntry | None, ...]  # Element g is the slice of the delta that group g attested.
 
 
+class ExpiredAccount(Record, frozen=True):
+    """What remains of an account whose node id was reused. Its key gets the credit back with a Join."""
+
+    key_hash: KeyHash
+    credit: Index
+    is_banned: bool
+
+
+class InvitationProof(Record, frozen=True):
+    public_key: Digest
+    expiry_epoch: Index
+    signature: Ed25519Signature  # Under `public_key`, over the joiner's keys.
+
+    @property
+    def invitation_id(self) -> bytes:
+        return self.public_key[:INVITATION_ID_BYTES]
+
+
 class Join(Record, frozen=True, tag=0):
     identity: Identity
     address: NodeAddress | None
-    admission: Signature
-    signature: Signature  # By the joiner, over all other fields. It also proves possession of the key.
+    admission: OptionalSignature  # Over the identity or the invitation. An expired account needs none.
+    signature: Signature  # By the joiner, over all other fields.
     profile: Profile = Profile()
     nonce: RecoveryNonce = b""  # From a node without a vote log. A block that holds it is newer than that loss.
+    epoch: Index = 0  # The latest that the joiner knew. The Join expires, so that nobody can replay it.
+    invitation: InvitationProof | None = None
+    possession_proof: OptionalSignature = b""
 
 
 class Presence(Record, frozen=True, tag=1):
-    """A known node re-registers, changes its address, cancels its eviction or leaves."""
+    """A known node registers again, changes its profile, or cancels its eviction or departure."""
 
     node_id: Index
     epoch: Index
     address: NodeAddress | None
-    is_leaving: bool
     signature: Signature
     profile: Profile = Profile()
     nonce: RecoveryNonce = b""
+
+
+class Departure(Record, frozen=True, tag=8):
+    """The aggregated signatures of leaving nodes, over the registry of the assignment of `epoch`."""
+
+    epoch: Index
+    aggregate: Aggregate
 
 
 class Attendance(Record, frozen=True, tag=2):
@@ -123,24 +164,14 @@ class Attendance(Record, frozen=True, tag=2):
 
 
 class Receipt(Record, frozen=True, tag=3):
-    """A replica lists the members that proved to it that they computed the group's update."""
+    """A collector lists the members that proved to it which updates of a credit period they computed."""
 
-    epoch: Index
+    last_epoch: Index
     group: Index
-    members: Bitmap
-    signature: Annotated[bytes, Meta(max_length=64)]  # Under the update key.
-
-
-class AttestedReceipt(Receipt, frozen=True, tag=11):
-    """For an update that its block omitted. The training attestation supplies the commitment."""
-
-    statement: Statement
-    attestation: Aggregate
-
-
-def strip_attestation(receipt: Receipt) -> Receipt:
-    """Return the fields that `signature` covers."""
-    return Receipt(receipt.epoch, receipt.group, receipt.members, receipt.signature)
+    tally: Annotated[tuple[tuple[EpochMask, Bitmap], ...], Meta(max_length=MAX_TALLY_LENGTH)]
+    signature: Ed25519Signature  # Under the period's key.
+    key: OptionalDigest = b""  # Only the first receipt of a period needs the key and its attestation.
+    attestation: Aggregate | None = None
 
 
 class Equivocation(Record, frozen=True, tag=4):
@@ -174,8 +205,55 @@ class Forgery(Record, frozen=True, tag=7):
     attestation: Certificate
 
 
+class ChangeTraining(Record, frozen=True, tag=0):
+    """None keeps a value."""
+
+    sequence_count: Annotated[int, Meta(gt=0, le=2**20)] | None = None
+    learning_rate_scale: Annotated[float, Meta(ge=1e-3, le=10)] | None = None
+    final_epoch: Index | None = None  # 0: the run has no end.
+    is_paused: bool | None = None
+
+
+class RemoveKey(Record, frozen=True, tag=1):
+    """Bans a node, or revokes the ticket of a key that has not joined."""
+
+    key_hash: KeyHash
+
+
+class RevokeInvitation(Record, frozen=True, tag=2):
+    invitation_id: Annotated[bytes, Meta(min_length=INVITATION_ID_BYTES, max_length=INVITATION_ID_BYTES)]
+    expiry_epoch: Index
+
+
+class Authority(Record, frozen=True, tag=3):
+    """A new admission key revokes all unused tickets and invitations."""
+
+    admission_key: PublicKey
+    steering_keys: Annotated[tuple[PublicKey, ...], Meta(max_length=MAX_STEERING_KEY_COUNT)]
+    threshold: int
+
+    def __post_init__(self) -> None:
+        if not 0 < self.threshold <= len(set(self.steering_keys)) == len(self.steering_keys):
+            raise ValueError(f"threshold={self.threshold} must be from 1 to the number of steering keys, all distinct")
+
+
+class Upgrade(Record, frozen=True, tag=4):
+    protocol_version: Index
+    release: Annotated[str, Meta(pattern=r"^[0-9A-Za-z.+]{1,32}\Z")]  # The first version of loom-mesh that has it.
+
+
+Change: TypeAlias = ChangeTraining | RemoveKey | RevokeInvitation | Authority | Upgrade
+
+
+class Steering(Record, frozen=True, tag=9):
+    number: Index  # From 1, without gaps.
+    epoch: Index  # The change takes effect there, or as soon after as it can.
+    change: Change
+    signatures: Annotated[tuple[tuple[Index, Signature], ...], Meta(max_length=MAX_STEERING_KEY_COUNT)] = ()  # By key.
+
+
 Operation: TypeAlias = (
-    Join | Presence | Attendance | Receipt | AttestedReceipt | Equivocation | FalseResult | Verdict | Forgery
+    Join | Presence | Departure | Attendance | Receipt | Equivocation | FalseResult | Verdict | Forgery | Steering
 )
 Body: TypeAlias = tuple[Operation, ...]
 
@@ -208,6 +286,14 @@ class BlockContent(NamedTuple):
     block: Block
     body: Body
     manifest: Manifest
+
+
+def build_possession_message(identity: Identity) -> bytes:
+    return hash_values("possession", identity)
+
+
+def hash_public_key(public_key: bytes) -> bytes:
+    return hash_values("public key", public_key)[:KEY_HASH_BYTES]
 
 
 def hash_block(block: Block) -> bytes:

@@ -2,22 +2,34 @@
 
 import functools
 import itertools
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
-from msgspec import field
-from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.reachability import is_public
-from loom_mesh.chain.records import Commitment, Identity, NodeAddress, Profile, Record
+from loom_mesh.chain.records import (
+    Authority,
+    Commitment,
+    ExpiredAccount,
+    Identity,
+    NodeAddress,
+    Profile,
+    Record,
+    Steering,
+    Upgrade,
+)
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
-from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.blob_tree import build_index_blobs
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.crypto.mountain_range import hash_peaks
 
 DEGRADED_ABSENT_FRACTION = 0.2
-ACCOUNTS_PER_PAGE = 64  # The state root covers one digest per page, so a block rehashes only the pages that it edits.
+RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
+STATE_CHUNK_BYTES = 4096
+
+Offence = Literal["equivocation", "false_result", "forgery", "removal"]
 
 
 class Account(Record, frozen=True):
@@ -26,17 +38,41 @@ class Account(Record, frozen=True):
     presence_epoch: int  # Epoch of the last Presence applied; older ones are replays.
     profile: Profile = Profile()
     nonce: bytes = b""  # The latest recovery nonce.
+    possession_proof: bytes = b""  # For light clients, which skip the Join. Empty for a genesis member.
 
 
 AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.
 
 
-def _extend_index(index: AccountIndex, accounts: tuple[Account, ...], first_id: int) -> AccountIndex:
-    index = index.copy() if first_id < len(accounts) else index
-    for node_id, account in enumerate(accounts[first_id:], first_id):
-        for key in (account.identity.public_key, account.identity.transport_key[:KEY_PREFIX_BYTES]):
+def _list_index_keys(account: Account) -> tuple[bytes, bytes]:
+    return account.identity.public_key, account.identity.transport_key[:KEY_PREFIX_BYTES]
+
+
+def _update_index(index: AccountIndex, previous: tuple[Account, ...], accounts: tuple[Account, ...]) -> AccountIndex:
+    pairs = enumerate(itertools.zip_longest(previous, accounts))
+    changes = [(node_id, old, new) for node_id, (old, new) in pairs if old is None or old.identity is not new.identity]
+    index = index.copy() if changes else index
+    for node_id, old, new in changes:
+        for key in _list_index_keys(old) if old else ():
+            if others := tuple(other for other in index.pop(key) if other != node_id):
+                index[key] = others
+        for key in _list_index_keys(new):
             index[key] = (*index.get(key, ()), node_id)
     return index
+
+
+class Ban(NamedTuple):
+    offence: Offence
+    epoch: int
+
+
+class TrainingControls(Record, frozen=True):
+    """The settings that steering can change."""
+
+    sequence_count: int  # Per task.
+    learning_rate_scale: float = 1.0
+    final_epoch: int = 0  # The last epoch with a task; 0 if the run has no end.
+    is_paused: bool = False
 
 
 class Roster(NamedTuple):
@@ -76,6 +112,12 @@ class Assignment(Record, frozen=True, dict=True):
     candidates: Roster  # Frozen before `seed` could be known. Some may have left `registry`.
     relays: tuple[int, ...]  # Public nodes that sent their last heartbeat, in random order.
     leader: int  # Leader of view 0.
+    controls: TrainingControls
+
+    @property
+    def has_task(self) -> bool:
+        """False during a pause, and in the blocks after the final epoch, which settle the last credit."""
+        return not self.controls.is_paused and self.epoch <= (self.controls.final_epoch or self.epoch)
 
     @functools.cached_property
     def task_id(self) -> bytes:
@@ -96,8 +138,12 @@ class Assignment(Record, frozen=True, dict=True):
         (drawn,) = self.draw_committees(1, len(self.candidates.public_nodes), "leaders", is_public=True)
         return tuple(dict.fromkeys((self.leader, *drawn, *self.relays)))
 
+    @functools.cached_property
+    def _group_indices(self) -> dict[int | None, int]:
+        return {node_id: group for group, members in enumerate(self.groups) for node_id in members}
+
     def find_group(self, node_id: int | None) -> int | None:
-        return next((group for group, members in enumerate(self.groups) if node_id in members), None)
+        return self._group_indices.get(node_id)
 
     def get_leader(self, view: int) -> int:
         return self._leaders[view % len(self._leaders)] if view else self.leader
@@ -121,16 +167,36 @@ class Assignment(Record, frozen=True, dict=True):
 
 
 class MergedEpoch(Record, frozen=True):
-    """A recently finalized epoch, for which receipts, heartbeats and evidence are still accepted."""
+    """A recently finalized epoch, for which departures, heartbeats and evidence are still accepted."""
 
     assignment: Assignment
     commitments: tuple[Commitment | None, ...]  # By group.
-    credited: tuple[bytes, ...]  # By group, a bitmap of its members.
-    omitted_commitments: dict[int, Commitment] = field(default_factory=dict)  # By group: credited, but not merged.
 
-    def get_commitment(self, group: int) -> Commitment | None:
-        """Return the commitment for which `group` earns credit, if the chain holds one."""
-        return self.commitments[group] or self.omitted_commitments.get(group)
+
+class CreditPeriod(Record, frozen=True):
+    """Consecutive tasks of one group, which one receipt credits."""
+
+    group: int
+    first_epoch: int
+    last_epoch: int
+    claim_epoch: int  # The period grows up to this epoch, and its claims start then. It differs between groups.
+    members: tuple[int, ...]
+    attester_count: int
+    threshold: int
+    credited: tuple[int, ...]  # By member, a mask of `epochs`.
+    key: bytes = b""  # From the first receipt.
+
+    @property
+    def epochs(self) -> range:
+        return range(self.first_epoch, self.last_epoch + 1)
+
+    @property
+    def epoch_mask(self) -> int:
+        return (1 << len(self.epochs)) - 1
+
+    @property
+    def attesters(self) -> tuple[int, ...]:
+        return self.members[: self.attester_count]
 
 
 class AuditCase(Record, frozen=True):
@@ -162,11 +228,17 @@ class ChainState(Record, frozen=True, dict=True):
     history_peaks: tuple[bytes, ...]  # Of the mountain range over the hashes of epochs 0 to `epoch`.
     beacon: bytes
     accounts: tuple[Account, ...]
+    removal_epochs: dict[int, int]  # Of the unregistered accounts, the earliest first.
+    expired_accounts: dict[int, tuple[ExpiredAccount, ...]]  # By the first byte of the key hash.
+    used_invitations: dict[bytes, int]  # Ids of used or revoked invitations, until their expiry epochs.
     registry: tuple[int, ...]  # Ascending. It certifies block `epoch + 1`.
     candidates: Roster  # The roster before `roster_changes`.
     roster_changes: tuple[Roster, ...]  # The nodes that each of the latest blocks added or removed.
-    banned: tuple[int, ...]
+    retained_leavers: tuple[int, ...]  # This block holds their departures, but too few nodes would have remained.
+    banned: dict[int, Ban]
     credits: tuple[int, ...]  # By node id: the number of updates credited.
+    credit_periods: tuple[CreditPeriod, ...]
+    merged_token_count: int
     missed_heartbeats: dict[int, int]  # Consecutive misses of registered nodes, if any.
     attendance_epoch: int  # Epoch of the latest heartbeats on the chain.
     attendance_leaders: tuple[int, ...]  # Of the latest blocks that counted misses, the newest first.
@@ -177,35 +249,26 @@ class ChainState(Record, frozen=True, dict=True):
     merged_contributors: tuple[bytes, ...]  # By slice of this epoch's delta, a bitmap of groups.
     omitting_leaders: dict[int, tuple[int, ...]]  # By group, the leaders of the consecutive blocks without it.
     audits: AuditState
+    authority: Authority
+    controls: TrainingControls  # Those of the latest assignment.
+    upgrade: Upgrade  # The active protocol version.
+    steering_count: int = 0
+    pending_steering: tuple[Steering, ...] = ()
+    is_finished: bool = False  # No further block follows.
 
     @functools.cached_property
     def _account_index(self) -> AccountIndex:
-        return _extend_index({}, self.accounts, 0)
-
-    @functools.cached_property
-    def _page_digests(self) -> list[bytes]:
-        return self._hash_pages(None)
-
-    def _hash_pages(self, parent: "ChainState | None") -> list[bytes]:
-        digests = []
-        for index, start in enumerate(range(0, len(self.accounts), ACCOUNTS_PER_PAGE)):
-            page = slice(start, start + ACCOUNTS_PER_PAGE)
-            if parent and parent.accounts[page] == self.accounts[page]:
-                digests.append(parent._page_digests[index])
-            else:
-                digests.append(hash_values("accounts", self.accounts[page]))
-        return digests
+        return _update_index({}, (), self.accounts)
 
     def inherit_caches(self, parent: "ChainState") -> "ChainState":
-        """Return this state, with the account index and page digests of `parent` updated instead of rebuilt."""
-        self.__dict__["_account_index"] = _extend_index(parent._account_index, self.accounts, len(parent.accounts))
-        self.__dict__["_page_digests"] = self._hash_pages(parent)
+        """Return this state, with the account index of `parent` updated instead of rebuilt."""
+        self.__dict__["_account_index"] = _update_index(parent._account_index, parent.accounts, self.accounts)
         return self
 
     @functools.cached_property
     def state_root(self) -> bytes:
-        """The next block holds it."""
-        return hash_values("state", msgspec.msgpack.encode(replace(self, accounts=())), self._page_digests)
+        """The root of the blob tree over the encoded state. The next block holds it."""
+        return hash_bytes(build_index_blobs([msgspec.msgpack.encode(self)], STATE_CHUNK_BYTES)[-1])
 
     @property
     def history_root(self) -> bytes:
@@ -243,6 +306,14 @@ class ChainState(Record, frozen=True, dict=True):
             if self.accounts[node_id].identity.transport_key == transport_key:
                 return node_id
         return None
+
+    def find_expired_account(self, key_hash: bytes) -> ExpiredAccount | None:
+        return next((item for item in self.expired_accounts.get(key_hash[0], ()) if item.key_hash == key_hash), None)
+
+    def find_assignment(self, epoch: int) -> Assignment | None:
+        """Search the recent epochs and those in the pipeline."""
+        assignments = (*(merged.assignment for merged in self.recent), *self.assignments)
+        return next((assignment for assignment in assignments if assignment.epoch == epoch), None)
 
     def find_merged_epoch(self, epoch: int) -> MergedEpoch | None:
         return next((merged for merged in self.recent if merged.assignment.epoch == epoch), None)

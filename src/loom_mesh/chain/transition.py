@@ -8,11 +8,33 @@ from msgspec.structs import replace
 from loom_mesh.chain.assignment import advance_candidates, append_assignment, list_failed_leaders, record_omissions
 from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.credit import advance_periods, is_settled
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.operations import RECENT_EPOCH_COUNT, StateEditor
-from loom_mesh.chain.records import Block, BlockContent, Body, Kind, LedgerEntry, Manifest, Operation, Topic, hash_block
+from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.records import (
+    Authority,
+    Block,
+    BlockContent,
+    Body,
+    ExpiredAccount,
+    Kind,
+    LedgerEntry,
+    Manifest,
+    Topic,
+    Upgrade,
+    hash_block,
+    hash_public_key,
+)
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Account, AuditState, ChainState, MergedEpoch, Roster
+from loom_mesh.chain.state import (
+    RECENT_EPOCH_COUNT,
+    Account,
+    AuditState,
+    ChainState,
+    MergedEpoch,
+    Roster,
+    TrainingControls,
+)
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
@@ -49,7 +71,12 @@ class ChainRules:
         return Verifier(self.genesis.run_id, self.scheme, state.accounts)
 
     def create_initial_state(self) -> ChainState:
-        genesis = self.genesis
+        genesis, config = self.genesis, self.genesis.config
+        inherited = {item.key_hash: item for item in genesis.predecessor.accounts} if genesis.predecessor else {}
+        founders = [inherited.pop(hash_public_key(member.identity.public_key), None) for member in genesis.members]
+        buckets: dict[int, list[ExpiredAccount]] = {}
+        for key_hash, account in inherited.items():
+            buckets.setdefault(key_hash[0], []).append(account)
         state = ChainState(
             epoch=0,
             block_hash=genesis.run_id,
@@ -58,11 +85,17 @@ class ChainRules:
             accounts=tuple(
                 Account(member.identity, member.address, -1, member.create_profile()) for member in genesis.members
             ),
+            removal_epochs={},
+            expired_accounts={index: tuple(bucket) for index, bucket in buckets.items()},
+            used_invitations={},
             registry=tuple(range(len(genesis.members))),
             candidates=Roster((), ()),
             roster_changes=(),
-            banned=(),
-            credits=(0,) * len(genesis.members),
+            retained_leavers=(),
+            banned={},
+            credits=tuple(account.credit if account else 0 for account in founders),
+            credit_periods=(),
+            merged_token_count=0,
             missed_heartbeats={},
             attendance_epoch=0,
             attendance_leaders=(),
@@ -73,6 +106,12 @@ class ChainRules:
             merged_contributors=(b"",) * genesis.plan.group_count,
             omitting_leaders={},
             audits=AuditState(),
+            authority=Authority(genesis.admission_key, (genesis.admission_key,), 1),
+            controls=TrainingControls(
+                config.training.local_step_count * config.training.sequences_per_step,
+                final_epoch=config.mesh.final_epoch or 0,
+            ),
+            upgrade=Upgrade(1, "0"),
         )
         state = replace(state, candidates=state.roster)
         for _ in range(genesis.config.mesh.pipeline_depth):
@@ -107,14 +146,16 @@ class ChainRules:
         if not self.create_verifier(state).verify_certificate(certificate, state.registry, quorum):
             raise ChainError(epoch, f"the certificate is not a valid signature of {quorum=} registered nodes")
 
-    def _apply_operations(self, state: ChainState, operations: Iterable[Operation], view: int) -> ChainState:
+    def _apply_operations(self, state: ChainState, body: Body, view: int) -> ChainState:
         editor = StateEditor(self.genesis, self.scheme, state)
-        editor.apply_body(operations)
+        editor.apply_body(body)
         return editor.build_state(state.assignments[0].get_leader(view))
 
-    def create_editor(self, state: ChainState, pending: Iterable[Operation]) -> StateEditor:
-        """Return an editor that tells which operations would still apply after a block with `pending`."""
-        return StateEditor(self.genesis, self.scheme, self._apply_operations(state, pending, 0).inherit_caches(state))
+    def apply_bodies(self, state: ChainState, bodies: Iterable[Body]) -> ChainState:
+        """Return a state that tells which operations would still apply after blocks with `bodies`."""
+        for body in bodies:
+            state = self._apply_operations(state, body, 0).inherit_caches(state)
+        return state
 
     def apply_entry(self, parent: ChainState, entry: LedgerEntry) -> ChainState:
         """Return the state after a verified entry."""
@@ -131,7 +172,13 @@ class ChainRules:
         block, mesh = content.block, self.genesis.config.mesh
         state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
         commitments = tuple(item.commitment if item else None for item in content.manifest)
-        merged = MergedEpoch(parent.assignments[0], commitments, (b"",) * len(commitments))
+        merged = MergedEpoch(parent.assignments[0], commitments)
+        merged_groups = {group for group, commitment in enumerate(commitments) if commitment}
+        periods = advance_periods(state.credit_periods, merged.assignment, merged_groups)
+        task_token_count = merged.assignment.controls.sequence_count * self.genesis.config.model.sequence_length
+        has_ended = 0 < state.controls.final_epoch <= block.epoch and not any(
+            item.has_task for item in parent.assignments[1:]
+        )
         state = replace(
             state,
             epoch=block.epoch,
@@ -142,7 +189,10 @@ class ChainRules:
             failed_leaders=list_failed_leaders(parent, block.view),
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
             merged_contributors=tuple(item.contributors if item else b"" for item in content.manifest),
-            omitting_leaders=record_omissions(parent, merged.assignment.get_leader(block.view), commitments),
+            omitting_leaders=record_omissions(parent, merged.assignment.get_leader(block.view), merged_groups),
+            credit_periods=periods,
+            merged_token_count=parent.merged_token_count + len(merged_groups) * task_token_count,
+            is_finished=has_ended and all(is_settled(period, block.epoch) for period in periods),
         )
         state = replace(state, audits=advance_audits(state, mesh))
         return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

@@ -3,7 +3,8 @@
 import argparse
 
 from loom_mesh.audit.ledger import load_verified_state
-from loom_mesh.chain.genesis import Genesis, Member, create_ticket
+from loom_mesh.chain.admission import create_ticket
+from loom_mesh.chain.genesis import Genesis, Member
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.files import read_json, write_json

@@ -8,7 +8,8 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from loom_mesh.chain.genesis import Genesis, Member, Ticket, build_admission_message, is_valid_address
+from loom_mesh.chain.admission import Ticket, build_admission_message
+from loom_mesh.chain.genesis import Genesis, Member, is_valid_address
 from loom_mesh.chain.records import Digest, Identity, NodeAddress
 from loom_mesh.cli.files import Value, read_json, write_json
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address

@@ -90,6 +90,8 @@ class ConsensusHost(Protocol):
 
     def report_equivocation(self, evidence: Equivocation) -> None: ...
 
+    def handle_view(self, view: int) -> None: ...
+
     def propose_successor(self) -> None:
         """This node holds a locked block, so the next leader can build on it."""
 
@@ -259,6 +261,7 @@ class Consensus:
             self.log = replace(self.log, timeout_certificate=certificate)
         if (view := self.log.view) > previous_view:
             context.record_event("view_changed", epoch=topic.epoch, view=view)
+            self._host.handle_view(view)
             for stale in [stale for stale in self._aggregations if stale.index < view]:
                 self._aggregations[stale].stop_retries()
                 if not self._is_open(stale):

@@ -7,19 +7,15 @@ from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.planner import SHORT_MESSAGE_BYTES
 from loom_mesh.chain.records import (
     Attendance,
-    AttestedReceipt,
     Body,
     Forgery,
     Kind,
     Operation,
-    Receipt,
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message
 from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.transition import hash_body
-from loom_mesh.crypto.keys import sign_with_update
 from loom_mesh.gossip.aggregation import Aggregation
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.body_transfer import BodyTransfer
@@ -56,9 +52,7 @@ class EpochSession:
         self.exchange = Exchange(context, assignment, distributor, host)
         self.early_proposal: Proposal | None = None
         self.flood = Flood(context, assignment.registry, assignment.relays)
-        self._change_hash = b""
         self._aggregations: dict[Kind, Aggregation] = {}
-        self._early_claims: dict[tuple[int, bool], Contribution] = {}
         self._create_transfer = functools.partial(
             BodyTransfer, context, assignment, distributor, self.flood.graph, host.handle_delta_progress
         )
@@ -97,7 +91,7 @@ class EpochSession:
         timing = self._context.timing
         if is_empty and not self._context.allows_optional_traffic():
             return ()  # Other nodes' windows are probably too full for a body as well.
-        if view == 0 and timing.has_long_epochs:
+        if view == 0:
             self.publish_body(view)
         elif view == 1 and timing.peers_have_long_epochs:
             self.expect_second_body()
@@ -127,7 +121,7 @@ class EpochSession:
             aggregation.close()
 
     def end_exchange(self) -> None:
-        """The epoch is finalized. Late credit claims and heartbeats are still collected."""
+        """The epoch is finalized. Late heartbeats are still collected."""
         self._timers.close()
         self.exchange.close()
         for transfer in self._body_transfers:
@@ -143,12 +137,6 @@ class EpochSession:
         exchange.submit_result(
             0, build_result(self._context.plan, 0, update.slices, 1 << group, create_commitment(update))
         )
-        # A claim is a signature over the hash of the weight change, which is never sent: copying earns nothing.
-        self._change_hash = update.change_hash
-        topic = Topic(Kind.CREDIT, self.assignment.epoch, 0, group)
-        self._create_aggregation(topic, exchange.members, exchange.group_relays, update.change_hash).cast_vote(b"")
-        for (sender, _), claim in self._early_claims.items():
-            self.handle_contribution(sender, claim)
 
     def find_aggregation(self, topic: Topic) -> Aggregation | None:
         if topic.kind == Kind.ATTEST:
@@ -163,19 +151,12 @@ class EpochSession:
             return
         elif kind in self._aggregations:
             self._aggregations[kind].handle_contribution(sender, contribution)
-        elif kind == Kind.CREDIT:
-            self._early_claims[sender, contribution.level == 0] = contribution
 
     def list_operations(self) -> list[Operation]:
         """Return what this node has collected for the chain."""
         operations: list[Operation] = list(self.exchange.evidence.values())
-        for kind, aggregation in self._aggregations.items():
-            if (aggregate := aggregation.build_root_aggregate(b"")) is None:
-                continue
-            if kind == Kind.HEARTBEAT:
-                operations.append(Attendance(self.assignment.epoch, aggregate))
-            else:
-                operations.append(self._sign_receipt(aggregate.signers))
+        if aggregate := self._aggregations[Kind.HEARTBEAT].build_root_aggregate(b""):
+            operations.append(Attendance(self.assignment.epoch, aggregate))
         return operations
 
     def list_training_attestations(self) -> list[Forgery]:
@@ -191,14 +172,6 @@ class EpochSession:
         ):
             self.early_proposal = Proposal(0, proposal.block, proposal.signature, None)
             self.flood.forward_message(self.early_proposal, is_origin)
-
-    def _sign_receipt(self, members: bytes) -> Receipt:
-        fields = self.assignment.epoch, self.exchange.group or 0, members
-        message = build_operation_message(self._context.run_id, Receipt(*fields, b""))
-        signature = sign_with_update(self._change_hash, message)
-        if part := self.exchange.find_own_sketch_part():
-            return AttestedReceipt(*fields, signature, part.statement, part.attestation)
-        return Receipt(*fields, signature)
 
     def _create_aggregation(
         self, topic: Topic, committee: tuple[int, ...], relays: Sequence[int], secret: bytes = b""

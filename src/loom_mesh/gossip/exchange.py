@@ -90,6 +90,8 @@ class Exchange:
         self._idle_share = interrupted_share if self.is_interrupted else 1
         # A node that registered after the assignment gets no offers, but a bare quorum needs its timeout vote.
         is_unmatched = context.timing.has_long_epochs and context.node_id not in assignment.registry
+        if not assignment.has_task:
+            self._idle_share = INTERRUPTED_DEADLINE
         if is_unmatched:
             self._idle_share = min(self._idle_share, DELTA_DEADLINE)
         self._restart_idle_timer(self._idle_share if self.members or self.is_interrupted or is_unmatched else 2)
@@ -127,10 +129,6 @@ class Exchange:
             parts if sum(part.statement == parts[0].statement for part in parts) == plan.parts_per_slice else []
             for parts in slices
         ]
-
-    def find_own_sketch_part(self) -> Part | None:
-        """Return an attested part of this node's group's training result."""
-        return next((part for item, part in self.parts.items() if (item.stage, item.group) == (0, self.group)), None)
 
     def has_spread_failed(self) -> bool:
         """Return whether a slice that exists has not reached this node within `SPREAD_DEADLINE`."""

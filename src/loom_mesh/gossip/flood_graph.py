@@ -18,7 +18,7 @@ MAX_CHILD_COUNT = 6
 FORWARDING_DELAY = 2  # From a relay's receipt of a message to its first child's, in transmissions of that message.
 SECTOR_COUNT = 8  # The aggregators of a topic fit in one sector.
 SECTOR_STRIDE = 3  # Keeps consecutive topics apart.
-_PHASES = {Kind.PROPOSE: -1, Kind.PREPARE: 1, Kind.CREDIT: 1, Kind.COMMIT: 2, Kind.TIMEOUT: 3}
+_PHASES = {Kind.PROPOSE: -1, Kind.PREPARE: 1, Kind.COMMIT: 2, Kind.TIMEOUT: 3}
 
 
 def count_roots(relay_count: int) -> int:

@@ -9,11 +9,15 @@ from loom_mesh.chain.records import (
     Aggregate,
     Block,
     Certificate,
+    Departure,
     Digest,
+    EpochMask,
     Index,
+    InvitationProof,
     NodeAddress,
     Operation,
     OptionalDigest,
+    OptionalSignature,
     PublicKey,
     Record,
     Signature,
@@ -25,6 +29,7 @@ from loom_mesh.network.chunks import Chunk, ChunkLease, ChunkRequest, ChunkStatu
 BODY_STAGE = 127
 MAX_BATCH_BLOBS = 16
 FINGERPRINT_BYTES = 4
+CLAIM_PROOF_BYTES = 8
 
 BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger entry.
 
@@ -99,6 +104,21 @@ class Submission(Record, frozen=True, tag=8):
     operation: Operation
 
 
+class LeaveRequest(Record, frozen=True, tag=90):
+    """One node's signature, for a collector to aggregate."""
+
+    departure: Departure
+
+
+class Claim(Record, frozen=True, tag=91):
+    """Proves to a collector of a credit period that the sender computed the updates in `epoch_mask`."""
+
+    last_epoch: Index
+    epoch_mask: EpochMask
+    proof: Annotated[bytes, Meta(max_length=CLAIM_PROOF_BYTES)]
+    vote: OptionalSignature  # On the period's key, from an attester that has all results.
+
+
 class Poll(Record, frozen=True, tag=9):
     """Asks for the receiver's latest epoch and, for a voter, for the consensus messages that it lacks."""
 
@@ -132,6 +152,7 @@ class BlobReply(Record, frozen=True, tag=12):
 class TicketProof(Record, frozen=True, tag=32):
     public_key: PublicKey
     admission: Signature
+    invitation: InvitationProof | None = None
 
 
 class Contact(Record, frozen=True):
@@ -209,6 +230,7 @@ SyncMessage: TypeAlias = (
     | ReferralRequest
     | Referral
 )
+MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim
 TransferMessage: TypeAlias = Offer | Request | Cancellation | Part | SignedBody
 Message: TypeAlias = (
     Certificate
@@ -218,7 +240,7 @@ Message: TypeAlias = (
     | Announcement
     | FloodRequest
     | TransferMessage
-    | Submission
+    | MembershipMessage
     | Poll
     | PollReply
     | SyncMessage

@@ -14,6 +14,7 @@ import msgspec
 
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import (
     Block,
     BlockContent,
@@ -21,10 +22,10 @@ from loom_mesh.chain.records import (
     Equivocation,
     Kind,
     LedgerEntry,
-    Receipt,
+    Profile,
     Topic,
 )
-from loom_mesh.consensus.body_pipeline import BodyPipeline
+from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.hotstuff import Consensus, VoteLog
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.distribution import Distributor
@@ -32,13 +33,15 @@ from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.gossip.parts import StageResult, merge_parts
 from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
 from loom_mesh.learning.interface import Update, count_checkpoint_bytes
+from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
+from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     Keepalive,
+    MembershipMessage,
     Part,
     Poll,
     PollReply,
-    Submission,
     SyncMessage,
     decode_message,
 )
@@ -49,7 +52,6 @@ from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.resync import Resync
 from loom_mesh.node.router import EpochMessage, EpochRouter
 from loom_mesh.node.status_reporter import StatusReporter
-from loom_mesh.node.submitter import Submitter
 from loom_mesh.node.trainer import Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
@@ -60,7 +62,8 @@ from loom_mesh.sync.poller import Poller
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Recency
 from loom_mesh.sync.service import SyncService
 
-RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late credit claims are still collected.
+RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late heartbeats are still collected.
+MEMBERSHIP_LOG_KEY = "membership_log"
 
 
 class NodeCore:
@@ -96,9 +99,23 @@ class NodeCore:
         self._poller = Poller(context, self.ledger, self._recency, self)
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
         self._sessions: dict[int, EpochSession] = {}
-        self._bodies = BodyPipeline(context, self._sessions)
-        self._submitter = Submitter(context, settings, self.archive, self._bodies, self._votes)
-        self._trainer = Trainer(context, environment, self.archive, self._is_base_current, self._submit_update)
+        profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
+        if (
+            context.node_id is not None
+            and (account := self.tip.state.accounts[context.node_id]).address == settings.advertised_address
+        ):
+            profile = Profile(account.profile.reachability, account.profile.uplink_bytes_per_second)
+        applicant = Applicant(settings.name, settings.advertised_address, settings.ticket, profile)
+        membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
+        self.membership = Membership(self.outbox, context.local, applicant, membership_log)
+        self._trainer = Trainer(
+            context,
+            environment,
+            self.archive,
+            self._is_base_current,
+            self._submit_update,
+            self.membership.record_result,
+        )
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
         self._router = EpochRouter(context, self._sessions, self._distributor, self)
@@ -116,7 +133,7 @@ class NodeCore:
     def leave_mesh(self) -> None:
         self._trainer.stop()
         self._auditor.stop()
-        self._submitter.submit_departure()
+        self.membership.leave_mesh()
         self.apply_effects()
 
     def find_transport_keys(self, key_prefix: bytes) -> list[bytes]:
@@ -159,6 +176,11 @@ class NodeCore:
                 outside.record_event(name, fields)
             case SubmitJob(queue, job, on_done):
                 outside.jobs.submit_job(queue, job, functools.partial(self._run_event, on_done))
+            case WriteMembershipLog(log):
+                self._try_write(lambda: self.archive.write_values({MEMBERSHIP_LOG_KEY: log}))
+            case PublishBody(epoch):
+                if epoch > self.tip.state.epoch and (session := self._sessions.get(epoch)):
+                    session.publish_body(0)
             case CancelMessages(tag):
                 outside.transport.cancel_messages(tag)
             case _:
@@ -191,9 +213,10 @@ class NodeCore:
                 self._poller.handle_reply(peer, message)
             case _ if isinstance(message, SyncMessage):
                 self._sync.handle_message(peer, message)
-            case Submission():
-                has_account = self.ledger.state.find_node_id(peer.transport_key) is not None
-                self._submitter.handle_submission(peer.transport_key, message.operation, has_account)
+            case _ if isinstance(message, MembershipMessage):
+                key = peer.transport_key
+                if self.ledger.state.find_node_id(key) is not None or self._sync.tickets.is_holder(key):
+                    self.membership.handle_message(key, message)
             case _ if sender is None:
                 pass
             case _ if isinstance(message, EpochMessage):
@@ -230,6 +253,8 @@ class NodeCore:
         return self._trainer.estimate_remaining_seconds(epoch)
 
     def handle_delta_progress(self, epoch: int) -> None:
+        if epoch in self._sessions and (body := self._sessions[epoch].body):
+            self.membership.handle_body(epoch, body)
         if epoch != self.tip.state.epoch + 1:
             self.propose_successor()
             return
@@ -259,8 +284,11 @@ class NodeCore:
         state = self.context.rules.apply_block(self.tip.state, content)
         self._trainer.add_tentative_tip(Tip(state, assembled.checkpoint))
 
+    def handle_view(self, view: int) -> None:
+        self.membership.handle_view(view)
+
     def report_equivocation(self, evidence: Equivocation) -> None:
-        self._submitter.add_equivocation(evidence)
+        self.membership.submit_operations([evidence])
 
     def propose_successor(self) -> None:
         consensus, session = self._consensus, self._sessions.get(self.tip.state.epoch + 2)
@@ -298,7 +326,7 @@ class NodeCore:
 
     def handle_confirmation(self) -> None:
         if self.context.timing.has_long_epochs:
-            self._submitter.submit_registration(self.ledger.state)
+            self._submit_registration(self.ledger.state)
         could_sign = self._votes.may_sign(self.tip.state.epoch + 1)
         self._enable_signing()
         if self._consensus and not could_sign and not self._is_finalizing:
@@ -323,7 +351,7 @@ class NodeCore:
         self._close_consensus()
         is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
         if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
-            self._submitter.submit_registration(state)
+            self._submit_registration(state)
         self.apply_stored_entries()
 
     def _is_base_current(self, base_epoch: int) -> bool:
@@ -413,6 +441,8 @@ class NodeCore:
             received_bytes=transport.received_bytes,
             payload_bytes=self._distributor.payload_bytes,
         )
+        transport.budget.start_window()
+        self.membership.handle_finalization(context.local)
         self._sync.handle_finalization(is_live)
         self._close_consensus()  # No task starts until the trainer has the new tip.
         self._poller.handle_finalization(epoch_seconds)
@@ -430,7 +460,7 @@ class NodeCore:
         if self._assembler:
             self._assembler.close()
         self._assembler, self._is_finalizing = None, False
-        if state.epoch == context.config.final_epoch:
+        if state.is_finished:
             self._trainer.stop()
             self._auditor.stop()
             return
@@ -452,6 +482,7 @@ class NodeCore:
         self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self, flood)
         if self.ledger.is_caught_up:
             self._join_epoch()
+            self.membership.start_epoch()
             self._timers.schedule("submit", context.timing.submission_seconds, self._submit_operations)
         self._timers.schedule("early", 0, self._route_early_messages)
 
@@ -463,22 +494,25 @@ class NodeCore:
         context, state, node_id = self.context, self.tip.state, self.context.node_id
         for assignment in state.assignments:
             epoch = assignment.epoch
-            if node_id is None or epoch in self._sessions or epoch > (context.config.final_epoch or epoch):
+            if node_id is None or epoch in self._sessions:
                 continue
-            session = self._sessions[epoch] = EpochSession(
-                context, node_id, assignment, self._distributor, self, self._bodies.take_body
+            self._sessions[epoch] = EpochSession(
+                context, node_id, assignment, self._distributor, self, self.membership.select_body
             )
-            if not context.timing.has_long_epochs:
-                session.publish_body(0)
-        self._bodies.clear_unused_pool()
 
     def _submit_operations(self) -> None:
         previous = self._sessions.get(self.tip.state.epoch - 1)
         operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
         for epoch, session in self._sessions.items():
-            is_final = epoch <= self.tip.state.epoch
-            operations += [item for item in session.list_operations() if is_final or isinstance(item, Receipt)]
-        self._submitter.submit_operations(operations)
+            if epoch <= self.tip.state.epoch:
+                operations += session.list_operations()
+        self.membership.submit_operations(operations)
+        self._submit_registration(self.tip.state)
+
+    def _submit_registration(self, state: ChainState) -> None:
+        is_voter = self._is_voter() and self._votes.has_log()
+        if is_voter or self.tip.state.epoch >= state.epoch or not self.context.timing.has_long_epochs:
+            self.membership.submit_registration(state, self._votes.get_recovery_nonce(self.context.random) or b"")
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         self._reporter.record_task(epoch, update)

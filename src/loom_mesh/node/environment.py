@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
-from loom_mesh.chain.genesis import Ticket
+from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import MAX_BITMAP_BYTES
 from loom_mesh.chain.transition import ChainRules

@@ -5,7 +5,8 @@ from typing import TypeVar
 
 import msgspec
 
-from loom_mesh.chain.genesis import Genesis, Member, Ticket, create_member
+from loom_mesh.chain.admission import Ticket
+from loom_mesh.chain.genesis import Genesis, Member, create_member
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.options import NodeOptions

@@ -13,7 +13,7 @@ from typing import Any, cast
 
 from loom_mesh.api.history import ValidatingLearner
 from loom_mesh.api.server import serve_api
-from loom_mesh.chain.genesis import Ticket
+from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.endpoint import Endpoint
@@ -164,6 +164,11 @@ class _NodeProcess:
 
     async def _leave_mesh(self) -> None:
         self._core.leave_mesh()
+        self._stop_requested.clear()
+        if not self._core.membership.has_left:
+            logger.warning("leaving the mesh; this node votes until the chain has removed it. Signal again to stop now")
+        while not (self._core.membership.has_left or self._stop_requested.is_set()):
+            await asyncio.sleep(0.02)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_LEAVE_TIMEOUT_SECONDS):
                 while self._endpoint.get_queued_bytes(Priority.URGENT):

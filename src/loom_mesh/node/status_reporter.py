@@ -3,9 +3,8 @@
 from typing import NamedTuple
 
 from loom_mesh.api.status import NodeStatus, Phase
-from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.operations import RECENT_EPOCH_COUNT
-from loom_mesh.chain.state import MergedEpoch
+from loom_mesh.chain.credit import is_credit_on_schedule
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, MergedEpoch
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.crypto.keys import derive_update_key
@@ -88,7 +87,7 @@ class StatusReporter:
 
     def _get_phase(self, consensus: Consensus | None, is_training: bool) -> Phase:
         state, node_id = self._context.state, self._context.node_id
-        if state.epoch == self._context.config.final_epoch:
+        if state.is_finished:
             return "finished"
         if node_id in state.banned:
             return "banned"
@@ -138,10 +137,10 @@ class StatusReporter:
             return "this node is banned"
         if node_id not in assignment.registry or (group := assignment.find_group(node_id)) is None:
             return "this node was not registered: it had not joined yet, had left, or was evicted for absence"
-        if decode_mask(merged.credited[group]) >> assignment.groups[group].index(node_id) & 1:
+        if is_credit_on_schedule(self._context.state, epoch, node_id):
             return None
-        if (commitment := merged.get_commitment(group)) is None:
-            return f"the update of group {group} was not merged, and the chain holds no attestation of it"
+        if (commitment := merged.commitments[group]) is None:
+            return f"the update of group {group} was not merged, nor was a later one that builds on it"
         if epoch not in self._tasks:
             return "this node did not run the task: it was offline, behind, or recomputing its group's residual"
         if self._tasks[epoch].update_key != commitment.update_key:

@@ -49,10 +49,12 @@ class Trainer:
         archive: Archive,
         is_base_current: Callable[[int], bool],
         on_update: Callable[[int, int, Update], None],
+        on_result: Callable[[int, int, bytes], None],
     ) -> None:
         """`on_update` receives the epoch, group and update of each task that was started before its finalization."""
         self._context, self._environment = context, environment
         self._is_base_current, self._on_update = is_base_current, on_update
+        self._on_result = on_result
         self._tips: dict[int, Tip] = {}
         self._old_tips = TipCursor(archive, environment.learner)
         self._finished_epoch = 0
@@ -172,6 +174,7 @@ class Trainer:
         context, seconds = self._context, self._task_seconds
         task_share = get_task_share(step.epoch, context.config.pipeline_depth)
         context.timing.record_training(seconds / task_share, context.state.degraded_epoch_count > 1)
+        self._on_result(step.epoch, step.group, update.change_hash)
         if is_replay:
             context.record_event("residual_replayed", epoch=step.epoch)
             return
@@ -189,7 +192,7 @@ class Trainer:
         last_era = assignments[-1].era
         for assignment in assignments:
             era, group = assignment.era, assignment.find_group(context.node_id)
-            if group is None or not self._finished_epoch < assignment.epoch <= (config.final_epoch or assignment.epoch):
+            if group is None or assignment.epoch <= self._finished_epoch or not assignment.has_task:
                 continue
             epoch = max(assignment.residual_start_epochs[group], self._finished_epoch + 1)
             is_last_era = era.start_epoch == last_era.start_epoch

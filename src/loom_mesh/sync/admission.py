@@ -1,6 +1,6 @@
 """Lets a node without an account prove that it holds a ticket. Peers then treat its key like a registered one."""
 
-from loom_mesh.chain.genesis import Ticket, build_admission_message
+from loom_mesh.chain.admission import Ticket, verify_admission
 from loom_mesh.chain.records import Identity
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.gossip.context import NodeContext
@@ -38,8 +38,8 @@ class TicketExchange:
         self._verification_count += 1
         if self._verification_count > MAX_VERIFICATIONS_PER_SECOND:
             return
-        message = build_admission_message(context.run_id, Identity(proof.public_key, key, ""))
-        if context.rules.scheme.verify_signature([context.rules.genesis.admission_key], message, proof.admission):
+        rules, identity = context.rules, Identity(proof.public_key, key, "")
+        if verify_admission(rules.genesis, rules.scheme, context.state, identity, proof.admission, proof.invitation):
             insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], key, MAX_PEER_COUNT)
 
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:
@@ -51,4 +51,6 @@ class TicketExchange:
         if self._ticket and self._repeat_times.get(peer.transport_key, now) <= now:
             repeat_time = now + REPEAT_ROUNDS * get_round_seconds(context)
             insert_bounded(self._repeat_times, peer.transport_key, repeat_time, MAX_PEER_COUNT)
-            context.send_to_peer(peer, TicketProof(self._ticket.public_key, self._ticket.admission))
+            context.send_to_peer(
+                peer, TicketProof(self._ticket.public_key, self._ticket.admission, self._ticket.invitation)
+            )

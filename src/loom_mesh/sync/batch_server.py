@@ -126,7 +126,7 @@ class BatchServer:
 
     def _is_deferred(self, requester: Requester) -> bool:
         """A pause may be only a slow epoch, so its renewals serve only nodes that can end it."""
-        is_paused = self._budget.is_idle() and self._context.state.epoch != self._context.config.final_epoch
+        is_paused = self._budget.is_idle() and not self._context.state.is_finished
         return is_paused and not self._is_voter(requester)
 
     def _may_preempt(self, requester: Requester) -> bool:

@@ -139,7 +139,7 @@ class SpareBudget:
 
     def _open_window(self, is_idle: bool) -> None:
         context = self._context
-        self._is_idle = is_idle or context.state.epoch == context.config.final_epoch
+        self._is_idle = is_idle or context.state.is_finished
         self._transport_window_index = context.transport.get_window_index()
         if self._is_idle or not self._renewal_count:
             self.charged_bytes = 0

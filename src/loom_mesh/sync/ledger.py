@@ -7,7 +7,7 @@ import contextlib
 import functools
 from collections.abc import Callable, Sequence
 
-from loom_mesh.chain.genesis import Ticket
+from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError

@@ -175,7 +175,8 @@ class Poller:
         context, state = self._context, self._context.state
         return (
             not self._recency.is_base_current(state.epoch)
-            and self._ledger.state.epoch == state.epoch != context.config.final_epoch
+            and self._ledger.state.epoch == state.epoch
+            and not state.is_finished
             and state.assignments[-1].find_group(context.node_id) is not None
         )
 
@@ -199,7 +200,7 @@ class Poller:
         elif not ledger.is_caught_up or (context.get_idle_seconds() < epoch_seconds and self._needs_observation()):
             count = 1 if ledger.reported_epoch > ledger.certified_epoch else self._get_poll_count()
             self._poll_peers(count, is_repeat=True)
-        elif state.epoch != context.config.final_epoch and (
+        elif not state.is_finished and (
             (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
             or max(self._claims, default=0) > ledger.certified_epoch
             or ledger.state.epoch > state.epoch

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
-from loom_mesh.chain.genesis import Ticket
+from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.context import NodeContext

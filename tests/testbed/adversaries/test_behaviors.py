@@ -70,7 +70,7 @@ def test_every_forger_is_banned_for_its_first_result(job_duration_factor):
         host.job_duration_factor = job_duration_factor
         simulation.replace_adversary(host, AdversaryConfig(("forge",)))
     assert simulation.run_to_epoch(6)
-    assert (simulation.monitor.latest_state.banned, simulation.monitor.records.violations) == ((0, 1), [])
+    assert (set(simulation.monitor.latest_state.banned), simulation.monitor.records.violations) == ({0, 1}, [])
 
 
 def test_forged_sketches_keep_the_norm_and_colluders_agree():

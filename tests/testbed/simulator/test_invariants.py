@@ -5,9 +5,8 @@ import pytest
 from loom_mesh.chain import transition
 from loom_mesh.chain.records import Aggregate, Kind, Topic
 from loom_mesh.consensus import hotstuff
-from loom_mesh.network.messages import Contribution, Part
+from loom_mesh.network.messages import Contribution
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
-from loom_mesh.testbed.adversaries.withholding import WithholdData
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.shards import open_simulation
@@ -53,14 +52,13 @@ def test_hostile_majority_of_a_group_merges_forgeries_and_bans_its_honest_member
 
 
 @pytest.mark.parametrize(("behaviors", "expected"), [((), set()), (("forge",), {"invalid_credit"})])
-def test_credit_for_an_omitted_update_is_reported_if_it_is_forged(monkeypatch, behaviors, expected):
-    monkeypatch.setattr(WithholdData, "withheld_types", (Part,))
+def test_credit_is_reported_if_its_update_is_forged(behaviors, expected):
     simulation = Simulation(create_small_config(node_count=6))
-    monitor = simulation.monitor
-    for index in monitor.latest_state.assignments[0].era.groups[0]:
-        simulation.replace_adversary(simulation.hosts[index], AdversaryConfig(("withhold_data", *behaviors)))
-    assert simulation.run_until(lambda: any(0 in merged.omitted_commitments for merged in monitor.latest_state.recent))
-    assert list_invariants(simulation) & {"invalid_credit", "invalid_merge"} == expected
+    members = simulation.monitor.latest_state.assignments[0].era.groups[0]
+    for index in members:
+        simulation.replace_adversary(simulation.hosts[index], AdversaryConfig(behaviors))
+    assert simulation.run_until(lambda: simulation.get_credit(simulation.hosts[members[0]]))
+    assert list_invariants(simulation) & {"invalid_credit"} == expected
 
 
 def test_unannounced_loss_of_records_is_a_rollback(simulation):

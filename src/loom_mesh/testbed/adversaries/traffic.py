@@ -134,4 +134,4 @@ class FillBlockBodies(OperationSender):
 
     def create_operations(self, node_id: int) -> Iterator[Operation]:
         address = self.core.settings.advertised_address
-        yield self.context.sign_operation(Presence(node_id, self.context.state.epoch, address, False, b""))
+        yield self.context.sign_operation(Presence(node_id, self.context.state.epoch, address, b""))

@@ -55,7 +55,7 @@ class WithholdBeacon(Withholding):
 class WithholdEverything(Withholding):
     """Withholds attestations, votes, credit claims, proposals and data."""
 
-    withheld_kinds = (Kind.ATTEST, Kind.CREDIT, *VOTE_KINDS)
+    withheld_kinds = (Kind.ATTEST, *VOTE_KINDS)
     withheld_types = (Proposal, *WithholdData.withheld_types)
     is_abstaining = True
 

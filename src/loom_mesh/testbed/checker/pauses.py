@@ -43,6 +43,7 @@ class PauseTimeline:
         self.mesh_epoch = 0
         self.conditions: dict[int, EpochConditions] = {}  # By epoch.
         self._genesis = genesis
+        self._is_finished = False
         self._registry = [member.identity.name for member in genesis.members]
         self._node_epochs: dict[str, int] = {}  # Of the running nodes.
         self._abstentions: dict[str, Callable[[int], bool]] = {}
@@ -73,6 +74,7 @@ class PauseTimeline:
         if state.epoch > self.mesh_epoch:
             self._begin_change(time)
             self.mesh_epoch = state.epoch
+            self._is_finished = state.is_finished
             self._registry = [state.accounts[node_id].identity.name for node_id in state.registry]
 
     def record_finalization(self, time: float, node: str, epoch: int) -> None:
@@ -135,7 +137,7 @@ class PauseTimeline:
         return [outage.nodes for outage in self._outages.values() if outage.kind == kind]
 
     def _find_paused_nodes(self) -> frozenset[str] | None:
-        if self.mesh_epoch == self._genesis.config.mesh.final_epoch:
+        if self._is_finished:
             return None
         sides, suspended = self._list_node_sets("partition"), frozenset().union(*self._list_node_sets("suspension"))
         components = {node: tuple(node in side for side in sides) for node in self._node_epochs}

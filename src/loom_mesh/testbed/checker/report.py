@@ -6,7 +6,7 @@ import statistics
 from collections.abc import Sequence
 from typing import Any, TypeAlias
 
-from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.credit import count_credit_delay_epochs, iterate_credited_updates
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER
 from loom_mesh.testbed.checker.credit import compute_credit_rates
 from loom_mesh.testbed.checker.history import (
@@ -35,7 +35,6 @@ Report: TypeAlias = dict[str, Any]
 REPORT_VERSION = 1
 MAX_LISTED_COUNT = 20
 RESOURCE_NAMES = ("private_bytes", "python_block_count", "task_count", "thread_count", "descriptor_count")
-CREDIT_DELAY_EPOCHS = 4  # Receipts for the last epochs of a run have no block left to enter.
 
 
 def build_report(history: History) -> Report:
@@ -168,14 +167,16 @@ def _summarize_membership(history: History, chain: RecordedChain) -> Report:
 
 def _summarize_credit(history: History, chain: RecordedChain) -> Report:
     state = chain.states[-1]
-    merged_epochs = {merged.assignment.epoch: merged for earlier in chain.states for merged in earlier.recent}
     credited = {
-        (state.accounts[node_id].identity.name, epoch)
-        for epoch, merged in merged_epochs.items()
-        for bitmap, members in zip(merged.credited, merged.assignment.groups, strict=True)
-        for node_id in select_members(decode_mask(bitmap), members)
+        (earlier.accounts[node_id].identity.name, epoch)
+        for earlier in chain.states
+        for epoch, node_id in iterate_credited_updates(earlier)
     }
-    tasks = [task for task in history.select_honest(TaskFinished) if task.epoch <= state.epoch - CREDIT_DELAY_EPOCHS]
+    tasks = [
+        task
+        for task in history.select_honest(TaskFinished)
+        if task.epoch <= state.epoch - count_credit_delay_epochs(state.assignments[0])
+    ]
     in_time = {(task.node, task.epoch) for task in tasks if task.in_time}
     profiles = {start.node: history.hosts.profiles[start.slot] for start in history.select_honest(NodeStarted)}
     return {

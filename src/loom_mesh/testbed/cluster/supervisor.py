@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from loom_mesh.chain.genesis import create_ticket
+from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.interface import Peer
 from loom_mesh.node.data_directory import DataDirectory

@@ -72,8 +72,10 @@ class FaultInjector:
         elif fault.action in ("partition", "drop_outbound", "delay"):
             self._mesh.network.add_fault(fault)
         for host in self._list_hosts(fault):
-            if fault.action in ("crash", "leave"):
+            if fault.action == "crash":
                 self._mesh.stop_process(host)
+            elif fault.action == "leave":
+                self._mesh.stop_after_departure(host)
             elif fault.action == "full_disk":
                 host.disk.is_full = True
             elif fault.action == "pause" and host.process:

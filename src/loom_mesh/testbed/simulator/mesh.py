@@ -7,7 +7,8 @@ from collections.abc import Container
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.genesis import Genesis, create_genesis, create_member, create_ticket
+from loom_mesh.chain.admission import create_ticket
+from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
 from loom_mesh.chain.planner import create_plan, create_sketch_layout
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
@@ -177,7 +178,17 @@ class Mesh:
         if host.process:
             host.process.clock.call_later(0, host.process.core.leave_mesh)
         if host.is_running:
-            ProcessClock(self.scheduler).call_later(LEAVE_FLUSH_SECONDS, lambda: self.stop_process(host))
+            self.stop_after_departure(host)
+
+    def stop_after_departure(self, host: Host) -> None:
+        process = host.process
+
+        def check_departure() -> None:
+            if host.process is process:
+                has_left = process is None or process.core.membership.has_left
+                (self.stop_process if has_left else self.stop_after_departure)(host)
+
+        ProcessClock(self.scheduler).call_later(LEAVE_FLUSH_SECONDS, check_departure)
 
     def set_paused(self, host: Host, is_paused: bool) -> None:
         if host.process:

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from loom_mesh.chain.credit import is_valid_period_key, list_attested_periods
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_bytes
@@ -161,14 +162,15 @@ class Monitor:
                 self.add_violation("durability", f"a slice of {epoch=} is stored by {holder_count=} nodes")
 
     def _check_credit(self, parent: ChainState, state: ChainState) -> None:
-        for merged in state.recent:
-            epoch = merged.assignment.epoch
-            previous = parent.find_merged_epoch(epoch)
-            for group, bitmap in enumerate(merged.credited):
-                if previous and bitmap != previous.credited[group]:
-                    batch_seed = merged.assignment.derive_batch_seed(group)
-                    if not self._learner.is_valid_commitment(batch_seed, merged.get_commitment(group)):
-                        self.add_violation("invalid_credit", f"the invalid update of {group=} in {epoch=} is credited")
+        for period in list_attested_periods(parent, state):
+            assignments = (self.chain[epoch].state.recent[-1].assignment for epoch in period.epochs)
+            seeds = {item.epoch: item.derive_batch_seed(period.group) for item in assignments}
+            if not is_valid_period_key(
+                period, {epoch: self._learner.find_change_hash(seed) for epoch, seed in seeds.items()}
+            ):
+                self.add_violation(
+                    "invalid_credit", f"an invalid update of group {period.group} in {period.epochs} is credited"
+                )
 
     def _check_bans(self, parent: ChainState, state: ChainState) -> None:
         keys = {state.accounts[node_id].identity.transport_key for node_id in set(state.banned) - set(parent.banned)}

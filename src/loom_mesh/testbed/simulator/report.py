@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 import numpy as np
 from msgspec import Struct
 
-from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.credit import count_credit_delay_epochs, iterate_credited_updates
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.testbed.checker.credit import CreditRates, compute_credit_rates
 from loom_mesh.testbed.checker.progress import ProgressVerdict, count_merged_updates
@@ -17,7 +17,6 @@ from loom_mesh.testbed.simulator.monitor import Monitor
 from loom_mesh.testbed.simulator.records import ItemizedWindow, Violation
 
 WARM_UP_EPOCHS = 2  # They fill the pipeline, and are left out of medians.
-CREDIT_DELAY_EPOCHS = 5  # Work in the last epochs of a run cannot be credited yet.
 TIMELINE_PERCENTILES = (10, 50, 90)
 
 
@@ -52,16 +51,15 @@ class Report(Struct, frozen=True):
 
 def compute_credited_fraction(mesh: Mesh) -> float | None:
     monitor, credited = mesh.monitor, defaultdict[int, set[int]](set)
-    latest = {merged.assignment.epoch: merged for item in monitor.chain.values() for merged in item.state.recent}
-    for epoch, merged in latest.items():
-        for bitmap, members in zip(merged.credited, merged.assignment.groups, strict=True):
-            credited[epoch].update(select_members(decode_mask(bitmap), members))
+    for item in monitor.chain.values():
+        for epoch, node_id in iterate_credited_updates(item.state):
+            credited[epoch].add(node_id)
     state = monitor.latest_state
     outcomes = [
         state.find_node_id(mesh.hosts[event.host_index].settings.key.transport_key) in credited[event.fields["epoch"]]
         for event in monitor.records.events
         if event.name == "task_finished" and event.fields["in_time"]
-        if event.fields["epoch"] <= state.epoch - CREDIT_DELAY_EPOCHS
+        if event.fields["epoch"] <= state.epoch - count_credit_delay_epochs(state.assignments[0])
     ]
     return statistics.fmean(outcomes) if outcomes else None
 

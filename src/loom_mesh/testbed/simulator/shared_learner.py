@@ -5,8 +5,6 @@ from dataclasses import dataclass
 from typing import cast
 
 from loom_mesh.api.history import ValidatingLearner
-from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.records import Commitment
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, TaskCancelledError, Update, WeightedSlice
@@ -35,7 +33,7 @@ class SharedLearner:
         self.cost = JobCost()
         self._learner, self._config = learner, config
         self._valid_slices: set[tuple[int, bytes]] = set()
-        self._valid_commitments: set[tuple[bytes, Commitment]] = set()  # With the batch seed.
+        self._change_hashes: dict[bytes, bytes] = {}  # By batch seed.
         self._checkpoints: dict[bytes, SharedCheckpoint] = {}
         self._updates: dict[object, Update] = {}
         self._merges: dict[object, bytes] = {}
@@ -46,9 +44,9 @@ class SharedLearner:
         """Return whether a slice derives only from unaltered updates of `epoch` that were trained on its base."""
         return (epoch, digest) in self._valid_slices
 
-    def is_valid_commitment(self, batch_seed: bytes, commitment: Commitment | None) -> bool:
-        """Return whether `commitment` is that of an unaltered update, trained with `batch_seed` on its epoch's base."""
-        return (batch_seed, commitment) in self._valid_commitments
+    def find_change_hash(self, batch_seed: bytes) -> bytes:
+        """Return that of the unaltered update with `batch_seed` on its epoch's base; empty if nobody computed it."""
+        return self._change_hashes.get(batch_seed, b"")
 
     def create_initial_checkpoint(self) -> SharedCheckpoint:
         return self._initial_checkpoint
@@ -68,7 +66,7 @@ class SharedLearner:
             self._updates[key] = update = self._learner.compute_update(base.value, task, residual)
             if base.epoch == max(0, task.epoch - pipeline_depth):
                 self._valid_slices.update((task.epoch, hash_bytes(payload)) for payload in update.slices)
-                self._valid_commitments.add((task.batch_seed, create_commitment(update)))
+                self._change_hashes[task.batch_seed] = update.change_hash
         return self._updates[key]
 
     def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:

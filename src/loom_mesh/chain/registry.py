@@ -1,0 +1,260 @@
+"""Edits the accounts and the registry: joins, presences, departures, missed heartbeats and bans."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.admission import verify_admission
+from loom_mesh.chain.assignment import count_required_leaders
+from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.genesis import Genesis, is_valid_address
+from loom_mesh.chain.records import (
+    Attendance,
+    Certificate,
+    Departure,
+    ExpiredAccount,
+    Join,
+    Kind,
+    Presence,
+    Topic,
+    build_possession_message,
+    hash_public_key,
+)
+from loom_mesh.chain.signing import Verifier, build_operation_message
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Assignment, Ban, ChainState, Offence
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.crypto.signatures import SignatureScheme
+
+# A block adds, and evicts, at most these fractions of the registry, or one node. Departures have no limit.
+GROWTH_DIVISOR = 8
+EVICTION_DIVISOR = 16
+MIN_REGISTRY_SIZE = 4
+MAX_REGISTRY_SIZE = 2**15
+MAX_ATTENDANCE_LEADER_COUNT = 64
+EXPIRY_MARGIN_EPOCHS = 128  # Beyond two eras, so that no draw, audit or credit period still names an expired account.
+
+
+def list_leaving_nodes(state: ChainState, departure: Departure) -> list[int]:
+    """Return the signers that are registered, and have signed no Presence since the base of the departure's epoch."""
+    assignment = state.find_assignment(departure.epoch)
+    return _list_leavers(state.accounts, state.registry, assignment, departure) if assignment else []
+
+
+def _list_leavers(
+    accounts: list[Account] | tuple[Account, ...], registry: Iterable[int], assignment: Assignment, departure: Departure
+) -> list[int]:
+    signers = set(select_members(decode_mask(departure.aggregate.signers), assignment.registry)).intersection(registry)
+    return sorted(node_id for node_id in signers if accounts[node_id].presence_epoch < assignment.base_epoch)
+
+
+def verify_departure(verifier: Verifier, state: ChainState, departure: Departure) -> bool:
+    assignment = state.find_assignment(departure.epoch)
+    certificate = Certificate(Topic(Kind.LEAVE, departure.epoch), b"", departure.aggregate)
+    return assignment is not None and verifier.verify_certificate(certificate, assignment.registry, 1)
+
+
+class RegistryEditor:
+    """Each `apply_*` method returns whether its operation is valid and changed the state."""
+
+    def __init__(self, genesis: Genesis, scheme: SignatureScheme, state: ChainState) -> None:
+        self._genesis, self._state = genesis, state
+        self._accounts = list(state.accounts)
+        self.verifier = Verifier(genesis.run_id, scheme, self._accounts)
+        self.banned = dict(state.banned)
+        self._registry = set(state.registry)
+        self._credits = list(state.credits)
+        self._removal_epochs = dict(state.removal_epochs)
+        self._expired_accounts = dict(state.expired_accounts)
+        self._used_invitations = {key: epoch for key, epoch in state.used_invitations.items() if epoch >= state.epoch}
+        self._joined_keys: set[bytes] = set()
+        self._departures: list[tuple[Assignment, Departure]] = []
+        self._missed = dict(state.missed_heartbeats)
+        self._attendance_epoch = state.attendance_epoch
+
+    def apply_join(self, join: Join) -> bool:
+        state, identity, scheme, invitation = self._state, join.identity, self.verifier.scheme, join.invitation
+        keys, key_hash = {identity.public_key, identity.transport_key}, hash_public_key(identity.public_key)
+        expired = state.find_expired_account(key_hash)
+        if not (
+            self._can_register()
+            and self._is_current(join)
+            and not state.has_public_key(identity.public_key)
+            and state.find_node_id(identity.transport_key) is None
+            and keys.isdisjoint(self._joined_keys)
+            and (not expired.is_banned if expired else self._is_admitted(join))
+            and scheme.verify_signature(
+                [identity.public_key], build_possession_message(identity), join.possession_proof
+            )
+            and scheme.verify_signature(
+                [identity.public_key], build_operation_message(self._genesis.run_id, join), join.signature
+            )
+        ):
+            return False
+        if expired:
+            self._replace_expired_account(key_hash)
+        elif invitation:
+            self.revoke_invitation(invitation.invitation_id, invitation.expiry_epoch)
+        node_id = self._allocate_node_id()
+        self._accounts[node_id : node_id + 1] = [
+            Account(identity, join.address, state.epoch, join.profile, join.nonce, join.possession_proof)
+        ]
+        self._credits[node_id : node_id + 1] = [expired.credit if expired else 0]
+        self._registry.add(node_id)
+        self._joined_keys |= keys
+        return True
+
+    def apply_presence(self, presence: Presence) -> bool:
+        node_id, message = presence.node_id, build_operation_message(self._genesis.run_id, presence)
+        if not (
+            node_id < len(self._accounts)
+            and node_id not in self.banned
+            and self._accounts[node_id].presence_epoch < presence.epoch
+            and self._is_current(presence)
+            and (node_id in self._registry or self._can_register())
+            and self.verifier.verify_message([node_id], message, presence.signature)
+        ):
+            return False
+        account = self._accounts[node_id]
+        self._accounts[node_id] = replace(
+            account,
+            address=presence.address,
+            presence_epoch=presence.epoch,
+            profile=presence.profile,
+            nonce=presence.nonce or account.nonce,
+        )
+        self._registry.add(node_id)
+        self._removal_epochs.pop(node_id, None)
+        self.cancel_misses(node_id)
+        return True
+
+    def apply_departure(self, departure: Departure) -> bool:
+        assignment = self._state.find_assignment(departure.epoch)
+        if assignment is None or self._list_leavers().issuperset(list_leaving_nodes(self._state, departure)):
+            return False
+        if not verify_departure(self.verifier, self._state, departure):
+            return False
+        self._departures.append((assignment, departure))
+        return True
+
+    def apply_attendance(self, attendance: Attendance) -> bool:
+        assignment = self._state.find_assignment(attendance.epoch)
+        if assignment is None:
+            return False
+        committee = assignment.registry
+        present = set(select_members(decode_mask(attendance.aggregate.signers), committee))
+        # One block counts at most one miss, so an eviction takes the blocks of several leaders.
+        counts_misses = self._state.attendance_epoch == self._attendance_epoch < attendance.epoch
+        # A heartbeat from before a node's first miss says nothing about its absence.
+        age = self._attendance_epoch - attendance.epoch
+        cleared = {node_id for node_id, count in self._missed.items() if node_id in present and count > age}
+        if not (counts_misses or cleared):
+            return False
+        certificate = Certificate(Topic(Kind.HEARTBEAT, attendance.epoch), b"", attendance.aggregate)
+        if not self.verifier.verify_certificate(certificate, committee, compute_quorum(len(committee))):
+            return False
+        self._missed = {node_id: count for node_id, count in self._missed.items() if node_id not in cleared}
+        if counts_misses:
+            self._attendance_epoch = attendance.epoch
+            for node_id in committee:
+                if node_id not in present and self._accounts[node_id].presence_epoch < attendance.epoch:
+                    self._missed[node_id] = self._missed.get(node_id, 0) + 1
+        return True
+
+    def cancel_misses(self, node_id: int) -> None:
+        self._missed.pop(node_id, None)
+
+    def add_credit(self, node_id: int, update_count: int) -> None:
+        if node_id not in self.banned:
+            self._credits[node_id] += update_count
+
+    def ban_nodes(self, node_ids: Iterable[int], offence: Offence) -> bool:
+        bans = {node_id: Ban(offence, self._state.epoch + 1) for node_id in node_ids if node_id not in self.banned}
+        self.banned |= bans
+        return bool(bans)
+
+    def ban_key(self, key_hash: bytes) -> None:
+        """Ban the key's account. A key without one can then never join, whatever its ticket."""
+        hashes = [hash_public_key(account.identity.public_key) for account in self._accounts]
+        if key_hash in hashes:
+            self.ban_nodes([hashes.index(key_hash)], "removal")
+        else:
+            bucket = self._expired_accounts.get(key_hash[0], ())
+            credit = sum(account.credit for account in bucket if account.key_hash == key_hash)
+            self._replace_expired_account(key_hash, ExpiredAccount(key_hash, credit, True))
+
+    def revoke_invitation(self, invitation_id: bytes, expiry_epoch: int) -> None:
+        self._used_invitations[invitation_id] = max(expiry_epoch, self._used_invitations.get(invitation_id, 0))
+
+    def build_state(self, state: ChainState, leader: int) -> ChainState:
+        """Remove outdated, leaving, banned and absent nodes, and return `state` with the edited fields."""
+        leaders, epoch = state.attendance_leaders, state.epoch + 1
+        if self._attendance_epoch > state.attendance_epoch:
+            leaders = (leader, *leaders)[:MAX_ATTENDANCE_LEADER_COUNT]
+        registry, leavers = set(self._registry), sorted(self._list_leavers())
+        if (version := state.upgrade.protocol_version) > self._state.upgrade.protocol_version:
+            registry = {node_id for node_id in registry if self._accounts[node_id].profile.protocol_version >= version}
+        # If too few nodes stay to finalize, the whole mesh is stopping. Any quorum of it can then resume the run.
+        if len(registry.difference(leavers)) >= compute_quorum(MIN_REGISTRY_SIZE):
+            registry.difference_update(leavers[: max(0, len(registry) - MIN_REGISTRY_SIZE)])
+        evicted = [
+            node for node in dict.fromkeys([*self.banned, *self._list_absent_nodes(leaders)]) if node in registry
+        ]
+        eviction_limit = min(max(1, len(registry) // EVICTION_DIVISOR), max(0, len(registry) - MIN_REGISTRY_SIZE))
+        registry.difference_update(evicted[:eviction_limit])
+        return replace(
+            state,
+            accounts=tuple(self._accounts),
+            removal_epochs=self._removal_epochs | dict.fromkeys(sorted(self._registry - registry), epoch),
+            expired_accounts=self._expired_accounts,
+            used_invitations=self._used_invitations,
+            registry=tuple(sorted(registry)),
+            retained_leavers=tuple(filter(registry.__contains__, leavers)),
+            banned=self.banned,
+            credits=tuple(self._credits),
+            missed_heartbeats={node_id: count for node_id, count in self._missed.items() if node_id in registry},
+            attendance_epoch=self._attendance_epoch,
+            attendance_leaders=leaders,
+        )
+
+    def _can_register(self) -> bool:
+        size = len(self._state.registry)
+        return len(self._registry) < min(MAX_REGISTRY_SIZE, size + max(1, size // GROWTH_DIVISOR))
+
+    def _is_current(self, operation: Join | Presence) -> bool:
+        return (
+            0 <= self._state.epoch - operation.epoch < RECENT_EPOCH_COUNT
+            and operation.profile.protocol_version >= self._state.upgrade.protocol_version
+            and is_valid_address(operation.address)
+        )
+
+    def _is_admitted(self, join: Join) -> bool:
+        if join.invitation and join.invitation.invitation_id in self._used_invitations:
+            return False
+        scheme = self.verifier.scheme
+        return verify_admission(self._genesis, scheme, self._state, join.identity, join.admission, join.invitation)
+
+    def _allocate_node_id(self) -> int:
+        """Expire the account that left first and return its id, or return a new id if it left too recently."""
+        node_id, removal_epoch = next(iter(self._removal_epochs.items()), (0, self._state.epoch))
+        if self._state.epoch - removal_epoch < 2 * self._genesis.config.mesh.era_epochs + EXPIRY_MARGIN_EPOCHS:
+            return len(self._accounts)
+        del self._removal_epochs[node_id]
+        key_hash = hash_public_key(self._accounts[node_id].identity.public_key)
+        is_banned = self.banned.pop(node_id, None) is not None
+        self._replace_expired_account(key_hash, ExpiredAccount(key_hash, self._credits[node_id], is_banned))
+        return node_id
+
+    def _replace_expired_account(self, key_hash: bytes, *replacement: ExpiredAccount) -> None:
+        others = (account for account in self._expired_accounts.get(key_hash[0], ()) if account.key_hash != key_hash)
+        self._expired_accounts[key_hash[0]] = (*others, *replacement)
+
+    def _list_leavers(self) -> set[int]:
+        """A Presence cancels a departure in the same block, whichever comes first."""
+        return {node for item in self._departures for node in _list_leavers(self._accounts, self._registry, *item)}
+
+    def _list_absent_nodes(self, leaders: tuple[int, ...]) -> list[int]:
+        """Return the nodes whose misses enough distinct leaders have counted, the longest absent first."""
+        miss_count = self._genesis.config.mesh.eviction_miss_count
+        overdue = sorted((-count, node_id) for node_id, count in self._missed.items() if count >= miss_count)
+        leader_count = count_required_leaders(self._state, miss_count) if overdue else 0
+        return [node_id for _, node_id in overdue if len(set(leaders[: self._missed[node_id]])) >= leader_count]

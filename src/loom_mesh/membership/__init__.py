@@ -1,0 +1,1 @@
+"""Gets operations into blocks: registrations, departures, credit, evidence and steering."""

@@ -1,0 +1,273 @@
+"""The membership state machine. It sends operations to the next leaders, and selects the bodies of this node's blocks.
+
+A leader may omit any operation, so each is repeated in every epoch until it no longer applies.
+"""
+
+import functools
+import math
+import random
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from msgspec import field
+from msgspec.structs import replace
+
+from loom_mesh.chain.beacon import draw_integer
+from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.records import (
+    Attendance,
+    Body,
+    Departure,
+    Equivocation,
+    FalseResult,
+    Forgery,
+    Join,
+    Operation,
+    Presence,
+    Record,
+    Steering,
+)
+from loom_mesh.chain.registry import MIN_REGISTRY_SIZE
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
+from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
+from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
+from loom_mesh.membership.registration import Applicant, create_departure, create_registration
+from loom_mesh.membership.relay import RegistrationFilter, list_departure_collectors
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.messages import Claim, LeaveRequest, MembershipMessage, Submission
+from loom_mesh.overlay.effects import Effect, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+
+# When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
+EXPECTED_SENDER_COUNT = 16
+ENTRY_RELAY_COUNT = 2
+COLLECTION_HOP_COUNT = 6  # A collector waits this long for further claims or departures.
+CONSENSUS_HOP_COUNT = 32  # From a proposal to its finalization.
+# A leaver stops waiting for its removal once no block has been finalized for this long.
+LEAVE_TIMEOUT_EPOCHS = 3
+MIN_LEAVE_TIMEOUT_SECONDS = 3
+
+
+class MembershipLog(Record, frozen=True):
+    """What must survive a restart."""
+
+    results: dict[int, TaskResult] = field(default_factory=dict)  # By epoch, while they can earn credit.
+    departure_epoch: int = -1
+
+
+@dataclass(frozen=True)
+class WriteMembershipLog(Effect):
+    log: MembershipLog
+
+
+@dataclass(frozen=True)
+class PublishBody(Effect):
+    """This node leads view 0 of `epoch`, and its body must start to spread now to be in time for the proposal."""
+
+    epoch: int
+
+
+class Membership:
+    def __init__(self, outbox: Outbox, local: LocalState, applicant: Applicant, log: MembershipLog) -> None:
+        self._outbox, self._local, self._applicant, self._log = outbox, local, applicant, log
+        self._timers = Timers(outbox)
+        self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
+        self._pool, self._claimant, self._collector = OperationPool(), Claimant(), ClaimCollector()
+        self._bodies: dict[int, Body] = {}  # Published but not final, by epoch.
+        self._pending_state: ChainState | None = None  # The state after `_bodies`, computed on demand.
+        self._filter: RegistrationFilter | None = None
+        self._held: dict[object, tuple[float, Operation]] = {}  # By subject, with the epoch after which it is dropped.
+        self._departures: dict[int, Departure] = {}  # Collected but not yet aggregated, by sender.
+        self._sent: dict[Operation, None] = {}  # To leaders, in this epoch.
+        self._view, self._registration_epoch = 0, -1
+        self._is_leaving = self._is_released = self.has_left = False
+
+    def update_profile(self, **changes: int) -> None:
+        self._applicant = self._applicant._replace(profile=replace(self._applicant.profile, **changes))
+
+    def handle_finalization(self, local: LocalState) -> None:
+        self._local, epoch = local, local.state.epoch
+        self._bodies = {body_epoch: body for body_epoch, body in self._bodies.items() if body_epoch > epoch}
+        self._held = {subject: item for subject, item in self._held.items() if item[0] >= epoch}
+        self._pending_state, self._filter, self._sent, self._view = None, None, {}, 0
+        if local.node_id not in self._list_leaders():
+            self._pool.clear()
+        if self._is_leaving:
+            self._continue_leaving()
+
+    def start_epoch(self) -> None:
+        """This node is caught up."""
+        self._send_claims()
+        self._send_held_operations()
+        self._schedule_publication()
+
+    def handle_view(self, view: int) -> None:
+        """The leader of every view gets the operations that keep the quorum alive, so that empty blocks carry them."""
+        previous_leaders, self._view = self._list_leaders(), view
+        leader = self._local.state.assignments[0].get_leader(view)
+        if self._bodies.pop(self._local.state.epoch + 1, None):
+            self._pending_state = None
+        if leader not in previous_leaders:
+            for operation in self._sent:
+                if isinstance(operation, Attendance | Departure | Join | Presence):
+                    self._send_message([leader], Submission(operation))
+        self._send_held_operations()
+
+    def handle_body(self, epoch: int, body: Body) -> None:
+        """A leader of `epoch` has published `body`."""
+        if epoch > self._local.state.epoch and self._bodies.get(epoch) != body:
+            self._bodies[epoch], self._pending_state = body, None
+
+    def select_body(self, epoch: int) -> Body:
+        local = self._local
+        bodies = [body for body_epoch, body in sorted(self._bodies.items()) if body_epoch < epoch]
+        return self._pool.select_body(local.rules, local.rules.apply_bodies(local.state, bodies))
+
+    def submit_operations(self, operations: Iterable[Operation]) -> None:
+        """Submit heartbeats, verdicts, evidence or steering."""
+        for operation in operations:
+            if not (isinstance(operation, FalseResult) and operation.node_id == self._local.node_id):
+                lifetime = RECENT_EPOCH_COUNT * (8 if isinstance(operation, Equivocation | Steering) else 1)
+                self._held[get_subject(operation)] = self._local.state.epoch + lifetime, operation
+        self._send_held_operations()
+
+    def submit_registration(self, state: ChainState, nonce: bytes) -> None:
+        """Send at most one registration per epoch. `state` may be ahead of the finalized tip."""
+        if self._is_leaving or state.epoch <= self._registration_epoch:
+            return
+        if registration := create_registration(self._local, state, self._applicant, nonce, self._log.departure_epoch):
+            self._registration_epoch, relays = state.epoch, state.assignments[-1].relays
+            # Hostile nodes can exhaust only the relays.
+            is_direct = self._random.random() < EXPECTED_SENDER_COUNT / registration.author_count
+            receivers = self._random.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
+            if is_direct:
+                self._sent[registration.operation] = None
+                receivers += self._list_leaders(state)
+            known_receivers = [receiver for receiver in receivers if receiver < len(self._local.state.accounts)]
+            self._send_message(known_receivers, Submission(registration.operation))
+
+    def record_result(self, epoch: int, group: int, change_hash: bytes) -> None:
+        """Call for every task or replay whose `change_hash` is exact. A wrong one forfeits its period's credit."""
+        state = self._local.state
+        first_epoch = min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in state.credit_periods)])
+        results = {key: result for key, result in self._log.results.items() if key >= first_epoch}
+        self._write_log(replace(self._log, results=results | {epoch: TaskResult(group, change_hash)}))
+        if epoch <= state.epoch:
+            self._timers.schedule("claims", self._get_collection_seconds(), self._send_claims)
+
+    def leave_mesh(self) -> None:
+        """`has_left` becomes true once the registry without this node has finalized a block, or cannot."""
+        state, self._is_leaving = self._local.state, True
+        self._is_released = self._local.node_id not in state.registry or len(state.registry) <= MIN_REGISTRY_SIZE
+        self._continue_leaving()
+
+    def handle_message(self, sender_key: bytes, message: MembershipMessage) -> None:
+        """The sender has an account or has proved its admission."""
+        sender = self._local.state.find_node_id(sender_key)
+        match message:
+            case Submission(operation) if sender is not None or isinstance(operation, Join | Presence):
+                self._pool.add_operation(sender_key, operation)
+                if isinstance(operation, Join | Presence):
+                    self._forward_registration(sender_key, operation)
+            case LeaveRequest(departure) if sender is not None:
+                self._departures[sender] = departure
+                self._timers.schedule("departures", self._get_collection_seconds(), self._submit_departures)
+            case Claim() if sender is not None:
+                self._collector.add_claim(self._local, sender, message)
+                self._timers.schedule("receipts", self._get_collection_seconds(), self._send_held_operations)
+
+    def _get_collection_seconds(self) -> float:
+        return COLLECTION_HOP_COUNT * self._local.timing.hop_seconds
+
+    def _get_pending_state(self) -> ChainState:
+        if self._pending_state is None:
+            bodies = [body for _, body in sorted(self._bodies.items())]
+            self._pending_state = self._local.rules.apply_bodies(self._local.state, bodies)
+        return self._pending_state
+
+    def _list_leaders(self, state: ChainState | None = None) -> list[int]:
+        """Return the leaders of the next two blocks whose bodies are not published yet."""
+        state = state or self._local.state
+        leaders = [
+            state.assignments[0].get_leader(self._view),
+            *(item.leader for item in state.assignments[1:]),
+            state.next_leader,
+        ]
+        return [leader for epoch, leader in enumerate(leaders, state.epoch + 1) if epoch not in self._bodies][:2]
+
+    def _schedule_publication(self) -> None:
+        """A late body holds recent operations, and an early one stays off the finalization path."""
+        local, timing = self._local, self._local.timing
+        hop_count = math.log(len(local.state.registry), 3)
+        lead_seconds = CONSENSUS_HOP_COUNT * timing.hop_seconds
+        lead_seconds += hop_count * timing.estimate_transfer_seconds(local.plan.body_bytes // 2)
+        for count, assignment in enumerate(local.state.assignments[:2], 1):
+            if assignment.leader == local.node_id:
+                delay = max(count * timing.epoch_seconds - lead_seconds, (count - 1) * timing.epoch_seconds / 2)
+                self._timers.schedule(
+                    assignment.epoch, delay, functools.partial(self._outbox.emit, PublishBody(assignment.epoch))
+                )
+
+    def _write_log(self, log: MembershipLog) -> None:
+        self._log = log
+        self._outbox.emit(WriteMembershipLog(log))
+
+    def _continue_leaving(self) -> None:
+        local, state = self._local, self._local.state
+        if self._is_released or state.is_finished:
+            self._finish_leaving()
+            return
+        timeout = max(MIN_LEAVE_TIMEOUT_SECONDS, LEAVE_TIMEOUT_EPOCHS * local.timing.epoch_seconds)
+        self._timers.cancel("leave")
+        self._timers.schedule("leave", timeout, self._finish_leaving)
+        self._is_released = local.node_id not in state.registry or local.node_id in state.retained_leavers
+        if not self._is_released:
+            index = state.registry.index(local.node_id)
+            departure = create_departure(local, index)
+            self._write_log(replace(self._log, departure_epoch=departure.epoch))
+            self._send_message(list_departure_collectors(state.assignments[-1], index), LeaveRequest(departure))
+
+    def _finish_leaving(self) -> None:
+        self.has_left = True
+
+    def _submit_departures(self) -> None:
+        departures, self._departures = self._departures, {}
+        self.submit_operations(merge_departures(self._local.rules, self._local.state, departures.values()))
+
+    def _forward_registration(self, sender_key: bytes, operation: Join | Presence) -> None:
+        self._filter, leaders = (
+            self._filter or RegistrationFilter(self._local, self._get_pending_state()),
+            self._list_leaders(),
+        )
+        receivers = self._filter.select_receivers(sender_key, operation, leaders)
+        if receivers is leaders:
+            self._sent[operation] = None
+        self._outbox.send_message(receivers, Submission(operation), TrafficAccount.MEMBERSHIP)
+
+    def _send_claims(self) -> None:
+        for collectors, claim in self._claimant.iterate_due_claims(self._local, self._log.results):
+            self._send_message(collectors, claim)
+
+    def _send_held_operations(self) -> None:
+        """Send what neither the chain, nor a published body, nor an earlier message of this epoch makes redundant."""
+        local, operations = self._local, [operation for _, operation in self._held.values()]
+        if not self._timers.is_scheduled("receipts"):
+            operations += self._collector.list_receipts(local, self._log.results)
+        if not set(operations) - self._sent.keys():
+            return
+        # Every node can hold the same evidence.
+        is_reporter = draw_integer(len(local.state.registry), local.state.beacon, local.node_id) < EXPECTED_SENDER_COUNT
+        state = self._get_pending_state()
+        editor = StateEditor(local.rules.genesis, local.rules.scheme, state)
+        for operation in sort_by_priority(state, operations):
+            is_selected = is_reporter or not isinstance(operation, Equivocation | Forgery)
+            if is_selected and editor.apply_operation(operation) and operation not in self._sent:
+                self._sent[operation] = None
+                self._send_message(self._list_leaders(), Submission(operation))
+
+    def _send_message(self, receivers: Iterable[int], message: MembershipMessage) -> None:
+        receivers = list(receivers)
+        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP)
+        if self._local.node_id in receivers:
+            self.handle_message(self._local.key.transport_key, message)

@@ -1,0 +1,154 @@
+"""The operations that an upcoming leader has been sent, and their selection into a block body."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.bitmaps import decode_mask, encode_mask
+from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.records import (
+    Aggregate,
+    Attendance,
+    Body,
+    Departure,
+    Join,
+    Operation,
+    Presence,
+    Receipt,
+    Steering,
+)
+from loom_mesh.chain.registry import list_leaving_nodes, verify_departure
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainRules
+
+MAX_OPERATIONS_PER_SENDER = 12
+MAX_SENDER_COUNT = 1024
+MAX_INVALID_COUNT = 256  # Selection ends after this many failed signatures, and ignores a sender after its first.
+ARRAY_HEADER_BYTES = 5
+# Operations that keep the quorum alive come first, and those that can wait for a later block last.
+_KIND_RANKS: dict[type[Operation], int] = {Attendance: 0, Departure: 1, Steering: 2, Receipt: 3}
+_DEFAULT_RANK = len(_KIND_RANKS)
+
+
+def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
+    if not isinstance(operation, Presence) or operation.node_id not in state.registry:
+        return False
+    account = state.accounts[operation.node_id]
+    return (
+        operation.nonce in (b"", account.nonce)
+        and operation.node_id not in state.missed_heartbeats
+        and (operation.address, operation.profile) == (account.address, account.profile)
+    )
+
+
+def merge_departures(rules: ChainRules, state: ChainState, departures: Iterable[Departure]) -> list[Departure]:
+    """Return one aggregate per epoch, the latest first, of the `departures` that are valid and disjoint."""
+    merged: dict[int, Aggregate] = {}
+    verifier = rules.create_verifier(state)
+    for departure in sorted(departures, key=lambda item: (-item.epoch, -_count_covered_nodes(item))):
+        added, known = departure.aggregate, merged.get(departure.epoch)
+        mask, known_mask = decode_mask(added.signers), decode_mask(known.signers) if known else 0
+        if (
+            not mask & known_mask
+            and list_leaving_nodes(state, departure)
+            and verify_departure(verifier, state, departure)
+        ):
+            signature = rules.scheme.combine_signatures([item.signature for item in (added, known) if item])
+            merged[departure.epoch] = Aggregate(encode_mask(mask | known_mask), signature)
+    return [Departure(epoch, aggregate) for epoch, aggregate in merged.items()]
+
+
+def _count_covered_nodes(operation: Operation) -> int:
+    if isinstance(operation, Receipt):
+        return sum(mask.bit_count() * decode_mask(members).bit_count() for mask, members in operation.tally)
+    return decode_mask(operation.aggregate.signers).bit_count() if isinstance(operation, Attendance | Departure) else 0
+
+
+def get_subject(operation: Operation) -> object:
+    """Operations with one subject are versions of each other."""
+    match operation:
+        case Join() | Presence():
+            return replace(operation, epoch=0, signature=b"")
+        case Attendance():
+            return operation.epoch
+        case Receipt():
+            return operation.last_epoch, operation.group
+    return operation
+
+
+def _get_order(state: ChainState, operation: Operation) -> int:
+    """Nodes that send a Presence in every epoch must not take every registration. Only one attendance counts misses."""
+    if isinstance(operation, Presence) and operation.node_id < len(state.accounts):
+        return state.accounts[operation.node_id].presence_epoch
+    if isinstance(operation, Attendance):
+        return -operation.epoch if operation.epoch > state.attendance_epoch else -(2**31)
+    return operation.last_epoch if isinstance(operation, Receipt) else -1
+
+
+def sort_by_priority(state: ChainState, operations: Iterable[Operation]) -> list[Operation]:
+    """The fullest version of each subject precedes all further versions, and redundant presences come last."""
+    version_counts: Counter[object] = Counter()
+    ranks: dict[Operation, tuple[bool, int, int, int]] = {}
+    for operation in sorted(operations, key=_count_covered_nodes, reverse=True):
+        version_counts[subject := get_subject(operation)] += 1
+        kind_rank, order = _KIND_RANKS.get(type(operation), _DEFAULT_RANK), _get_order(state, operation)
+        ranks[operation] = is_redundant_presence(state, operation), version_counts[subject], kind_rank, order
+    return sorted(ranks, key=ranks.__getitem__)
+
+
+class _FailureCounter:
+    """A signature scheme that tells an invalid operation from one that merely no longer applies."""
+
+    def __init__(self, rules: ChainRules) -> None:
+        self._scheme, self.failure_count = rules.scheme, 0
+        self.derive_public_key, self.sign_message = rules.scheme.derive_public_key, rules.scheme.sign_message
+        self.combine_signatures = rules.scheme.combine_signatures
+
+    def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        is_valid = self._scheme.verify_signature(public_keys, message, signature)
+        self.failure_count += not is_valid
+        return is_valid
+
+
+class OperationPool:
+    def __init__(self) -> None:
+        self._operations: dict[bytes, dict[object, Operation]] = {}  # By sender and subject.
+
+    def add_operation(self, sender_key: bytes, operation: Operation) -> None:
+        """A sender's latest operations replace its earlier ones."""
+        if sender_key in self._operations or len(self._operations) < MAX_SENDER_COUNT:
+            operations = self._operations.setdefault(sender_key, {})
+            operations[get_subject(operation)] = operation
+            if len(operations) > MAX_OPERATIONS_PER_SENDER:
+                del operations[next(iter(operations))]
+
+    def clear(self) -> None:
+        self._operations.clear()
+
+    def select_body(self, rules: ChainRules, state: ChainState) -> Body:
+        """Return the operations that apply to `state`, as far as they fit a body."""
+        senders: dict[Operation, set[bytes]] = {}
+        for sender_key, operations in self._operations.items():
+            for operation in operations.values():
+                senders.setdefault(operation, set()).add(sender_key)
+        departures = merge_departures(rules, state, (item for item in senders if isinstance(item, Departure)))
+        candidates = [*departures, *(item for item in senders if not isinstance(item, Departure))]
+        scheme, free_bytes = _FailureCounter(rules), rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
+        editor = StateEditor(rules.genesis, scheme, state)
+        body: dict[object, Operation] = {}
+        ignored_senders: set[bytes] = set()
+        for operation in sort_by_priority(state, candidates):
+            # Each repetition of a Presence is valid after the previous one.
+            key = get_subject(operation) if isinstance(operation, Presence) else operation
+            size, failure_count = len(msgspec.msgpack.encode(operation)), scheme.failure_count
+            is_ignored = operation in senders and senders[operation] <= ignored_senders
+            if size > free_bytes or key in body or is_ignored or failure_count >= MAX_INVALID_COUNT:
+                continue
+            if editor.apply_operation(operation):
+                body[key] = operation
+                free_bytes -= size
+            elif scheme.failure_count > failure_count:
+                ignored_senders |= senders.get(operation, set())
+        return tuple(body.values())

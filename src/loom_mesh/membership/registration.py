@@ -1,0 +1,74 @@
+"""Decides when this node signs a Join, a Presence or a Departure."""
+
+import math
+from typing import NamedTuple
+
+from loom_mesh.chain.admission import Ticket
+from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.records import (
+    Aggregate,
+    Departure,
+    Identity,
+    Join,
+    Kind,
+    NodeAddress,
+    Presence,
+    Profile,
+    Topic,
+    build_possession_message,
+)
+from loom_mesh.chain.state import ChainState
+from loom_mesh.overlay.local_state import LocalState
+
+
+class Applicant(NamedTuple):
+    name: str
+    address: NodeAddress | None
+    ticket: Ticket | None
+    profile: Profile
+
+
+class Registration(NamedTuple):
+    operation: Join | Presence
+    author_count: float  # Bounds the nodes that have the same cause to send one now.
+
+
+def create_registration(
+    local: LocalState, state: ChainState, applicant: Applicant, nonce: bytes, departure_epoch: int
+) -> Registration | None:
+    """Return the operation, if any is due, that gets this node into the registry of `state` or keeps it there.
+
+    `departure_epoch` is that of the latest Departure that this node signed before it restarted.
+    """
+    key, (name, address, ticket, profile) = local.key, applicant
+    node_id = state.find_node_id(key.transport_key)
+    if node_id in state.banned:
+        return None
+    if node_id is None:
+        identity = Identity(key.public_key, key.transport_key, name)
+        admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
+        possession_proof = key.sign_message(build_possession_message(identity))
+        join = Join(identity, address, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
+        return Registration(local.sign_operation(join), math.inf)
+    account, miss_limit = state.accounts[node_id], local.config.eviction_miss_count // 2
+    departed = state.find_assignment(departure_epoch)
+    if node_id not in state.registry:
+        author_count = len(state.removal_epochs)
+    elif state.missed_heartbeats.get(node_id, 0) >= miss_limit:
+        author_count = sum(count >= miss_limit for count in state.missed_heartbeats.values())
+    elif (
+        nonce
+        or (account.address, account.profile) != (address, profile)
+        or (departed and account.presence_epoch < departed.base_epoch)
+    ):
+        author_count = len(state.registry)
+    else:
+        return None
+    return Registration(
+        local.sign_operation(Presence(node_id, state.epoch, address, b"", profile, nonce)), author_count
+    )
+
+
+def create_departure(local: LocalState, registry_index: int) -> Departure:
+    epoch = local.state.assignments[-1].epoch
+    return Departure(epoch, Aggregate(encode_mask(1 << registry_index), local.sign_vote(Topic(Kind.LEAVE, epoch), b"")))

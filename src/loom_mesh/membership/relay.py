@@ -1,0 +1,59 @@
+"""Carries registrations and departures to the next leaders, whose input stays bounded however many nodes send them.
+
+A registration enters a tree of the public nodes at random ones, each of which forwards only a few per epoch.
+A departure goes to the collectors of its author's range of the registry, which aggregate the signatures.
+"""
+
+import math
+from collections import Counter
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.records import Join, Presence
+from loom_mesh.chain.state import Assignment, ChainState
+from loom_mesh.membership.pool import is_redundant_presence
+from loom_mesh.overlay.local_state import LocalState
+
+FAN_IN = 6
+MAX_FORWARDED_COUNT = 2  # Per epoch, of Joins and of Presences each.
+REGISTRATION_PAIR_BYTES = 380  # A Join and a Presence.
+DEPARTURE_RANGE_SIZE = 64
+MAX_DEPARTURE_SENDER_COUNT = 16  # A range has a second collector if the leader then hears no more than this many.
+
+
+def list_departure_collectors(assignment: Assignment, registry_index: int) -> tuple[int, ...]:
+    range_count = math.ceil(len(assignment.registry) / DEPARTURE_RANGE_SIZE)
+    size = 2 if 2 * range_count <= MAX_DEPARTURE_SENDER_COUNT else 1
+    committees = assignment.draw_committees(range_count, size, "departures", is_public=True)
+    return committees[registry_index // DEPARTURE_RANGE_SIZE] or assignment.relays[:1]
+
+
+class RegistrationFilter:
+    """Decides which registrations this node forwards during one epoch."""
+
+    def __init__(self, local: LocalState, state: ChainState) -> None:
+        """`state` includes the bodies that are published but not final."""
+        self._local, self._state = local, state
+        # An author can be one epoch ahead of this node.
+        self._editor = StateEditor(
+            local.rules.genesis, local.rules.scheme, replace(state, epoch=state.epoch + 1).inherit_caches(state)
+        )
+        self._forwarded_counts: Counter[type] = Counter()
+        self._received_counts: Counter[bytes] = Counter()
+
+    def select_receivers(self, sender_key: bytes, operation: Join | Presence, leaders: list[int]) -> list[int]:
+        local, relays = self._local, self._state.assignments[-1].relays
+        if local.node_id not in relays or self._forwarded_counts[type(operation)] >= MAX_FORWARDED_COUNT:
+            return []
+        self._received_counts[sender_key] += 1
+        if (
+            self._received_counts[sender_key] > 2 * MAX_FORWARDED_COUNT + 1
+            or is_redundant_presence(self._state, operation)
+            or not self._editor.apply_operation(operation)
+        ):
+            return []
+        self._forwarded_counts[type(operation)] += 1
+        top_count = max(FAN_IN, local.plan.body_bytes // (MAX_FORWARDED_COUNT * REGISTRATION_PAIR_BYTES))
+        position = relays.index(local.node_id)
+        return leaders if position < top_count else [relays[(position - top_count) // FAN_IN]]

@@ -1,0 +1,162 @@
+from collections import Counter
+
+import pytest
+
+from loom_mesh.chain.records import Attendance, Departure, Join
+from loom_mesh.membership.machine import Membership
+from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
+from loom_mesh.network.messages import Submission
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+LONG_TASK_SECONDS = 120
+
+
+def start_mesh(mesh_settings=None, **settings):
+    simulation = Simulation(create_small_config(mesh_settings, **{"node_count": 10} | settings))
+    get_state(simulation, 2)
+    return simulation
+
+
+def start_long_epoch_mesh(mesh_settings=None, **settings):
+    """Return a mesh in epoch 3, after the heartbeats of epoch 2 have been submitted."""
+    mesh_settings = {"eviction_miss_count": 4} | (mesh_settings or {})
+    simulation = start_mesh(mesh_settings, training_seconds=LONG_TASK_SECONDS, apply_seconds=5, **settings)
+    simulation.advance_time(25)
+    return simulation
+
+
+def get_state(simulation, epoch):
+    assert simulation.run_to_epoch(epoch)
+    assert simulation.monitor.records.violations == []
+    return simulation.monitor.chain[epoch].state
+
+
+def stop_cleanly(simulation, hosts):
+    def stop_departed_hosts():
+        for host in hosts:
+            if host.process and host.process.core.membership.has_left:
+                simulation.stop_process(host)
+        return not any(host.process for host in hosts)
+
+    for host in hosts:
+        host.process.core.leave_mesh()
+    assert simulation.run_until(stop_departed_hosts)
+
+
+def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
+    join_counts, handle_message = Counter(), Membership.handle_message
+
+    def count_joins(membership, sender_key, message):
+        is_join = isinstance(message, Submission) and isinstance(message.operation, Join)
+        join_counts[membership, simulation.monitor.latest_state.epoch] += is_join
+        handle_message(membership, sender_key, message)
+
+    simulation = start_mesh(node_count=32)
+    monkeypatch.setattr(Membership, "handle_message", count_joins)
+    for _ in range(32):
+        simulation.admit_host()
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) >= 48)
+    assert 0 < max(join_counts.values()) <= 2 * FAN_IN * MAX_FORWARDED_COUNT
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize("is_leader_crashed", [False, True])
+@pytest.mark.parametrize(("node_count", "leaver_count"), [(10, 1), (10, 4), (30, 21)])
+@pytest.mark.parametrize("training_seconds", [0.5, LONG_TASK_SECONDS])
+def test_any_share_of_the_nodes_leaves_at_once(node_count, leaver_count, training_seconds, is_leader_crashed):
+    simulation = start_mesh(node_count=node_count, training_seconds=training_seconds)
+    leader = simulation.hosts[simulation.monitor.latest_state.assignments[-1].leader]
+    if is_leader_crashed:
+        simulation.stop_process(leader)
+    leavers = [host for host in simulation.hosts if host is not leader][:leaver_count]
+    stop_cleanly(simulation, leavers)
+    assert set(get_state(simulation, 8).registry).isdisjoint(host.index for host in leavers)
+    assert any(isinstance(item, Departure) for block in simulation.monitor.chain.values() for item in block.entry.body)
+
+
+def test_node_that_restarts_during_its_departure_is_not_removed_later():
+    simulation = start_long_epoch_mesh()
+    for host in simulation.hosts[:4]:
+        host.process.core.leave_mesh()
+    simulation.advance_time(2)
+    simulation.stop_process(simulation.hosts[3])
+    simulation.start_process(simulation.hosts[3])
+    assert [3 in get_state(simulation, epoch).registry for epoch in range(3, 9)] == [True] * 6
+    assert simulation.monitor.latest_state.registry == tuple(range(3, 10))
+
+
+def test_mesh_whose_nodes_all_stop_cleanly_resumes_with_all_of_them():
+    simulation = start_mesh()
+    stop_cleanly(simulation, simulation.hosts)
+    for host in simulation.hosts:
+        simulation.start_process(host)
+    assert len(get_state(simulation, 20).registry) == 10
+
+
+@pytest.mark.parametrize("pipeline_depth", [1, 2])
+def test_crashed_leader_is_evicted_by_the_first_four_distinct_leaders(pipeline_depth):
+    simulation = start_long_epoch_mesh({"pipeline_depth": pipeline_depth})
+    crashed = simulation.monitor.latest_state.assignments[-1].leader
+    simulation.stop_process(simulation.hosts[crashed])
+    leaders, epoch = set(), 3
+    while len(leaders) < 4:
+        state = get_state(simulation, epoch := epoch + 1)
+        leaders.add(state.recent[-1].assignment.get_leader(simulation.monitor.chain[epoch].entry.block.view))
+    assert set(state.registry) == set(range(10)) - {crashed}
+
+
+def test_departure_and_join_are_final_in_the_next_long_epoch():
+    simulation = start_long_epoch_mesh()
+    simulation.hosts[3].process.core.leave_mesh()
+    simulation.admit_host()
+    assert set(get_state(simulation, 3).registry) == set(range(11)) - {3}
+
+
+@pytest.mark.parametrize("failed_view_count", [1, 2, 4])
+def test_block_after_failed_views_counts_heartbeats(failed_view_count):
+    simulation = start_mesh(node_count=16)
+    assignment = simulation.monitor.latest_state.assignments[-1]
+    for view in range(failed_view_count):
+        simulation.stop_process(simulation.hosts[assignment.get_leader(view)])
+    get_state(simulation, assignment.epoch)
+    entry = simulation.monitor.chain[assignment.epoch].entry
+    assert entry.block.view >= failed_view_count
+    assert any(isinstance(operation, Attendance) for operation in entry.body)
+
+
+@pytest.mark.parametrize("behavior", ["evict_honest", "censor", "withhold"])
+def test_hostile_node_neither_evicts_a_running_node_nor_protects_a_crashed_one(behavior):
+    simulation = start_long_epoch_mesh(hostile_fraction=0.1, adversary=AdversaryConfig(behaviors=(behavior,)))
+    crashed = next(host for host in simulation.hosts if not host.adversary)
+    simulation.stop_process(crashed)
+    registries = [set(get_state(simulation, epoch).registry) for epoch in range(3, 11)]
+    assert set.intersection(*registries) == set(range(10)) - {crashed.index}
+
+
+def test_node_that_trails_by_one_delta_cancels_its_eviction():
+    simulation = start_long_epoch_mesh()
+    host = simulation.hosts[3]
+    host.process.core._outside.jobs._duration_factor = 0.95 * LONG_TASK_SECONDS / simulation.config.apply_seconds
+    host.process.clock.resume_time = simulation.scheduler.now + 1.5 * LONG_TASK_SECONDS
+    states = [get_state(simulation, epoch) for epoch in range(3, 13)]
+    assert any(state.missed_heartbeats.get(3, 0) >= 2 for state in states)
+    assert all(3 in state.registry for state in states)
+
+
+def test_newcomer_earns_credit_in_the_era_in_which_it_joins():
+    simulation = start_mesh({"era_epochs": 256}, training_seconds=0.5)
+    newcomer = simulation.admit_host()
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 11)
+    state = get_state(simulation, simulation.monitor.latest_state.epoch + 8)
+    assert simulation.get_credit(newcomer) > 0 and state.assignments[-1].era.start_epoch == 1
+
+
+def test_last_epochs_of_a_run_earn_credit():
+    simulation = start_mesh({"final_epoch": 6})
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.is_finished)
+    simulation.advance_time(100)
+    state = simulation.monitor.latest_state
+    assert set(state.credits) == {6} and state.epoch <= 9
+    assert {host.process.core.get_status().phase for host in simulation.hosts} == {"finished"}
