@@ -1,6 +1,6 @@
 """Run baselines in parallel, one core per peer, and print one JSON record per run.
 
-A grid is "method=single dataset=code_tune token_count=1048576 learning_rate=0.001,0.002": commas multiply out.
+A grid is "method=single dataset=code_tune mebitoken_count=4 learning_rate=0.001,0.002": commas multiply out.
 In "BASE; CHANGE; CHANGE", each change is applied to the base alone, and an empty change runs the base.
 """
 
@@ -31,8 +31,8 @@ def run_sweep(all_settings, core_count):
         run_core_count = min(settings.peer_count, core_count)
         while sum(count for run, count in core_counts.items() if run.poll() is None) + run_core_count > core_count:
             time.sleep(0.2)
-        arguments = [msgspec.json.encode(settings).decode(), f"--core-count={run_core_count}"]
-        core_counts[subprocess.Popen([sys.executable, "-m", "benchmarks.baselines.train", *arguments])] = run_core_count
+        command = [sys.executable, "-m", "benchmarks.baselines.train", msgspec.json.encode(settings).decode()]
+        core_counts[subprocess.Popen(command)] = run_core_count
     return sum(run.wait() != 0 for run in core_counts)
 
 

@@ -1,4 +1,7 @@
-"""Run one baseline and print its record as JSON. Training is real; its time comes from cost_model.py."""
+"""Run one baseline, with one process per peer, and print its record as JSON.
+
+Training is real; its time comes from cost_model.py.
+"""
 
 import argparse
 import contextlib
@@ -10,56 +13,67 @@ import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.baselines.adamw import apply_adamw, compute_learning_rate
-from benchmarks.baselines.cost_model import create_schedule, resolve_density
-from benchmarks.baselines.methods import create_method
-from benchmarks.baselines.muon import apply_muon
+from benchmarks.baselines.compression import compress_top_k, compute_selected_count, list_tile_indices
+from benchmarks.baselines.cost_model import PACKET_OVERHEAD, create_schedule
+from benchmarks.baselines.optimizers import Optimizer
 from benchmarks.baselines.power_sgd import PowerSgdAverager
 from benchmarks.baselines.settings import Record, Settings
 from benchmarks.baselines.workload import Workload
 
-MAX_EVALUATION_COUNT = 16
-
-_peers = None  # Inherited by the forked workers.
+BARRIER_TIMEOUT_SECONDS = 1800
 
 
-def create_shared_array(*shape):
-    return np.frombuffer(mmap.mmap(-1, 4 * int(np.prod(shape))), dtype=np.float32).reshape(shape)
+class Exchange:
+    """The peers' messages of one round, in memory that the forked peers share."""
+
+    def __init__(self, settings, layout, schedule):
+        self._settings, self._layout = settings, layout
+        self._barrier = multiprocessing.get_context("fork").Barrier(settings.peer_count, None, BARRIER_TIMEOUT_SECONDS)
+        memory = mmap.mmap(-1, 4 * settings.peer_count * layout.parameter_count)
+        self._messages = np.frombuffer(memory, np.float32).reshape(settings.peer_count, -1)
+        if settings.method == "sparseloco":  # Each message goes to every other peer.
+            self._tile_indices = list_tile_indices(layout)
+            message_bytes = schedule.upload_bytes / PACKET_OVERHEAD / (settings.peer_count - 1)
+            self._selected_count = compute_selected_count(message_bytes, len(self._tile_indices))
+
+    def average_changes(self, peer_index, change, averager):
+        """Return the part of `change` that was sent, and the mean over peers. Only one peer passes an `averager`."""
+        if self._settings.method == "sparseloco":
+            change = compress_top_k(change, self._tile_indices, self._selected_count)
+        self._barrier.wait()
+        self._messages[peer_index] = change
+        self._barrier.wait()
+        if averager:
+            self._messages[:] = averager.average_vectors(self._messages)
+        self._barrier.wait()
+        return self._messages[peer_index].copy(), self._messages.mean(axis=0)
 
 
-class Peers:
-    """The state of all peers, in memory that forked workers share."""
-
-    def __init__(self, settings, workload, local_step_count):
-        self._settings, self._workload, self._local_step_count = settings, workload, local_step_count
-        self.weights, self.gradients = create_shared_array(2, settings.peer_count, workload.layout.parameter_count)
-        self._moments = create_shared_array(settings.peer_count, 2, workload.layout.parameter_count)
-        self.weights[:] = workload.create_initial_weights(settings)
-
-    def train_round(self, peer_index, round_index):
-        settings, workload, local_step_count = self._settings, self._workload, self._local_step_count
-        self.gradients[peer_index] = 0.0
-        for step_index in range(round_index * local_step_count, (round_index + 1) * local_step_count):
+def train_peer(settings, workload, schedule, exchange, peer_index, averager=None):
+    """Return the final shared weights."""
+    optimizer = Optimizer(settings, workload.layout, schedule.round_count * settings.round_step_count)
+    shared_weights = start_weights = workload.create_initial_weights(settings.seed)
+    residual = np.zeros_like(shared_weights)
+    for round_index in range(schedule.round_count):
+        weights, first_step_index = start_weights.copy(), round_index * settings.round_step_count
+        for step_index in range(first_step_index, first_step_index + settings.round_step_count):
             batch_seed = f"{settings.seed}/{peer_index}/{step_index}".encode()
-            gradient = workload.compute_gradient(self.weights[peer_index], batch_seed, settings.sequence_count)
-            if settings.method == "powersgd_gradients":
-                self.gradients[peer_index] += gradient / local_step_count
-            else:
-                state = (self.weights[peer_index], gradient, self._moments[peer_index])
-                step_count = settings.round_count * local_step_count
-                apply_adamw(settings, step_index, step_count, *state, workload.layout)
-                if settings.muon_rate_factor:
-                    learning_rate = compute_learning_rate(settings, step_index, step_count)
-                    state = (self.weights[peer_index], gradient, self._moments[peer_index, 0])
-                    apply_muon(workload.backend, settings, learning_rate, *state, workload.layout)
-
-
-def train_peer_round(peer_index, round_index):
-    _peers.train_round(peer_index, round_index)
+            gradient = workload.compute_gradient(weights, batch_seed, settings.sequence_count)
+            optimizer.apply_gradient(weights, gradient, step_index)
+        if settings.method == "single":
+            shared_weights = start_weights = weights
+            continue
+        change = settings.residual_decay * residual + (weights - start_weights)
+        message, mean_message = exchange.average_changes(peer_index, change, averager)
+        residual = change - message
+        previous_weights, shared_weights = shared_weights, shared_weights + settings.outer_learning_rate * mean_message
+        base, unmerged = (previous_weights, change) if settings.has_overlap else (shared_weights, residual)
+        start_weights = base + settings.unmerged_share * unmerged
+    return shared_weights
 
 
 def open_averager(settings, layout):
-    if not settings.method.startswith("powersgd"):
+    if settings.method != "powersgd":
         return contextlib.nullcontext()
     averager_class = PowerSgdAverager
     if settings.use_hivemind:
@@ -67,37 +81,26 @@ def open_averager(settings, layout):
     return contextlib.closing(averager_class(layout, settings.peer_count, settings.rank, settings.seed))
 
 
-def run_baseline(settings, core_count):
-    global _peers
+def run_baseline(settings):
     start_time = time.monotonic()
-    workload = Workload(settings.dataset)
-    settings = resolve_density(settings, workload.layout.parameter_count)
-    schedule = create_schedule(settings, workload.layout.parameter_count, workload.sequence_length)
-    _peers = Peers(settings, workload, schedule.local_step_count)
-    workload.compute_gradient(_peers.weights[0], b"", settings.sequence_count)  # Compile once, before the fork.
-    evaluation_interval = -(-settings.round_count // MAX_EVALUATION_COUNT)
-    losses = {}
-    with (
-        multiprocessing.get_context("fork").Pool(core_count) as pool,
-        open_averager(settings, workload.layout) as averager,
-    ):
-        method = create_method(settings, _peers.weights, averager, workload.layout)
-        for round_index in range(settings.round_count):
-            pool.starmap(train_peer_round, [(peer_index, round_index) for peer_index in range(settings.peer_count)])
-            weights = method.finish_round(_peers.weights, _peers.gradients)
-            if (settings.round_count - 1 - round_index) % evaluation_interval == 0:
-                losses[round_index + 1] = round(workload.compute_validation_loss(weights), 4)
-    core_seconds = round(core_count * (time.monotonic() - start_time))
-    return Record(settings, schedule.local_step_count, schedule.upload_bytes, core_seconds, losses)
+    workload, schedule = Workload(settings.dataset), create_schedule(settings)
+    workload.compute_gradient(workload.create_initial_weights(0), b"", 1)  # Compile once, before the fork.
+    arguments = (settings, workload, schedule, Exchange(settings, workload.layout, schedule))
+    for peer_index in range(1, settings.peer_count):
+        multiprocessing.get_context("fork").Process(
+            target=train_peer, args=(*arguments, peer_index), daemon=True
+        ).start()
+    with open_averager(settings, workload.layout) as averager:
+        weights = train_peer(*arguments, 0, averager)
+    loss = round(workload.compute_validation_loss(weights, settings.validation_sequence_count), 4)
+    return Record(settings, loss, round(settings.peer_count * (time.monotonic() - start_time)))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("settings", help="a Settings object as JSON")
-    parser.add_argument("--core-count", type=int, default=1)
-    arguments = parser.parse_args()
     threadpool_limits(1)
-    record = run_baseline(msgspec.json.decode(arguments.settings, type=Settings), arguments.core_count)
+    record = run_baseline(msgspec.json.decode(parser.parse_args().settings, type=Settings))
     print(msgspec.json.encode(record).decode() + "\n", end="", flush=True)
 
 

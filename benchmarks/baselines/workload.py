@@ -8,9 +8,8 @@ from benchmarks.baselines.layout import Layout
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
-from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.learning.initialization import create_initial_weights
-from loom_mesh.learning.model import Decoder, initialize_weights
+from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.training_config import TrainingConfig
 
@@ -19,8 +18,8 @@ CORPUS_DIRECTORY = Path(__file__).parents[2] / ".corpus"
 DATA_CONFIGS = {
     "synthetic_tune": DataConfig(seed=1),
     "synthetic_report": DataConfig(seed=0),
-    "code_tune": DataConfig("directory", str(CORPUS_DIRECTORY / "tune")),
-    "code_report": DataConfig("directory", str(CORPUS_DIRECTORY / "report")),
+    "code_tune": DataConfig("shards", str(CORPUS_DIRECTORY / "tune")),
+    "code_report": DataConfig("shards", str(CORPUS_DIRECTORY / "report")),
 }
 
 
@@ -33,16 +32,12 @@ class Workload:
         self.layout = create_layout(model)
         self.sequence_length = model.sequence_length
         self._dataset = open_dataset(DATA_CONFIGS[dataset_name], model.vocabulary_size)
-        self.backend = select_backend("cpu")
-        self._decoder = Decoder(model, self.backend)
+        self._decoder = Decoder(model, select_backend("cpu"))
         self._gradient = np.empty(self.layout.parameter_count, dtype=np.float32)
         self._gradient_views = self.layout.create_views(self._gradient)
 
-    def create_initial_weights(self, settings):
-        if settings.structured_initialization:
-            weights = create_initial_weights(self._decoder.config, TrainingConfig(seed=settings.seed))
-        else:
-            weights = initialize_weights(self._decoder.config, settings.seed)
+    def create_initial_weights(self, seed):
+        weights = create_initial_weights(self._decoder.config, TrainingConfig(seed=seed))
         return np.concatenate([weights[name].ravel() for name in self._gradient_views])
 
     def compute_gradient(self, weights, batch_seed, sequence_count):
@@ -52,9 +47,10 @@ class Workload:
             self.layout.create_views(weights),
             tokens,
             lambda name, values: np.copyto(self._gradient_views[name], values),
+            micro_batch_size=8,
         )
         return self._gradient
 
-    def compute_validation_loss(self, weights):
-        tokens = self._dataset.get_validation_batch(VALIDATION_SEQUENCE_COUNT, self.sequence_length)
+    def compute_validation_loss(self, weights, sequence_count):
+        tokens = self._dataset.get_validation_batch(sequence_count, self.sequence_length)
         return self._decoder.compute_loss(self.layout.create_views(weights), tokens)
