@@ -5,6 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta, Struct, field
 
 from loom_mesh.chain.config import PositiveInt, RunConfig
+from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.testbed.adversaries.config import AttackPhase
 
 MAX_NODE_COUNT = 20_000
@@ -144,6 +145,7 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     # Multiplies link rates and the churn rate, and divides latencies and downtimes. Compute time is not compressed.
     time_compression: PositiveFloat = 1.0
     target_losses: tuple[float, ...] = (0.76, 0.574, 0.512)  # Those of the default model and data in docs/baselines.md.
+    validation_sequence_count: Annotated[int, Meta(gt=0, le=2**16)] = VALIDATION_SEQUENCE_COUNT
     # The run fails if no epoch is finalized for this long outside a timed fault. By default derived from the plan.
     stall_timeout_seconds: PositiveFloat | None = None
     network: NetworkConfig = field(default_factory=NetworkConfig)

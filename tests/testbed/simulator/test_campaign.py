@@ -10,7 +10,8 @@ from loom_mesh.testbed.simulator.random_scenarios import SCENARIO_FAMILIES, crea
 def test_family_draws_valid_plans_and_faults_that_end(family):
     for config in map(SCENARIO_FAMILIES[family], range(100)):
         assert create_plan(config.run, config.node_count).group_count >= 1
-        assert config.faults and all(fault.duration_seconds is not None for fault in config.faults)
+        faults = (config.scenario or config).faults
+        assert faults and all(fault.duration_seconds is not None for fault in faults)
 
 
 @pytest.mark.parametrize("duration_seconds", [20, 200])

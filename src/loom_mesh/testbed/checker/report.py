@@ -41,7 +41,7 @@ def build_report(history: History) -> Report:
     chain = build_chain(history)
     violations = find_violations(history, chain)
     pauses, windows = replay_history(history, chain)
-    progress = judge_progress(history.genesis, chain.entries, pauses.conditions, history.hostile_nodes)
+    progress = judge_progress(history.genesis, chain.list_task_entries(), pauses.conditions, history.hostile_nodes)
     learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, chain, windows)
     durations = [round(end - start, 3) for start, end in itertools.pairwise(chain.finalization_times.values())]
     return {
@@ -99,7 +99,9 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     return {
         "merged_token_count": token_count,
         "merged_tokens_per_second": _compute_ratio(token_count, max(times.values())),
-        "merged_update_share": _compute_ratio(sum(update_counts), chain.last_epoch * history.genesis.plan.group_count),
+        "merged_update_share": _compute_ratio(
+            sum(update_counts), len(chain.list_task_entries()) * history.genesis.plan.group_count
+        ),
         "replayed_update_count": evaluation.replayed_update_count if evaluation else 0,
         "invalid_merged_count": len(evaluation.replay_failures) if evaluation else None,
         "compute_roofline_seconds": history.hosts.task_seconds or (evaluation.task_seconds if evaluation else 0.0),

@@ -12,7 +12,6 @@ from loom_mesh.audit.verify import verify_chain
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.bigram import compute_bigram_loss
 from loom_mesh.learning.data.dataset import open_dataset
-from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.testbed.checker.history import ChainEvaluated
 from loom_mesh.testbed.cluster.node_image import NodeImage
@@ -71,4 +70,6 @@ def _compute_loss(path: Path | None) -> float:
     checkpoint = learner.deserialize_checkpoint([path.read_bytes()]) if path else learner.create_initial_checkpoint()
     if path:
         path.unlink()
-    return learner.compute_validation_loss(checkpoint.weights, VALIDATION_SEQUENCE_COUNT)
+    return learner.compute_validation_loss(
+        checkpoint.weights, _worker_image.population.scenario.validation_sequence_count
+    )

@@ -28,7 +28,7 @@ from loom_mesh.testbed.hosts import create_random
 from loom_mesh.testbed.scenario import DiskState
 
 BOOTSTRAP_PEER_COUNT = 3
-LEAVE_TIMEOUT_SECONDS = 15.0
+LEAVE_TIMEOUT_SECONDS = 600.0  # A leaver keeps voting for a few epochs.
 LOG_TAIL_CHARACTERS = 1200
 CORRUPT_STORE_MESSAGE = "restart the node"  # A node that finds structural damage while running exits with this advice.
 

@@ -21,6 +21,7 @@ from loom_mesh.testbed.simulator.records import Violation
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 EPOCHS_AFTER_HEALING = 3
+MIN_SCENARIO_EPOCHS = 32  # In fewer, single empty blocks would decide the progress verdict.
 
 
 class SeedResult(NamedTuple):
@@ -56,14 +57,30 @@ class BoundedFaultSimulation(Simulation):
 
     def check_recovery(self) -> float:
         """Run past the faults, and return the seconds from the end of the last one to the next finalization."""
-        healing_time = max(fault.start_seconds + (fault.duration_seconds or 0) for fault in self.config.faults)
-        self.run_until(lambda: False, max(HEALING_SECONDS, healing_time))
-        epoch = self.monitor.latest_state.epoch + EPOCHS_AFTER_HEALING
-        if self.run_to_epoch(epoch) and not self.run_until(lambda: not self.list_lagging_hosts(epoch)):
-            self.monitor.add_violation("recovery", f"hosts {self.list_lagging_hosts(epoch)} are behind or unregistered")
+        healing_time = self._run_past_faults()
+        epoch = max(self.monitor.latest_state.epoch + EPOCHS_AFTER_HEALING, MIN_SCENARIO_EPOCHS if self.timeline else 0)
+        start_counts = {host.index: host.start_count for host in self.hosts}
+
+        def list_lagging_hosts() -> list[int]:
+            """Churn goes on, so later starts do not count."""
+            indices = self.list_lagging_hosts(epoch)
+            return [index for index in indices if start_counts.get(index) == self.hosts[index].start_count]
+
+        if self.run_to_epoch(epoch) and not self.run_until(lambda: not list_lagging_hosts()):
+            self.monitor.add_violation("recovery", f"hosts {list_lagging_hosts()} are behind or unregistered")
         self.monitor.record_end()
         later_times = (item.time for item in self.monitor.chain.values() if item.time > healing_time)
         return min(later_times, default=self.scheduler.now) - healing_time
+
+    def _run_past_faults(self) -> float:
+        """Return the time at which the last fault ended."""
+        if timeline := self.timeline:
+            if self.run_to_epoch(max((fault.at_epoch for fault in timeline.pending_faults.values()), default=0)):
+                self.run_until(lambda: not (timeline.pending_faults or timeline.has_timed_fault))
+            return self.scheduler.now
+        healing_time = max(fault.start_seconds + (fault.duration_seconds or 0) for fault in self.config.faults)
+        self.run_until(lambda: False, max(HEALING_SECONDS, healing_time))
+        return healing_time
 
 
 def run_seed(family: str, seed: int, trace_pattern: str | None = None) -> SeedResult:
@@ -93,7 +110,9 @@ def main(arguments: Sequence[str] | None = None) -> int:
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     results, failure_counts = [], Counter[str]()
     with multiprocessing.get_context("spawn").Pool(options.process_count) as pool:
-        for result in pool.imap(functools.partial(run_seed, options.family, trace_pattern=options.trace), seeds):
+        for result in pool.imap_unordered(
+            functools.partial(run_seed, options.family, trace_pattern=options.trace), seeds
+        ):
             results.append(result)
             for failure in result.progress_failures[:1]:
                 failure_counts["progress"] += 1

@@ -62,6 +62,7 @@ class Host:
     backup: MemoryStore = field(default_factory=MemoryStore)  # What an "old" disk holds.
     has_stalled_audits: bool = False
     is_mirror_down: bool = False
+    start_count: int = 0
     is_running: bool = False
     process: Process | None = None  # Also None if another shard runs it.
 

@@ -41,6 +41,7 @@ FIRST_HOST = "198.18.0.1"  # Reserved for benchmarks. No socket is ever opened.
 BOOTSTRAP_PEER_COUNT = 3
 MAX_CLOCK_OFFSET_SECONDS = 3600
 LEAVE_FLUSH_SECONDS = 2.0
+SHARDED_LEAVE_EPOCHS = 4
 
 
 def _create_learner(config: SimulationConfig, genesis: Genesis) -> Learner:
@@ -124,6 +125,7 @@ class Mesh:
     def start_process(self, host: Host) -> None:
         clock = ProcessClock(self.scheduler, self._random.uniform(0, MAX_CLOCK_OFFSET_SECONDS))
         host.is_running, clock.has_limited_cpu = True, host.adversary is None
+        host.start_count += 1
         host.link.is_flooding = bool(host.adversary and is_flooding(host.adversary))
         if not host.link.is_local:
             self.monitor.record_remote_start(host)
@@ -181,14 +183,20 @@ class Mesh:
             self.stop_after_departure(host)
 
     def stop_after_departure(self, host: Host) -> None:
-        process = host.process
+        """Only one shard sees that a node has left, so in a sharded simulation it stops after a fixed epoch count."""
+        start_count, last_epoch = host.start_count, self.monitor.shared_epoch + SHARDED_LEAVE_EPOCHS
+        clock = ProcessClock(self.scheduler)
 
         def check_departure() -> None:
-            if host.process is process:
-                has_left = process is None or process.core.membership.has_left
-                (self.stop_process if has_left else self.stop_after_departure)(host)
+            if host.start_count != start_count or not host.is_running:
+                return
+            process = host.process if self.config.shard_count == 1 else None
+            if process.core.membership.has_left if process else self.monitor.shared_epoch >= last_epoch:
+                self.stop_process(host)
+            else:
+                clock.call_later(LEAVE_FLUSH_SECONDS, check_departure)
 
-        ProcessClock(self.scheduler).call_later(LEAVE_FLUSH_SECONDS, check_departure)
+        clock.call_later(LEAVE_FLUSH_SECONDS, check_departure)
 
     def set_paused(self, host: Host, is_paused: bool) -> None:
         if host.process:

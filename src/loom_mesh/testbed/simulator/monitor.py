@@ -39,6 +39,7 @@ class Monitor:
         self.chain: dict[int, FinalizedEpoch] = {}
         self.new_entries: list[tuple[float, LedgerEntry]] = []  # Those that other shards may not know yet.
         self.latest_state = rules.create_initial_state()
+        self.shared_epoch = 0  # The latest one that all shards know.
         self._scheduler, self._rules, self._learner, self._hosts = scheduler, rules, learner, hosts
         self.pauses = PauseTimeline(rules.genesis)
         self._windows = WindowTracker(self.pauses)
@@ -127,7 +128,7 @@ class Monitor:
             self.pauses.record_state(self._scheduler.now, state)
 
     def judge_progress(self) -> ProgressVerdict:
-        entries = [item.entry for item in self.chain.values()]
+        entries = [item.entry for item in self.chain.values() if item.state.recent[-1].assignment.has_task]
         hostile_nodes = {host.name for host in self._hosts if host.adversary}
         return judge_progress(self._rules.genesis, entries, self.pauses.conditions, hostile_nodes)
 

@@ -10,6 +10,8 @@ from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import DiskState, Fault, FaultAction, SimulationConfig
+from loom_mesh.testbed.simulator.home_scenarios import draw_home_scenario
+from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 HEALING_SECONDS = 150.0  # Overlapping faults end by this time.
 SMALL_MESH = MeshConfig(payload_bytes=3000, era_epochs=8, snapshot_interval_epochs=4)
@@ -156,4 +158,7 @@ SCENARIO_FAMILIES: dict[str, Callable[[int], SimulationConfig]] = {
     "outage": draw_outage_scenario,
     "mixed": draw_mixed_scenario,
     "long_tasks": draw_long_task_scenario,
+    "home": lambda seed: convert_scenario(draw_home_scenario(seed, (2, 3, 4), (5, 10))),
+    "home_long_tasks": lambda seed: convert_scenario(draw_home_scenario(seed, (2, 3, 4), (30, 60, 180))),
+    "many_groups": lambda seed: convert_scenario(draw_home_scenario(seed, (8, 8, 9, 12), (10, 10, 60))),
 }

@@ -41,6 +41,7 @@ class Shard(Simulation):
                 self.network.deliver_datagram(*datagram)
             for time, entry in entries:
                 self.monitor.record_entry(time, entry)
+        self.monitor.shared_epoch = self.monitor.latest_state.epoch
 
 
 class MainShard(Shard):
