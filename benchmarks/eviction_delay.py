@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from loom_mesh.chain import planner
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.learning import schedule
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -87,7 +86,6 @@ def scale_traffic(config, factor):
 
 
 def run_seed(config, scale, hours, seed):
-    schedule.FIRST_TASK_SHARE = 1  # The modelled first task has full length. Nodes would extrapolate from it.
     simulation = Simulation(scale_traffic(replace(config, seed=seed), scale))
     monitor, is_live = simulation.monitor, True
     while is_live and simulation.scheduler.now < 3600 * hours:

@@ -9,8 +9,8 @@ import collections
 import statistics
 from pathlib import Path
 
-from loom_mesh.audit.merges import recompute_slice
-from loom_mesh.learning.interface import Task, WeightedSlice
+from loom_mesh.learning.interface import Task
+from loom_mesh.learning.offline import merge_sketches
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.testbed.checker.history import ChainEvaluated, read_history
 from loom_mesh.testbed.checker.recorded_chain import build_chain
@@ -25,13 +25,12 @@ def iterate_fault_free_checkpoints(genesis, learner, states):
     for state in states[:-1]:
         epoch, assignment = state.epoch + 1, state.assignments[0]
         for group in groups:
-            task = Task(epoch, assignment.derive_batch_seed(group), (True,) * len(groups), group=group)
+            task = Task(epoch, group, assignment.derive_batch_seed(group), assignment.settings)
             residual = updates[group].residual if state.epoch % mesh.era_epochs else None
             updates[group] = learner.compute_update(checkpoints[0], task, residual)
         sketches = {group: update.slices for group, update in updates.items()}
-        merged = [recompute_slice(learner, genesis.plan.fan_ins, epoch, index, sketches) for index in groups]
-        delta = [WeightedSlice(payload, learner.layout.sketch_slice_count) for payload in merged]
-        checkpoints.append(learner.apply_delta(checkpoints[-1], epoch, delta))
+        delta = merge_sketches(learner, assignment.settings, sketches)
+        checkpoints.append(learner.apply_delta(checkpoints[-1], assignment.settings, delta))
         yield epoch, checkpoints[-1]
 
 
@@ -46,7 +45,7 @@ def main():
     for epoch, checkpoint in iterate_fault_free_checkpoints(history.genesis, learner, chain.states):
         remaining_count = min(-epoch % arguments.interval_epochs, chain.last_epoch - epoch)
         if remaining_count < AVERAGED_EPOCH_COUNT:
-            reference_losses[epoch] = learner.compute_validation_loss(checkpoint.weights)
+            reference_losses[epoch] = learner.compute_validation_loss(learner.get_weights(checkpoint))
         if remaining_count == 0:
             epochs = list(reference_losses)[-AVERAGED_EPOCH_COUNT:]
             recorded, reference = (

@@ -48,9 +48,7 @@ if "cuda" in sys.argv:  # What a 24 GB card leaves after the CUDA context.
 if sys.argv[1] == "node":
     from loom_mesh.learning import learner
     from loom_mesh.storage.archive import Archive
-    for name in ("train_cores", "compute_subspace"):
-        record_calls(learner, name)
-    for name in ("create_initial_checkpoint", "sketch_change", "apply_delta"):
+    for name in ("create_initial_checkpoint", "compute_update", "refresh_factors", "apply_delta"):
         record_calls(learner.SketchLearner, name)
     record_calls(Archive, "write_snapshot")
     threading.Thread(target=record_usage, args=[sys.argv[-1] + "/usage.jsonl"], daemon=True).start()

@@ -66,7 +66,7 @@ def run_attack(name, seed, options):
     registries = [item.state.registry for item in simulation.monitor.chain.values()]
     return Outcome(
         create_report(simulation),
-        simulation.learner.compute_validation_loss(tip.checkpoint),
+        simulation.learner.compute_validation_loss(simulation.learner.get_weights(tip.checkpoint)),
         statistics.fmean(len(hostile_ids.intersection(registry)) / len(registry) for registry in registries),
         sum(tip.state.credits[node_id] for node_id in hostile_ids) / max(1, sum(tip.state.credits)),
     )

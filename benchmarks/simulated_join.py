@@ -42,9 +42,7 @@ def sign_successor(simulation, tip, template, has_snapshot):
     """Return an entry after `tip` with the body and the manifest of `template`, and its checkpoint."""
     genesis, state, epoch = simulation.genesis, tip.state, tip.state.epoch + 1
     keys = [host.settings.key for host in simulation.hosts]
-    checkpoint = apply_manifest(
-        simulation.learner, tip.checkpoint, epoch, template.manifest, simulation.hosts[0].disk.blobs
-    )
+    checkpoint = apply_manifest(simulation.learner, tip, template.manifest, simulation.hosts[0].disk.blobs)
     beacon_signature = keys[state.assignments[0].leader].sign_message(build_beacon_message(genesis.run_id, epoch))
     root = hash_values("unused weights root", epoch)
     if has_snapshot:

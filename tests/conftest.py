@@ -116,12 +116,12 @@ class StoredChain:
         plan, merger = self.genesis.plan, SimpleNamespace(merge_slices=merge_slices or self.learner.merge_slices)
         for index, groups in enumerate(contributors or ([(0, 1), (0, 1)] if plan.fan_ins else [(0,), (1,)])):
             sketches = {group: updates[group].slices for group in groups}
-            if (payload := recompute_slice(merger, plan.fan_ins, epoch, index, sketches)) is not None:
+            if (payload := recompute_slice(merger, plan.fan_ins, task.settings, index, sketches)) is not None:
                 parts = {hash_bytes(part): part for part in alter_parts(plan.split_slice(payload))}
                 payloads |= parts
                 commitment = create_commitment(updates[index]) if index in groups else None
                 manifest[index] = SliceEntry(tuple(parts), encode_mask(build_mask(groups)), commitment)
-        checkpoint = apply_manifest(self.learner, self.tip.checkpoint, epoch, manifest, payloads)
+        checkpoint = apply_manifest(self.learner, self.tip, manifest, payloads)
         weights_root = weights_root or compute_weights_root(self.learner, checkpoint, self.genesis.plan.chunk_bytes)
         entry = self._certify_block(tuple(manifest), weights_root, body)
         self.updates[epoch] = updates

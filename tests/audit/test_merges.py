@@ -4,8 +4,7 @@ from loom_mesh.audit.merges import recompute_slice
 
 
 class TracingLearner:
-    def merge_slices(self, epoch, slice_index, inputs):
-        assert (epoch, slice_index) == (7, 1)
+    def merge_slices(self, settings, inputs, is_last_round):
         return b"(%s)" % b" ".join(b"%d%s" % (item.weight, item.payload) for item in inputs)
 
 
@@ -22,4 +21,4 @@ class TracingLearner:
 )
 def test_merges_follow_the_butterfly(fan_ins, groups, expected):
     sketches = {group: (b"", bytes([ord("a") + group])) for group in groups}
-    assert recompute_slice(TracingLearner(), fan_ins, 7, 1, sketches) == expected
+    assert recompute_slice(TracingLearner(), fan_ins, None, 1, sketches) == expected

@@ -24,7 +24,7 @@ def test_chain_with_omitted_work_and_several_eras_verifies(create_stored_chain, 
     [
         ({"forged_group": 1}, 1, "does not replay"),
         ({"forged_group": 1, "contributors": ((0, 1), ())}, 0, "is not the merge"),
-        ({"merge_slices": lambda epoch, index, inputs: inputs[0].payload}, 0, "is not the merge"),
+        ({"merge_slices": lambda settings, inputs, is_last_round: inputs[0].payload}, 0, "is not the merge"),
         ({"weights_root": bytes(32)}, None, "the weights have root"),
     ],
 )

@@ -33,7 +33,9 @@ def test_intact_chain_verifies_replays_and_exports(run_loom, stored_chain, sourc
     for epoch in (0, 3, 5):
         run_loom(f"export --device numpy --epoch {epoch} --output-directory model{epoch}", source)
         head = safetensors.numpy.load_file(f"model{epoch}/model.safetensors")["lm_head.weight"]
-        np.testing.assert_array_equal(head, stored_chain.tips[epoch].checkpoint.weights["head"])
+        np.testing.assert_array_equal(
+            head, stored_chain.learner.get_weights(stored_chain.tips[epoch].checkpoint)["head"]
+        )
 
 
 def test_verify_names_the_epoch_of_a_changed_certificate(run_loom, stored_chain, source):
@@ -111,7 +113,8 @@ def test_successor_run_starts_from_the_exported_weights(run_loom, stored_chain):
     Path("data").rename("copy")
     learner = create_learner(read_json(Path("genesis.json"), Genesis), "copy", "numpy")
     np.testing.assert_equal(
-        dict(learner.create_initial_checkpoint().weights), dict(stored_chain.tip.checkpoint.weights)
+        dict(learner.get_weights(learner.create_initial_checkpoint())),
+        dict(learner.get_weights(stored_chain.tip.checkpoint)),
     )
 
 

@@ -14,7 +14,7 @@ LARGE_CAP = {"traffic_fraction": 2, "uplink_bits_per_second": 1.6e6}
 
 
 def start_mesh(mesh_settings=None, **settings):
-    defaults = {"node_count": 10, "training_seconds": TASK_SECONDS, "short_first_task": True, "stall_seconds": 20_000}
+    defaults = {"node_count": 10, "training_seconds": TASK_SECONDS, "stall_seconds": 20_000}
     simulation = Simulation(create_small_config({"group_count": 2} | (mesh_settings or {}), **defaults | settings))
     assert simulation.run_to_epoch(3)
     simulation.advance_time(30)
@@ -91,7 +91,7 @@ def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(cap_s
 
 def test_suspension_during_the_first_task_does_not_lengthen_deadlines():
     fault = Fault(10, "pause", tuple(range(10)), duration_seconds=TASK_SECONDS)
-    config = create_small_config(node_count=10, training_seconds=60, short_first_task=True, faults=(fault,))
+    config = create_small_config(node_count=10, training_seconds=60, faults=(fault,))
     simulation = Simulation(config)
     assert simulation.run_to_epoch(2)
     assert max(host.process.core.context.timing.epoch_seconds for host in simulation.hosts) < TASK_SECONDS / 3

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.audit.ledger import create_initial_tip
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import apply_manifest, compute_weights_root
@@ -78,7 +79,7 @@ class ScriptedMesh(Mesh):
     def create_block(self, view):
         plan, run_id = self.genesis.plan, self.genesis.run_id
         manifest = (None,) * plan.group_count
-        checkpoint = apply_manifest(self.learner, self.learner.create_initial_checkpoint(), 1, manifest, {})
+        checkpoint = apply_manifest(self.learner, create_initial_tip(self.rules, self.learner), manifest, {})
         beacon = self.hosts[self.assignment.get_leader(view)].settings.key.sign_message(build_beacon_message(run_id, 1))
         weights_root = compute_weights_root(self.learner, checkpoint, plan.chunk_bytes)
         state = self.rules.create_initial_state()

@@ -7,7 +7,7 @@ from loom_mesh.exact.backends import select_backend
 from loom_mesh.exact.chain_products import bind_factors
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, AdamWCoefficients
 from loom_mesh.exact.rotary import build_rotary_tables
-from loom_mesh.learning.matrix_functions import orthogonalize_matrices
+from loom_mesh.migration.learner.matrix_functions import orthogonalize_matrices
 
 
 def generate_matrix(seed, row_count, column_count, scale=1.0):

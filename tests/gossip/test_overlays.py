@@ -70,7 +70,7 @@ def test_a_range_has_two_distinct_aggregators_and_more_on_retries():
 def test_every_node_has_one_primary_source_in_each_other_group(seed):
     groups, registry = ((0, 1, 2, 3, 4), (5, 6, 7, 8, 9, 10), (11, 12, 13, 14, 15)), tuple(range(20))
     era, candidates = Era(1, b"", groups, 3, 16), Roster(registry, registry)
-    assignment = Assignment(1, 0, b"", bytes([seed]), era, (1, 1, 1), registry, candidates, registry, 0)
+    assignment = Assignment(1, 0, b"", bytes([seed]), era, (1, 1, 1), registry, candidates, registry, 0, None)
     matching = Matching(assignment, 4)
     for group, members in enumerate(assignment.groups):
         pairs = [

@@ -1,271 +1,251 @@
-import bz2
+import dataclasses
 import functools
 import hashlib
-import pickle
 
-import msgspec
 import numpy as np
 import pytest
 import safetensors.numpy
+from msgspec.structs import replace
 
 from loom_mesh.exact.backends import select_backend
-from loom_mesh.exact.numpy_backend import NumpyBackend
 from loom_mesh.learning.checkpoint import CheckpointFormatError
-from loom_mesh.learning.core_layout import CoreLayout
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
-from loom_mesh.learning.interface import SketchLayout, Task, TaskCancelledError, WeightedSlice
-from loom_mesh.learning.learner import Change, SketchLearner
-from loom_mesh.learning.model_config import MODEL_PRESETS
-from loom_mesh.learning.ranks import RANK_WARMUP_EPOCHS
-from loom_mesh.learning.slice_codec import decode_slice, encode_slice
+from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
+from loom_mesh.learning.interface import Task, TaskCancelledError, WeightedSlice
+from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.learning.model_config import MODEL_PRESETS, ModelConfig
+from loom_mesh.learning.offline import OfflineRun, merge_sketches, train_offline
+from loom_mesh.learning.slice_codec import decode_slice, encode_slice, get_max_length
 from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.learning.window import find_change_start, find_sketch_start
 
-MODEL = msgspec.structs.replace(MODEL_PRESETS["tiny"], layer_count=1)
+TINY_MODEL = MODEL_PRESETS["tiny"]
+UNALIGNED_MODEL = ModelConfig(
+    vocabulary_size=50, width=12, hidden_width=1, layer_count=1, head_count=3, sequence_length=9
+)
 
 
-def create_learner(group_count=2, depth=2, slice_bytes=400, backend=None, is_direct=False, **settings):
+def create_learner(device="cpu", model=TINY_MODEL, depth=2, thread_count=1, **training):
+    dataset, backend = open_dataset(DataConfig(), model.vocabulary_size), select_backend(device, thread_count)
     return SketchLearner(
-        MODEL,
-        TrainingConfig(**{"local_step_count": 2} | settings),
-        SketchLayout(group_count, depth, slice_bytes, slice_bytes, is_direct),
-        open_dataset(DataConfig(), MODEL.vocabulary_size),
-        backend or select_backend("cpu"),
+        model, TrainingConfig(sequence_count=8, **training), depth, dataset, backend, thread_count=thread_count
     )
 
 
-def run_chain(learner, epoch_count):
-    """Return the checkpoints from epoch 0, and the updates and the delta of the last epoch."""
-    groups = range(learner.layout.group_count)
-    checkpoints, residuals = [learner.create_initial_checkpoint()], [None for _ in groups]
-    for epoch in range(1, epoch_count + 1):
-        base = checkpoints[max(0, epoch - learner.layout.pipeline_depth)]
-        tasks = [Task(epoch, bytes([epoch, group]), (True,) * len(groups), group=group) for group in groups]
-        updates = list(map(functools.partial(learner.compute_update, base), tasks, residuals))
-        residuals = [update.residual for update in updates]
-        indices = range(learner.layout.sketch_slice_count)
-        inputs = [[WeightedSlice(update.slices[index], 1) for update in updates] for index in indices]
-        delta = inputs[0]
-        if not learner.layout.is_direct:
-            delta = [WeightedSlice(learner.merge_slices(epoch, index, inputs[index]), len(groups)) for index in groups]
-        checkpoints.append(learner.apply_delta(checkpoints[-1], epoch, delta))
-    return checkpoints, updates, delta
+def create_settings(group_count=2, round_count=0, slice_count=2, payload_bytes=2000, **fields):
+    sizes = split_payload(payload_bytes, group_count, slice_count, round_count)
+    return EpochSettings(group_count, slice_count, *sizes, **{"sequence_count": 8} | fields)
+
+
+def train_model(learner, settings, epoch_count):
+    return list(train_offline(lambda: learner, OfflineRun(settings, learner.pipeline_depth, epoch_count)))
 
 
 def encode_checkpoint(learner, checkpoint):
     return b"".join(learner.serialize_checkpoint(checkpoint))
 
 
-@pytest.mark.parametrize("depth", [1, 2])
-@pytest.mark.parametrize("is_direct", [False, True])
-def test_validation_loss_falls(depth, is_direct):
-    learner = create_learner(depth=depth, is_direct=is_direct, local_step_count=16)
-    checkpoints, _, _ = run_chain(learner, 8)
-    losses = [learner.compute_validation_loss(learner.get_weights(checkpoint), 32) for checkpoint in checkpoints[::4]]
-    assert losses[0] - 0.5 > losses[1] > losses[2]
+def compute_loss(learner, checkpoint):
+    return learner.compute_validation_loss(learner.get_weights(checkpoint), 64)
 
 
-@pytest.mark.parametrize("create_backend", [NumpyBackend, lambda: select_backend("cpu")])
-@pytest.mark.parametrize(
-    ("settings", "expected_digest"),
-    [
-        ({}, "2c066569e1d528a4"),
-        ({"is_direct": True}, "ccc3d8e3c1450af7"),
-        (
-            {"group_count": 1, "depth": 1, "is_direct": True, "micro_batch_size": 3, "balance_rows": True},
-            "ec71d7ffbd67380d",
-        ),
-    ],
-)
-def test_chain_matches_stored_digest(create_backend, settings, expected_digest):
-    learner = create_learner(backend=create_backend(), **settings)
-    checkpoints, updates, _ = run_chain(learner, 4)
-    data = encode_checkpoint(learner, checkpoints[-1]) + updates[0].change_hash + updates[0].residual_hash
-    assert hashlib.sha256(data).hexdigest()[:16] == expected_digest
+def run_epoch(learner, checkpoint, settings, residual=None):
+    """Return the next checkpoint and the update of a single group at depth 1."""
+    update = learner.compute_update(
+        checkpoint, Task(checkpoint.epoch + 1, 0, b"%d" % checkpoint.epoch, settings), residual
+    )
+    return learner.apply_delta(checkpoint, settings, merge_sketches(learner, settings, {0: update.slices})), update
 
 
-@pytest.mark.parametrize(("group_count", "slice_bytes"), [(1, 16), (1, 100_000), (3, 300), (40, 16)])
-def test_slices_respect_the_byte_limits(group_count, slice_bytes):
-    learner = create_learner(group_count, 1, slice_bytes, local_step_count=1)
-    checkpoints, updates, delta = run_chain(learner, 1 if group_count > 4 else 3)
-    payloads = [payload for update in updates for payload in update.slices] + [item.payload for item in delta]
-    assert len(payloads) == group_count * (group_count + 1)
-    assert 0 < max(map(len, payloads)) <= slice_bytes
-    assert all(np.isfinite(weight).all() for weight in checkpoints[-1].weights.values())
+def test_more_groups_reach_a_lower_loss():
+    learner = create_learner(depth=3)
+    losses = [
+        compute_loss(learner, train_model(learner, create_settings(count, rounds, final_epoch=30), 30)[-1])
+        for count, rounds in ((2, 0), (6, 1), (18, 2))
+    ]
+    assert compute_loss(learner, learner.create_initial_checkpoint()) - 1 > losses[0] > losses[1] > losses[2]
 
 
-@pytest.mark.parametrize("preset", ["1m", "1.3b"])
-def test_ranks_follow_the_byte_limits(preset):
-    slice_bytes = MODEL_PRESETS[preset].parameter_count // 400
-    layout = CoreLayout(MODEL_PRESETS[preset], SketchLayout(4, 2, slice_bytes, 2 * slice_bytes))
-    assert 0.5 < 8 * slice_bytes / layout.slice_length < 1.3
+@pytest.mark.parametrize("model", [TINY_MODEL, UNALIGNED_MODEL])
+def test_backends_and_threads_give_the_same_checkpoint(model):
+    learners = (
+        create_learner("numpy", model),
+        create_learner("cpu", model),
+        create_learner("cpu", model, thread_count=3),
+    )
+    assert len({encode_checkpoint(item, train_model(item, create_settings(3, 1), 5)[-1]) for item in learners}) == 1
 
 
-@pytest.mark.parametrize("depth", [1, 2])
-@pytest.mark.parametrize("is_direct", [False, True])
-def test_restored_checkpoint_continues_the_same_chain(depth, is_direct):
-    learner = create_learner(is_direct=is_direct, depth=depth)
-    checkpoints, updates, delta = run_chain(learner, 4)
-
-    def restore_checkpoint(checkpoint):
-        data = encode_checkpoint(learner, checkpoint)
-        return learner.deserialize_checkpoint(data[start : start + 1001] for start in range(0, len(data), 1001))
-
-    for parent in (restore_checkpoint(checkpoints[3]), pickle.loads(pickle.dumps(checkpoints[3]))):
-        actual = learner.apply_delta(parent, 4, delta)
-        assert encode_checkpoint(learner, actual) == encode_checkpoint(learner, checkpoints[4])
-    replayed = learner.compute_update(restore_checkpoint(checkpoints[4 - depth]), Task(4, b"\4\0", (True,) * 2), None)
-    assert replayed.change_hash == updates[0].change_hash
-    assert replayed.slices != updates[0].slices
-    assert replayed.residual_hash != updates[0].residual_hash
+def test_checkpoint_has_the_recorded_digest():
+    learner = create_learner(depth=3)
+    data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
+    assert hashlib.sha256(data).hexdigest()[:16] == "d81dd8c6c6fa055a"
 
 
-def test_checkpoint_is_a_safetensors_file():
+def test_worker_processes_give_the_same_checkpoint():
+    learner, run = create_learner(), OfflineRun(create_settings(3), 2, 5, era_epochs=3, missing_share=0.2)
+    checkpoints = [
+        list(
+            train_offline(
+                functools.partial(SketchLearner, learner.model, learner.training, 2, learner.dataset, learner.backend),
+                run,
+                count,
+            )
+        )[-1]
+        for count in (1, 2)
+    ]
+    assert encode_checkpoint(learner, checkpoints[0]) == encode_checkpoint(learner, checkpoints[1])
+
+
+def test_replay_needs_only_the_window():
+    learner, settings, last_epoch, group = (
+        create_learner(model=UNALIGNED_MODEL, depth=1),
+        create_settings(payload_bytes=60),
+        125,
+        1,
+    )
+    bases = [learner.create_initial_checkpoint(), *train_model(learner, settings, last_epoch)]
+
+    def replay_from(first_epoch):
+        update = None
+        for epoch in range(first_epoch, last_epoch + 1):
+            task = Task(epoch, group, b"%d" % epoch, settings)
+            update = learner.compute_update(bases[epoch - 1], task, update and update.residual)
+        return update.change_hash, update.slices, [item.tobytes() for item in update.residual.tensors.values()]
+
+    expected, change_start, sketch_start = (
+        replay_from(1),
+        find_change_start(last_epoch, group, 1),
+        find_sketch_start(last_epoch, group, 1),
+    )
+    assert 1 < sketch_start < change_start
+    assert replay_from(sketch_start) == replay_from(sketch_start - 5) == expected != replay_from(sketch_start + 1)
+    newcomer = replay_from(change_start)
+    assert newcomer[0] == expected[0] != replay_from(change_start + 1)[0]
+    assert newcomer[1] != expected[1]
+
+
+def test_inputs_are_not_modified():
+    learner, settings = create_learner(depth=1), create_settings()
+    checkpoint, update = run_epoch(learner, learner.create_initial_checkpoint(), settings)
+    tensors = [*checkpoint.tensors.values(), *update.residual.tensors.values()]
+    expected = [tensor.tobytes() for tensor in tensors]
+    run_epoch(learner, checkpoint, settings, update.residual)
+    assert [tensor.tobytes() for tensor in tensors] == expected
+
+
+def test_settings_can_change_in_every_epoch():
+    learner, update = create_learner(depth=1), None
+    checkpoint = initial = learner.create_initial_checkpoint()
+    choices = (
+        create_settings(1),
+        create_settings(5, 1, 3, 900, sequence_count=1),
+        create_settings(1, 0, 7, 10**6, final_epoch=30),
+    )
+    for settings in choices * 7:
+        checkpoint, update = run_epoch(learner, checkpoint, settings, update and update.residual)
+        assert len(update.slices) == settings.slice_count
+        assert all(0 < len(payload) <= settings.sketch_slice_bytes for payload in update.slices)
+    assert compute_loss(learner, checkpoint) < compute_loss(learner, initial) - 1
+
+
+@pytest.mark.parametrize("epoch_count", [0, 1, 3])
+def test_reloaded_checkpoint_continues_with_the_same_bits(epoch_count):
+    learner, other, settings = create_learner(depth=1), create_learner(depth=1), create_settings()
+    checkpoint = [learner.create_initial_checkpoint(), *train_model(learner, settings, epoch_count)][-1]
+    data = encode_checkpoint(learner, checkpoint)
+    assert safetensors.numpy.load(data)["epoch"] == epoch_count
+    reloaded = other.deserialize_checkpoint(data[start : start + 999] for start in range(0, len(data), 999))
+    expected, actual = run_epoch(learner, checkpoint, settings)[0], run_epoch(other, reloaded, settings)[0]
+    assert encode_checkpoint(learner, actual) == encode_checkpoint(learner, expected)
+
+
+def test_malformed_checkpoints_are_refused():
     learner = create_learner()
     checkpoint = learner.create_initial_checkpoint()
-    tensors = safetensors.numpy.load(encode_checkpoint(learner, checkpoint))
-    assert {name for name in tensors if not name.startswith("state/")} == set(MODEL.weight_shapes)
-    assert learner.compute_validation_loss(tensors, 4) == learner.compute_validation_loss(checkpoint.weights, 4)
-
-
-def test_invalid_checkpoint_encoding_is_rejected():
-    learner = create_learner()
-    data = encode_checkpoint(learner, learner.create_initial_checkpoint())
-    with_nan = data.replace(np.float32(1).tobytes(), np.float32("nan").tobytes())
-    for invalid in (data[:-1], data + b"\0", data.replace(b"embedding", b"Embedding", 1), with_nan):
+    data, units = encode_checkpoint(learner, checkpoint), checkpoint.tensors["head/0/units"]
+    poisoned = dataclasses.replace(checkpoint, tensors={**checkpoint.tensors, "head/0/units": units * np.nan})
+    for invalid in data[:-1], data + b"\0", b"\1" + data[1:], encode_checkpoint(learner, poisoned):
         with pytest.raises(CheckpointFormatError):
             learner.deserialize_checkpoint([invalid])
 
 
-@pytest.mark.parametrize("depth", [1, 2])
-def test_missing_and_malformed_slices_leave_the_weights_unchanged(depth):
-    learner = create_learner(depth=depth)
-    parent = run_chain(learner, 2)[0][-1]
-    assert learner.merge_slices(3, 0, [WeightedSlice(b"garbage", 1)]) == learner.merge_slices(3, 0, []) == b""
-    checkpoint = learner.apply_delta(parent, 3, [None, WeightedSlice(b"garbage", 2)])
-    assert all(np.array_equal(checkpoint.weights[name], weight) for name, weight in parent.weights.items())
-
-
-def test_training_stays_finite_after_extreme_deltas():
-    learner = create_learner(depth=1, learning_rate_scale=100)
-    (*_, checkpoint), _, delta = run_chain(learner, 1)
-    extreme = [WeightedSlice(item.payload[:1] + b"\xff" * 4 + item.payload[5:], 10**9) for item in delta]
-    for epoch in range(2, 12):
-        checkpoint = learner.apply_delta(checkpoint, epoch, extreme)
-    assert 10 < np.abs(checkpoint.weights["head"]).max() < np.inf
-    assert np.isfinite(learner.compute_change(checkpoint, Task(12, b"", ())).coefficients).all()
-
-
-@pytest.mark.parametrize("depth", [1, 2])
-@pytest.mark.parametrize(
-    ("residual_decay", "is_merged", "expected_share"), [(1, False, 1), (1, True, 0), (0, False, 0)]
-)
-def test_lost_sketch_is_sent_again(depth, residual_decay, is_merged, expected_share):
-    # At full rank, a change of subspace loses almost nothing.
-    learner = create_learner(1, depth, 100_000, residual_decay=residual_decay)
-    checkpoints, (update,), delta = run_chain(learner, 1)
-    expected = checkpoints.pop().weights["head"] - checkpoints[0].weights["head"]
-    zero_change = Change(np.zeros(learner.core_layout.vector_length, np.float32), b"")
-    for epoch in range(2, depth + 2):
-        checkpoints.append(learner.apply_delta(checkpoints[-1], epoch - 1, [None]))
-        task = Task(epoch, b"", (is_merged,))
-        update = learner.sketch_change(checkpoints[epoch - depth], task, zero_change, update.residual)
-    delta = [WeightedSlice(update.slices[0], 1)]
-    actual = learner.apply_delta(checkpoints[-1], epoch, delta).weights["head"] - checkpoints[0].weights["head"]
-    expected *= learner.schedule.get_outer_learning_rate(epoch) / learner.schedule.get_outer_learning_rate(1)
-    assert np.vdot(actual, expected) / np.vdot(expected, expected) == pytest.approx(expected_share, abs=0.2)
-
-
-def test_transfers_of_a_wide_model_do_not_amplify():
-    model = msgspec.structs.replace(MODEL, width=512, head_count=8)
-    dataset = open_dataset(DataConfig(), model.vocabulary_size)
-    learner = SketchLearner(model, TrainingConfig(), SketchLayout(1, 2, 20_000, 20_000), dataset, select_backend("cpu"))
-    transfers = learner._get_next_subspace(learner.create_initial_checkpoint()).transfers
-    assert max(np.linalg.norm(transfer, 2) for transfer in transfers.dense.values()) < 2.5
-
-
-@pytest.mark.parametrize(("group_count", "slice_bytes"), [(1, 400), (2, 16), (3, 300), (4, 100_000)])
-def test_direct_sketch_is_one_slice_within_the_limit_throughout_the_rank_warmup(group_count, slice_bytes):
-    learner = create_learner(group_count, 2, slice_bytes, is_direct=True, local_step_count=1)
-    checkpoints, updates, _ = run_chain(learner, RANK_WARMUP_EPOCHS + 1)
-    assert all(len(update.slices) == 1 and 0 < len(update.slices[0]) <= slice_bytes for update in updates)
-    assert len({len(encode_checkpoint(learner, checkpoint)) for checkpoint in checkpoints}) == 1
-    assert all(np.isfinite(weight).all() for weight in checkpoints[-1].weights.values())
-
-
-def test_groups_of_a_direct_exchange_change_disjoint_hidden_units():
-    learner = create_learner(depth=1, is_direct=True)
-    (parent, _), _, (first, second) = run_chain(learner, 1)
-    name, changed_units = "layers.0.down", []
-    for delta in ([first, None], [None, second]):
-        norms = np.linalg.norm(learner.apply_delta(parent, 1, delta).weights[name] - parent.weights[name], axis=0)
-        changed_units.append(set(np.flatnonzero(norms > norms.max() / 4)))
-    assert all(len(units) > 1 for units in changed_units)
-    assert changed_units[0].isdisjoint(changed_units[1])
-
-
-@pytest.mark.parametrize("group_count", [2, 3])
-def test_one_inflated_direct_sketch_has_bounded_influence(group_count):
-    learner = create_learner(group_count, 1, is_direct=True)
-    (parent, honest), _, delta = run_chain(learner, 1)
-    values = decode_slice(delta[0].payload, learner.core_layout.slice_length).dequantize()
-    inflated = WeightedSlice(encode_slice(values * np.float32(100), 400), 1)
-    honest_norm = np.linalg.norm(honest.weights["head"] - parent.weights["head"])
-    for other_slices in (delta[1:], [None] * (group_count - 1)):
-        forged = learner.apply_delta(parent, 1, [inflated, *other_slices])
-        assert np.linalg.norm(forged.weights["head"] - parent.weights["head"]) < 6 * honest_norm
-
-
-@pytest.mark.parametrize("depth", [1, 2])
-def test_direct_residual_depends_only_on_the_outcome_of_the_own_sketch(depth):
-    learner = create_learner(depth=depth, is_direct=True)
-    checkpoints, updates, _ = run_chain(learner, 3)
-    all_merged, other_lost, own_lost = (
-        learner.compute_update(checkpoints[4 - depth], Task(4, b"", merged_slices, group=1), updates[1].residual)
-        for merged_slices in ((True, True), (False, True), (True, False))
+def test_empty_and_malformed_deltas_keep_the_weights_and_read_no_data():
+    learner, settings = create_learner(), create_settings(6, 1)
+    learner.dataset = None
+    parent = learner.create_initial_checkpoint()
+    assert (
+        learner.merge_slices(settings, [WeightedSlice(b"\xff" * 9, 1)], True)
+        == learner.merge_slices(settings, [], True)
+        == b""
     )
-    assert all_merged.slices == other_lost.slices != own_lost.slices
-    assert all_merged.change_hash == own_lost.change_hash
+    for delta in (), [[], [WeightedSlice(b"\xff" * 9, 2)]]:
+        checkpoint = learner.apply_delta(parent, settings, delta)
+        assert checkpoint.epoch == 1
+        np.testing.assert_equal(dict(learner.get_weights(checkpoint)), dict(learner.get_weights(parent)))
 
 
-def test_checkpoint_compresses_to_under_40_percent_of_its_size():
-    learner = create_learner(is_direct=True, local_step_count=16)
-    data = encode_checkpoint(learner, run_chain(learner, 3)[0][-1])
-    assert len(bz2.compress(data)) < 0.4 * len(data)
+def test_deltas_need_no_data_after_a_prefetch():
+    learner, voter, settings = create_learner(depth=1), create_learner(depth=1), create_settings()
+    expected = actual = learner.create_initial_checkpoint()
+    voter.prefetch_batches(actual)
+    voter.dataset = None
+    for _ in range(20):
+        expected, update = run_epoch(learner, expected, settings)
+        delta = merge_sketches(voter, settings, {0: update.slices})
+        actual = voter.apply_delta(actual, settings, delta, voter.refresh_factors(actual))
+    assert encode_checkpoint(voter, actual) == encode_checkpoint(learner, expected)
 
 
-def test_cooldown_lowers_only_the_late_rates_and_never_stops_training():
-    default, cooled = create_learner().schedule, create_learner(cooldown_end_epoch=30).schedule
-    ratios = [cooled.get_learning_rate(epoch, 0) / default.get_learning_rate(epoch, 0) for epoch in (10, 25, 30, 1000)]
-    assert 1 == ratios[0] > ratios[1] > ratios[2] > 0
-    assert ratios[3] == pytest.approx(ratios[2])
+def test_inflated_sketch_takes_a_bounded_step():
+    learner, settings = create_learner(depth=1), create_settings(1)
+    parent = train_model(learner, settings, 8)[-1]
+    honest, update = run_epoch(learner, parent, settings)
+    inflated = [
+        encode_slice(settings, 500 * decode_slice(settings, item).dequantize(), len(item)) for item in update.slices
+    ]
+    forged = learner.apply_delta(parent, settings, merge_sketches(learner, settings, {0: inflated}))
+    start, honest_head, forged_head = (learner.get_weights(item)["head"] for item in (parent, honest, forged))
+    assert 0 < np.linalg.norm(forged_head - start) < 4 * np.linalg.norm(honest_head - start)
 
 
-def test_micro_batches_give_a_similar_change_with_the_same_bits_on_each_backend():
-    def compute_change(micro_batch_size, backend=None):
-        learner = create_learner(backend=backend, sequences_per_step=5, micro_batch_size=micro_batch_size)
-        return learner.compute_change(learner.create_initial_checkpoint(), Task(1, b"", ()))
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("magnitude", [0, 1023])
+def test_diverged_run_with_random_deltas_stays_reloadable_and_equal_on_backends(magnitude):
+    def run_diverged(device):
+        learner, generator = create_learner(device, depth=1, learning_rate_scale=100), np.random.default_rng(0)
+        settings, residual, results = create_settings(1, learning_rate_scale=100), None, []
+        weights = {
+            name: generator.choice(np.float32([-1, 1]), shape) * magnitude
+            for name, shape in TINY_MODEL.weight_shapes.items()
+        }
+        checkpoint = learner.create_checkpoint(weights, 0)
+        for unit in 4096, 2**-14, 1, 4096:
+            update = learner.compute_update(checkpoint, Task(checkpoint.epoch + 1, 0, b"", settings), residual)
+            noise = np.float16(unit).tobytes() + get_max_length(settings).to_bytes(2, "little") + generator.bytes(300)
+            delta = [[WeightedSlice(update.slices[0], 1)], [WeightedSlice(noise, 10**30)]]
+            data, residual = (
+                encode_checkpoint(learner, learner.apply_delta(checkpoint, settings, delta)),
+                update.residual,
+            )
+            checkpoint = learner.deserialize_checkpoint([data])
+            results += update.change_hash, data
+        return results
 
-    whole, split = compute_change(0), compute_change(2)
-    assert compute_change(8).hash == whole.hash != split.hash == compute_change(2, NumpyBackend()).hash
-    assert np.corrcoef(whole.coefficients, split.coefficients)[0, 1] > 0.95
+    assert run_diverged("cpu") == run_diverged("numpy")
 
 
-def test_cancelled_task_raises():
-    learner = create_learner()
+def test_invalid_arguments_are_refused():
+    learner, settings = create_learner(), create_settings()
+    base, task = learner.create_initial_checkpoint(), Task(1, 0, b"", settings)
+    with pytest.raises(ValueError, match="does not train on"):
+        learner.compute_update(base, dataclasses.replace(task, epoch=3), None)
+    with pytest.raises(ValueError, match="is not the epoch before"):
+        learner.compute_update(base, task, learner.compute_update(base, task, None).residual)
     with pytest.raises(TaskCancelledError):
-        learner.compute_update(learner.create_initial_checkpoint(), Task(1, b"", (), lambda: True), None)
-
-
-def test_wrong_base_is_rejected():
-    learner = create_learner()
-    with pytest.raises(ValueError, match=r"task\.epoch=3 does not train on base\.epoch=0"):
-        learner.compute_update(learner.create_initial_checkpoint(), Task(3, b"", ()), None)
-
-
-@pytest.mark.parametrize(
-    "settings", [{"local_step_count": 0}, {"residual_decay": 1.5}, {"learning_rate_scale": float("nan")}, {"steps": 1}]
-)
-def test_invalid_training_settings_name_the_field(settings):
-    with pytest.raises(msgspec.ValidationError, match=next(iter(settings))):
-        msgspec.convert(settings, TrainingConfig)
+        learner.compute_update(base, dataclasses.replace(task, is_cancelled=lambda: True), None)
+    with pytest.raises(ValueError, match="has 2 slices"):
+        learner.apply_delta(base, replace(settings, slice_count=3), [[], []])
+    with pytest.raises(ValueError, match="'head' has the magnitude nan"):
+        learner.create_checkpoint({**learner.get_weights(base), "head": learner.get_weights(base)["head"] * np.nan}, 0)

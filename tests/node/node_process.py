@@ -3,7 +3,6 @@
 import sys
 from pathlib import Path
 
-from loom_mesh.chain.planner import create_sketch_layout
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.options import NodeOptions
@@ -13,4 +12,4 @@ from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 if __name__ == "__main__":
     options = NodeOptions(Path(sys.argv[1]), api_address=("127.0.0.1", 0))
     genesis = read_genesis(DataDirectory(options.data_directory))
-    run_node(options, NodeComponents(learner=HashLearner(create_sketch_layout(genesis.config, genesis.plan), 20_000)))
+    run_node(options, NodeComponents(learner=HashLearner(20_000)))

@@ -24,10 +24,10 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.data.urls import redact_url
 from loom_mesh.learning.interface import Learner
 from loom_mesh.learning.model_config import split_llama_tensors
+from loom_mesh.learning.weights import view_weights
 from loom_mesh.storage.files import open_atomic_file
 
 WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply or restore many deltas before it sends the first byte.
-STATE_TENSOR_PREFIX = "state/"
 
 
 class RemoteArchive:
@@ -122,12 +122,12 @@ class MeshClient:
         return checkpoint
 
     def fetch_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:
-        """Return the verified model weights by name, without the compressor's state."""
+        """Return the verified model weights by name."""
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / "checkpoint.safetensors"
             self.download_weights(path, epoch)
             tensors = safetensors.numpy.load_file(path)
-        return {name: tensor for name, tensor in tensors.items() if not name.startswith(STATE_TENSOR_PREFIX)}
+        return dict(view_weights(self.genesis.config.model, tensors))
 
     def fetch_llama_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:
         """Return the verified weights under the tensor names of `loom export`, which `transformers` loads."""

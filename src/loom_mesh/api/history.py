@@ -1,7 +1,7 @@
 """Rebuilds old checkpoints and samples the loss curve, on one thread that starts with the first request."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar, TypeVarTuple
 
@@ -9,8 +9,7 @@ from loom_mesh.api.restoration import DeltaRestorer
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import LedgerEntry
-from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.interface import Checkpoint, Learner
+from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
 
 IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed and evaluation stops.
@@ -36,12 +35,6 @@ class NodeView(Protocol):
 
     def fetch_delta(self, entry: LedgerEntry) -> None:
         """Start to download the missing parts of an old delta into the archive."""
-
-
-class ValidatingLearner(Learner, Protocol):
-    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, FloatArray]: ...
-
-    def compute_validation_loss(self, weights: Mapping[str, FloatArray], sequence_count: int) -> float: ...
 
 
 class History:
@@ -105,7 +98,7 @@ def select_loss_epochs(latest_epoch: int) -> range:
 class LossCurve:
     """Validation losses of finalized checkpoints, computed by this node while a client polls for them."""
 
-    def __init__(self, node: NodeView, learner: ValidatingLearner, history: History) -> None:
+    def __init__(self, node: NodeView, learner: Learner, history: History) -> None:
         self._node, self._learner, self._history = node, learner, history
         sequence_length = node.archive.rules.genesis.config.model.sequence_length
         self._sequence_count = min(MAX_VALIDATION_SEQUENCE_COUNT, max(1, VALIDATION_TOKEN_COUNT // sequence_length))

@@ -11,13 +11,13 @@ from typing import TypeVar
 from urllib.parse import parse_qsl
 
 from loom_mesh.api import views
-from loom_mesh.api.history import History, LossCurve, NodeView, ValidatingLearner
+from loom_mesh.api.history import History, LossCurve, NodeView
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response, serve_http
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.api.restoration import RestorationPendingError
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.learning.interface import count_checkpoint_bytes
+from loom_mesh.learning.interface import Learner, count_checkpoint_bytes
 from loom_mesh.network.interface import Address
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
@@ -33,7 +33,7 @@ Result = TypeVar("Result")
 
 
 @contextlib.asynccontextmanager
-async def serve_api(node: NodeView, learner: ValidatingLearner, address: Address) -> AsyncIterator[Address]:
+async def serve_api(node: NodeView, learner: Learner, address: Address) -> AsyncIterator[Address]:
     """Serve on the node's event loop until the context exits, and yield the bound address."""
     with contextlib.closing(_Routes(node, learner)) as routes:
         async with serve_http(routes.handle_request, address) as bound_address:
@@ -41,7 +41,7 @@ async def serve_api(node: NodeView, learner: ValidatingLearner, address: Address
 
 
 class _Routes:
-    def __init__(self, node: NodeView, learner: ValidatingLearner) -> None:
+    def __init__(self, node: NodeView, learner: Learner) -> None:
         self._node, self._learner, self._genesis = node, learner, node.archive.rules.genesis
         self._history = History(node, learner)
         self._loss_curve = LossCurve(node, learner, self._history)

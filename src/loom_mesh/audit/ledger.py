@@ -58,7 +58,7 @@ def iterate_checkpoints(
     """Apply each certified delta after `tip`, and compare the result with the block's `weights_root`."""
     for entry, state in iterate_ledger(source, last_epoch, tip.state):
         payloads = {digest: source.read_blob(state.epoch, digest) for digest in list_part_digests(entry.manifest)}
-        tip = Tip(state, apply_manifest(learner, tip.checkpoint, state.epoch, entry.manifest, payloads))
+        tip = Tip(state, apply_manifest(learner, tip, entry.manifest, payloads))
         root = compute_weights_root(learner, tip.checkpoint, source.rules.genesis.plan.chunk_bytes)
         if root != entry.block.weights_root:
             reason = f"the weights have root {root.hex()}, but the block has {entry.block.weights_root.hex()}"

@@ -8,6 +8,7 @@ from loom_mesh.audit.merges import recompute_parts
 from loom_mesh.audit.replay import Replayer, TipCursor, compute_next_update, get_base_epoch
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
@@ -21,8 +22,8 @@ def restore_deltas(archive: Archive, learner: Learner, is_cancelled: Callable[[]
     for epoch in itertools.count(1):
         entry = archive.read_entry(epoch)
         if archive.list_missing_parts(entry):
-            era_start_epoch = archive.read_state(epoch).recent[-1].assignment.era.start_epoch
-            for task_epoch in range(max(era_start_epoch, replayed_epoch + 1), epoch + 1):
+            assignment = archive.read_state(epoch).recent[-1].assignment
+            for task_epoch in range(max(assignment.era.start_epoch, replayed_epoch + 1), epoch + 1):
                 while cursor_epoch < get_base_epoch(genesis, task_epoch):
                     cursor_epoch += 1
                     cursor.read_tip(cursor_epoch)
@@ -32,13 +33,15 @@ def restore_deltas(archive: Archive, learner: Learner, is_cancelled: Callable[[]
                     updates[group] = update
                     yield epoch - 1
             replayed_epoch = epoch
-            _store_delta(archive, learner, entry, updates)
+            _store_delta(archive, learner, assignment.settings, entry, updates)
         yield epoch
 
 
-def _store_delta(archive: Archive, learner: Learner, entry: LedgerEntry, updates: Mapping[int, Update]) -> None:
+def _store_delta(
+    archive: Archive, learner: Learner, settings: EpochSettings, entry: LedgerEntry, updates: Mapping[int, Update]
+) -> None:
     for index in [index for index, item in enumerate(entry.manifest) if item]:
-        if (parts := recompute_parts(learner, archive.rules.genesis.plan, entry, index, updates)) is None:
+        if (parts := recompute_parts(learner, archive.rules.genesis.plan, settings, entry, index, updates)) is None:
             raise ChainError(entry.block.epoch, f"delta slice {index} does not replay to its digests")
         try:
             archive.store.write_batch({}, parts)

@@ -30,7 +30,9 @@ from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_pa
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import read_chunks
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Learner, Update
+from loom_mesh.learning.window import find_change_start, find_sketch_start
 from loom_mesh.storage.archive import Archive
 
 
@@ -84,7 +86,7 @@ def verify_chain(
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
                 result.update_count += len(list_merged_groups(entry.manifest))
                 result.slice_count += sum(item is not None for item in entry.manifest)
-                result.failures += _compare_epoch(learner, genesis.plan, entry, updates)
+                result.failures += _compare_epoch(learner, genesis.plan, parent.assignments[0].settings, entry, updates)
                 change_hashes[result.last_epoch] = {group: update.change_hash for group, update in updates.items()}
                 result.failures += _compare_credit(parent, pending.state, change_hashes)
                 parent = pending.state
@@ -108,15 +110,15 @@ def replay_update(
 ) -> tuple[Commitment, Commitment]:
     """Return the chain's commitment to an update, and the replayed one.
 
-    Without `include_sketch` this costs one task, and only `update_key` is comparable. The sketch needs the residual,
-    and so every task of the group since the start of the era.
+    Without `include_sketch`, only the tasks in the group's offset are replayed, and only `update_key` is comparable.
     """
     state = load_verified_state(source, epoch)
     merged = state.recent[-1]
     if (commitment := merged.commitments[group]) is None:
         merged_groups = [index for index, item in enumerate(merged.commitments) if item]
         raise ValueError(f"{epoch=} has no merged update of {group=}; it has those of groups {merged_groups}")
-    epochs = range(merged.assignment.residual_start_epochs[group] if include_sketch else epoch, epoch + 1)
+    find_start = find_sketch_start if include_sketch else find_change_start
+    epochs = range(find_start(epoch, group, merged.assignment.residual_start_epochs[group]), epoch + 1)
     learner = create_learner()
     base_epoch = get_base_epoch(source.rules.genesis, epochs[0])
     tip = load_verified_tip(source, learner, base_epoch, track_progress)
@@ -196,7 +198,9 @@ def _compare_credit(parent: ChainState, state: ChainState, change_hashes: dict[i
     ]
 
 
-def _compare_epoch(learner: Learner, plan: Plan, entry: LedgerEntry, updates: Mapping[int, Update]) -> list[Failure]:
+def _compare_epoch(
+    learner: Learner, plan: Plan, settings: EpochSettings, entry: LedgerEntry, updates: Mapping[int, Update]
+) -> list[Failure]:
     epoch = entry.block.epoch
     failures = [
         Failure(epoch, group, f"the update of group {group} does not replay to its commitment")
@@ -206,7 +210,7 @@ def _compare_epoch(learner: Learner, plan: Plan, entry: LedgerEntry, updates: Ma
     if failures:  # The merges of an invalid update differ too.
         return failures
     for index, item in enumerate(entry.manifest):
-        if item and recompute_parts(learner, plan, entry, index, updates) is None:
+        if item and recompute_parts(learner, plan, settings, entry, index, updates) is None:
             groups = [group for group in updates if decode_mask(item.contributors) >> group & 1]
             reason = f"delta slice {index} is not the merge of the sketches of groups {groups}"
             failures.append(Failure(epoch, index, reason))

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.state import Assignment, ChainState, Era, Roster
+from loom_mesh.chain.planner import create_epoch_settings
+from loom_mesh.chain.state import Assignment, ChainState, Era, Roster, TrainingControls
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_frozen_threshold
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.learning.epoch_settings import EpochSettings
 
 LAG_EPOCHS = 16
 ERA_CHANGE_DIVISOR = 5  # An era ends once this fraction of its attesters has left, or of the candidates is new.
@@ -88,6 +90,15 @@ def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignm
     )
 
 
+def _derive_settings(genesis: Genesis, controls: TrainingControls) -> EpochSettings:
+    return replace(
+        create_epoch_settings(genesis.config, genesis.plan),
+        sequence_count=controls.sequence_count,
+        learning_rate_scale=controls.learning_rate_scale,
+        final_epoch=controls.final_epoch or None,
+    )
+
+
 def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment | None) -> ChainState:
     """Draw the assignment after `previous`, whose base is `state`, and the leader of the epoch after that."""
     epoch = previous.epoch + 1 if previous else 1
@@ -115,5 +126,6 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         relays,
         leader,
         state.controls,
+        _derive_settings(genesis, state.controls),
     )
     return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)

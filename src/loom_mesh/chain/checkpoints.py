@@ -20,25 +20,25 @@ class Tip(NamedTuple):
 
 
 def create_task(base: ChainState, epoch: int, group: int, is_cancelled: Callable[[], bool] = lambda: False) -> Task:
-    merged_slices = tuple(bool(decode_mask(bitmap) >> group & 1) for bitmap in base.merged_contributors)
-    return Task(epoch, base.get_assignment(epoch).derive_batch_seed(group), merged_slices, is_cancelled, group)
+    assignment = base.get_assignment(epoch)
+    return Task(epoch, group, assignment.derive_batch_seed(group), assignment.settings, is_cancelled)
 
 
 def create_commitment(update: Update) -> Commitment:
-    sketch_hash = hash_values("sketch", [hash_bytes(payload) for payload in update.slices], update.residual_hash)
+    sketch_hash = hash_values("sketch", [hash_bytes(payload) for payload in update.slices])
     return Commitment(derive_update_key(update.change_hash), sketch_hash)
 
 
-def apply_manifest(
-    learner: Learner, parent: Checkpoint, epoch: int, manifest: Manifest, payloads: Mapping[bytes, bytes]
-) -> Checkpoint:
+def apply_manifest(learner: Learner, parent: Tip, manifest: Manifest, payloads: Mapping[bytes, bytes]) -> Checkpoint:
     slices = [
         WeightedSlice(b"".join(map(payloads.__getitem__, entry.digests)), decode_mask(entry.contributors).bit_count())
         if entry
         else None
         for entry in manifest
     ]
-    return learner.apply_delta(parent, epoch, slices)
+    settings = parent.state.assignments[0].settings
+    delta = [[item] if item else [] for item in slices] if settings.delta_slice_bytes else [list(filter(None, slices))]
+    return learner.apply_delta(parent.checkpoint, settings, delta)
 
 
 def compute_weights_root(learner: Learner, checkpoint: Checkpoint, chunk_bytes: int) -> bytes:

@@ -12,7 +12,7 @@ from loom_mesh.chain.thresholds import (
     count_hostile_nodes,
 )
 from loom_mesh.crypto.hashing import DIGEST_BYTES
-from loom_mesh.learning.interface import SketchLayout
+from loom_mesh.learning.epoch_settings import EpochSettings
 
 BYTES_PER_PARAMETER = 4
 UPLINK_BITS_PER_PARAMETER = 20e6 / 1.3e9
@@ -95,9 +95,16 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
         return [payload[index * size : (index + 1) * size] for index in range(self.parts_per_slice)]
 
 
-def create_sketch_layout(config: RunConfig, plan: Plan) -> SketchLayout:
-    return SketchLayout(
-        plan.group_count, config.mesh.pipeline_depth, plan.sketch_slice_bytes, plan.delta_slice_bytes, not plan.fan_ins
+def create_epoch_settings(config: RunConfig, plan: Plan) -> EpochSettings:
+    merged_bytes = plan.delta_slice_bytes if plan.fan_ins else 0
+    return EpochSettings(
+        group_count=plan.group_count,
+        slice_count=math.prod(plan.fan_ins),
+        sketch_slice_bytes=plan.sketch_slice_bytes,
+        partial_slice_bytes=merged_bytes if len(plan.fan_ins) > 1 else 0,
+        delta_slice_bytes=merged_bytes,
+        sequence_count=config.training.get_sequence_count(),
+        final_epoch=config.mesh.final_epoch,
     )
 
 

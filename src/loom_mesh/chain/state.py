@@ -24,6 +24,7 @@ from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.crypto.mountain_range import hash_peaks
+from loom_mesh.learning.epoch_settings import EpochSettings
 
 DEGRADED_ABSENT_FRACTION = 0.2
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
@@ -113,6 +114,7 @@ class Assignment(Record, frozen=True, dict=True):
     relays: tuple[int, ...]  # Public nodes that sent their last heartbeat, in random order.
     leader: int  # Leader of view 0.
     controls: TrainingControls
+    settings: EpochSettings
 
     @property
     def has_task(self) -> bool:
@@ -246,7 +248,6 @@ class ChainState(Record, frozen=True, dict=True):
     next_leader: int  # Leader of the first epoch without an assignment; it collects operations now.
     failed_leaders: tuple[int, ...]  # The latest leaders whose views timed out. They do not lead view 0.
     recent: tuple[MergedEpoch, ...]
-    merged_contributors: tuple[bytes, ...]  # By slice of this epoch's delta, a bitmap of groups.
     omitting_leaders: dict[int, tuple[int, ...]]  # By group, the leaders of the consecutive blocks without it.
     audits: AuditState
     authority: Authority

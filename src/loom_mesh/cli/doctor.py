@@ -1,13 +1,9 @@
 """Check that this machine can take part in a run, and say what to do where it cannot. Exit status 1 on a failure."""
 
 import argparse
-import contextlib
-import dataclasses
 import functools
-import itertools
 import platform
 import shutil
-import statistics
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -19,6 +15,7 @@ import psutil
 
 from loom_mesh import __version__
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.cli import resources
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
 from loom_mesh.cli.node_files import (
@@ -35,8 +32,7 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.data.urls import is_url
-from loom_mesh.learning.interface import Task, TaskCancelledError
-from loom_mesh.learning.ranks import RANK_WARMUP_EPOCHS
+from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.udp import format_address
@@ -176,23 +172,21 @@ class Doctor:
         learner = create_learner(
             genesis, self._arguments.training_data, self._arguments.device, self._arguments.threads
         )
-        step_times: list[float] = []
+        base, settings = learner.create_initial_checkpoint(), create_epoch_settings(config, genesis.plan)
 
-        def record_step() -> bool:
-            step_times.append(time.perf_counter())
-            return len(step_times) > 2 and step_times[-1] - step_times[0] > SPEED_TEST_SECONDS
+        def measure_task(sequence_count: int) -> float:
+            task = Task(1, 0, b"speed test", msgspec.structs.replace(settings, sequence_count=sequence_count))
+            start_time = time.perf_counter()
+            learner.compute_update(base, task, None)
+            return time.perf_counter() - start_time
 
-        # Tasks are slower once the ranks have their final size.
-        base = dataclasses.replace(learner.create_initial_checkpoint(), epoch=RANK_WARMUP_EPOCHS)
-        task = Task(
-            base.epoch + config.mesh.pipeline_depth, b"speed test", (False,) * genesis.plan.group_count, record_step
-        )
-        with contextlib.suppress(TaskCancelledError):
-            learner.compute_change(base, task)
-            record_step()
-        # The median leaves out a first step that compiles kernels.
-        step_seconds = statistics.median_low(end - start for start, end in itertools.pairwise(step_times))
-        task_seconds = step_seconds * config.training.local_step_count
+        sequence_count = 1
+        measure_task(sequence_count)  # The first task also compiles kernels and derives the bases.
+        while (seconds := measure_task(sequence_count)) < SPEED_TEST_SECONDS / 2:
+            if sequence_count == settings.sequence_count:
+                break
+            sequence_count = min(4 * sequence_count, settings.sequence_count)
+        task_seconds = seconds * settings.sequence_count / sequence_count
         text = (
             f"{config.training.get_task_token_count(config.model) / task_seconds:,.0f} tokens/s: "
             f"an update takes {format_duration(task_seconds)}, an epoch at least {format_duration(epoch_seconds)}"

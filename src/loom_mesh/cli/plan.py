@@ -5,7 +5,7 @@ from pathlib import Path
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_plan, create_sketch_layout
+from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_epoch_settings, create_plan
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
@@ -42,10 +42,7 @@ def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
 
 def describe_task(config: RunConfig, plan: Plan) -> str:
     token_count, seconds = config.training.get_task_token_count(config.model), plan.roofline_epoch_seconds
-    return (
-        f"{token_count:,} tokens in {config.training.local_step_count:,} steps: "
-        f"{format_duration(seconds)} at {token_count / seconds:,.0f} tokens/s"
-    )
+    return f"{token_count:,} tokens: {format_duration(seconds)} at {token_count / seconds:,.0f} tokens/s"
 
 
 def compute_run_forgery_bound(
@@ -77,7 +74,7 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
         ("Forgery probability", f"with {mesh.max_hostile_fraction:.0%} hostile nodes, at most"),
         ("  per group drawn", f"{plan.forgery_probability:.2g}"),
         (f"  in {epoch_count:,} epochs", f"{planned_bound:.2g} at this registry size, {general_bound:.2g} at any size"),
-        ("Sketch", format_bytes(create_sketch_layout(config, plan).sketch_slice_count * plan.sketch_slice_bytes)),
+        ("Sketch", format_bytes(create_epoch_settings(config, plan).slice_count * plan.sketch_slice_bytes)),
         ("Delta", format_bytes(group_count * plan.delta_slice_bytes)),
         ("Traffic cap", f"{format_bytes(plan.traffic_cap_bytes)} per node and epoch; the worst node's budget is"),
         *((f"  {purpose}", format_bytes(byte_count)) for purpose, byte_count in plan.budget_bytes.items()),

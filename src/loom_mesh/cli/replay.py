@@ -14,11 +14,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_replay_options(parser)
     parser.add_argument("--epoch", type=parse_count, metavar="N", help="default: the source's latest")
     parser.add_argument("--group", type=parse_index, default=0, metavar="N", help="replica group (default: 0)")
-    # Off by default: it costs one task per epoch of the era. Use it to check the bytes that the group sent, not only
+    # Off by default: it costs up to 95 tasks, not up to 32. Use it to check the bytes that the group sent, not only
     # its training. See journal/chain-verification.md.
-    parser.add_argument(
-        "--sketch", action="store_true", help="also check the sketch and residual, from the era's start"
-    )
+    parser.add_argument("--sketch", action="store_true", help="also check the sketch, which needs more earlier tasks")
 
 
 def run_command(arguments: argparse.Namespace) -> int:

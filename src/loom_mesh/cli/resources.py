@@ -2,10 +2,9 @@
 
 from typing import NamedTuple
 
-from loom_mesh.audit.update_pool import TRAINERS_PER_SKETCHER
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import Plan, create_sketch_layout
+from loom_mesh.chain.planner import Plan
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
@@ -30,15 +29,13 @@ class MemoryNeeds(NamedTuple):
 
 
 def estimate_memory_needs(config: RunConfig, plan: Plan) -> MemoryNeeds:
-    estimate = estimate_memory(config.model, config.training, create_sketch_layout(config, plan))
+    estimate = estimate_memory(config.model, config.training, config.mesh.pipeline_depth)
     host_bytes = _INTERPRETER_BYTES + estimate.host_bytes
     return MemoryNeeds(host_bytes + estimate.recomputing_task_bytes, host_bytes, estimate.recomputing_task_bytes)
 
 
 def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
-    checkpoint_bytes = estimate_memory(
-        config.model, config.training, create_sketch_layout(config, plan)
-    ).checkpoint_bytes
+    checkpoint_bytes = estimate_memory(config.model, config.training, config.mesh.pipeline_depth).checkpoint_bytes
     snapshot_bytes = _MAX_SNAPSHOT_COUNT * checkpoint_bytes
     state_bytes = 300 * plan.node_count // config.mesh.snapshot_interval_epochs
     epoch_bytes = plan.group_count * plan.delta_slice_bytes + plan.entry_bytes + state_bytes
@@ -50,6 +47,4 @@ def select_worker_count(genesis: Genesis, device: str, task_count: int) -> int:
         return 1  # More workers would compete for the memory of one GPU.
     worker_bytes = estimate_memory_needs(genesis.config, genesis.plan).cpu_node_bytes
     process_count = measure_available_memory_bytes() // worker_bytes - 1
-    return max(
-        1, min(count_usable_cores(), task_count, process_count * TRAINERS_PER_SKETCHER // (TRAINERS_PER_SKETCHER + 1))
-    )
+    return max(1, min(count_usable_cores(), task_count, process_count))

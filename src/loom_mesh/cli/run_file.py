@@ -17,9 +17,6 @@ CPU_CORE_SPEED = 2e10
 GPU_SPEED = 4e12
 MAX_CPU_PARAMETER_COUNT = 50_000_000
 MIN_EFFECTIVE_PARAMETER_COUNT = 1_000_000  # Fixed costs dominate a step of a smaller model.
-# In shorter steps the optimizer takes much of the time, so a task has them only if it would otherwise have too few.
-STEP_TOKEN_COUNT = 2048
-MIN_STEP_COUNT = 48
 
 
 class RunFile(RunConfig, frozen=True, forbid_unknown_fields=True):
@@ -43,23 +40,14 @@ def read_run_config(path: Path, *, member_count: int | None = None, node_count: 
     if planned_count is None:
         raise ValueError(f"{path} sets no mesh.expected_node_count; set it or pass --node-count")
     settings = document.get("training", {})
-    derived = {"cooldown_end_epoch": config.mesh.final_epoch or 0}
-    if "local_step_count" not in settings:
+    stated_names, derived = sorted(settings.keys() & {"local_step_count", "sequence_count"}), {}
+    if not stated_names:
         tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
         token_count = tokens_per_second * create_plan(config, planned_count).roofline_epoch_seconds
-        derived |= _size_task(config, token_count, settings.get("sequences_per_step"))
+        derived["sequence_count"] = max(1, int(token_count / config.model.sequence_length))
     elif node_tokens_per_second:
-        raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.local_step_count; remove one")
+        raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.{stated_names[0]}; remove one")
     return convert_document(asdict(config) | {"training": derived | settings}, RunConfig, path)
-
-
-def _size_task(config: RunConfig, token_count: float, sequence_count: int | None) -> dict[str, int]:
-    length = config.model.sequence_length
-    if sequence_count is None:
-        step_token_count = min(STEP_TOKEN_COUNT, token_count / MIN_STEP_COUNT)
-        sequence_count = max(config.training.sequences_per_step, int(step_token_count / length))
-    step_count = max(1, int(token_count / (sequence_count * length)))
-    return {"sequences_per_step": sequence_count, "local_step_count": step_count}
 
 
 def replace_node_count(config: RunConfig, node_count: int, path: Path) -> RunConfig:

@@ -13,6 +13,7 @@ from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.merkle import build_merkle_tree, verify_merkle_proof
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Learner, WeightedSlice
 from loom_mesh.network.messages import Part
 
@@ -51,14 +52,16 @@ def build_result(
     return StageResult(Statement(root, encode_mask(contributors), commitment), parts, proofs)
 
 
-def merge_parts(learner: Learner, plan: Plan, group: int, inputs: Sequence[Part]) -> StageResult:
-    epoch, stage, slice_count = inputs[0].item.epoch, inputs[0].item.stage + 1, len(inputs[0].slices)
+def merge_parts(
+    learner: Learner, plan: Plan, settings: EpochSettings, group: int, inputs: Sequence[Part]
+) -> StageResult:
+    stage, slice_count = inputs[0].item.stage + 1, len(inputs[0].slices)
     masks = [decode_mask(part.statement.contributors) for part in inputs]
     slices = [
         learner.merge_slices(
-            epoch,
-            group - group % slice_count + offset,
+            settings,
             [WeightedSlice(part.slices[offset], mask.bit_count()) for part, mask in zip(inputs, masks, strict=True)],
+            stage == len(plan.fan_ins),
         )
         for offset in range(slice_count)
     ]

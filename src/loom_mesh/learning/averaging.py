@@ -1,8 +1,8 @@
-"""Robust weighted average of quantized slices by centered clipping (Karimireddy et al., arXiv:2012.10333).
+"""The robust average of one slice. It keeps no state, so any node can recompute a merge from its inputs alone.
 
-The first iteration clips norms around zero; each later one clips deviations from the previous estimate. The radius is
-a multiple of the weighted median distance, so inputs with less than half of the weight cannot enlarge it beyond the
-honest range. All sums are over integers, so the result does not depend on the order of the inputs.
+Honest slices have similar norms, and each pair of them has about the same small correlation. So the average clips norms
+and values against the median, and drops a slice that opposes the others or that resembles another one too much. It
+always keeps a majority. See journal/learner-robust-averaging.md.
 """
 
 import math
@@ -11,62 +11,54 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.slice_codec import QuantizedSlice
 
-_NORM_RADIUS_FACTOR = 1.5
-_DEVIATION_RADIUS_FACTOR = 1.25
-_CENTERED_ITERATION_COUNT = 4
-_UNITS_PER_RMS = 4096  # Fixed-point resolution at the norm radius; int32 then suffices for 2**34 coefficients.
+MAX_NORM_RATIO = 1.2  # Bound on a slice's RMS, relative to the median RMS.
+MAX_DEVIATIONS = 4.0  # Bound on one value, relative to the median RMS.
+MAX_STANDARD_ERRORS = 5.0  # Bound on the distance of a correlation from the median correlation.
+MIN_FILTERED_COUNT = 3  # Fewer slices have no majority.
+_BLOCK_LENGTH = 1024  # Sums of this many products of 8-bit integers are exact in float32.
 
 
-def _compute_norm(values: NDArray[np.integer]) -> float:
-    return math.sqrt(int(np.einsum("i,i->", values, values, dtype=np.int64)))
+def _compute_gram_matrix(integers: NDArray[np.int8]) -> NDArray[np.float64]:
+    blocks = integers.reshape(len(integers), -1, _BLOCK_LENGTH).swapaxes(0, 1).astype(np.float32)
+    gram: NDArray[np.float64] = (blocks @ blocks.mT).sum(0, np.float64)
+    return gram
 
 
-def _compute_weighted_median(values: Sequence[float], weights: Sequence[int]) -> float:
-    order = np.argsort(values)
-    cumulative_weights = np.cumsum(np.array(weights)[order])
-    return values[int(order[np.searchsorted(2 * cumulative_weights, cumulative_weights[-1])])]
+def _compute_median(values: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the lower median along the last axis."""
+    return np.sort(values)[..., (values.shape[-1] - 1) // 2]
 
 
-def _scale_to_integers(values: NDArray[np.integer], factor: float) -> NDArray[np.int32]:
-    scaled = values.astype(np.float32)
-    scaled *= np.float32(factor)
-    return np.rint(scaled, out=scaled).astype(np.int32)
+def _select_inliers(gram: NDArray[np.float64], length: int) -> NDArray[np.bool_]:
+    count, norms = len(gram), np.sqrt(gram.diagonal().clip(1))
+    cosines = (gram / norms / norms[:, None])[~np.eye(count, dtype=bool)].reshape(count, -1)
+    typical = _compute_median(cosines.ravel())
+    # Heavy tails widen the spread. Its lower quartile holds up when almost half of the pairs include an attacker.
+    error = max(1 / math.sqrt(length), 3 * float(np.sort(np.abs(cosines - typical), None)[cosines.size // 4]))
+    collusion = cosines.max(1) - max(0, float(typical))
+    opposition = -np.sort(cosines)[:, (count - 1) // 2] * math.sqrt(count / 2)
+    scores = np.maximum(collusion, opposition) / (error * MAX_STANDARD_ERRORS)
+    is_inlier: NDArray[np.bool_] = scores <= max(1, np.sort(scores)[count // 2])
+    return is_inlier
 
 
-def clip_slice(item: QuantizedSlice, max_rms: float) -> QuantizedSlice:
-    max_step = max_rms * math.sqrt(len(item.levels)) / max(1, _compute_norm(item.levels))
-    return item._replace(step=min(item.step, max_step))
-
-
-def compute_robust_average(slices: Sequence[QuantizedSlice], weights: Sequence[int]) -> NDArray[np.float32]:
-    """Average one or more `slices` with positive `weights`. A slice of zeros has weight but does not set a radius."""
-    coefficient_count, total_weight = len(slices[0].levels), sum(weights)
-    weights = [weight for item, weight in zip(slices, weights, strict=True) if item.levels.any()]
-    slices = [item for item in slices if item.levels.any()]
-    if not slices:
-        return np.zeros(coefficient_count, np.float32)
-    shares = [weight / sum(weights) for weight in weights]
-
-    norms = [_compute_norm(item.levels) * item.step for item in slices]
-    radius = _NORM_RADIUS_FACTOR * _compute_weighted_median(norms, weights)
-    unit = radius / math.sqrt(coefficient_count) / _UNITS_PER_RMS
-    vectors = [
-        _scale_to_integers(item.levels, item.step * min(1.0, radius / norm) / unit)
-        for item, norm in zip(slices, norms, strict=True)
-    ]
-    center = np.zeros(coefficient_count, np.int32)
-    for vector, share in zip(vectors, shares, strict=True):
-        center += _scale_to_integers(vector, share)
-
-    # An input with most of the weight would set the radius and pull the estimate to itself.
-    for _ in range(_CENTERED_ITERATION_COUNT if max(shares) < 0.5 else 0):
-        distances = [_compute_norm(vector - center) for vector in vectors]
-        radius = _DEVIATION_RADIUS_FACTOR * _compute_weighted_median(distances, weights)
-        if max(distances) <= radius:
-            break
-        previous = center.copy()
-        for vector, share, distance in zip(vectors, shares, distances, strict=True):
-            center += _scale_to_integers(vector - previous, share * (radius / distance if distance > radius else 1.0))
-    return center.astype(np.float32) * np.float32(unit * sum(weights) / total_weight)
+def compute_robust_average(slices: Sequence[QuantizedSlice], weights: Sequence[int]) -> FloatArray:
+    """`weights` are positive. Slices are cut or padded with zeros to their median length."""
+    if len(slices) == 1:
+        return slices[0].dequantize()
+    length = sorted(len(item.integers) for item in slices)[len(slices) // 2]
+    integers = np.zeros((len(slices), length + -length % _BLOCK_LENGTH), np.int8)
+    for row, item in zip(integers, slices, strict=True):
+        row[: min(length, len(item.integers))] = item.integers[:length]
+    gram, units = _compute_gram_matrix(integers), np.array([item.unit for item in slices])
+    integer_rms = np.sqrt(gram.diagonal().clip(1) / length)
+    median_rms = float(_compute_median(integer_rms * units))
+    units = np.minimum(units, MAX_NORM_RATIO * median_rms / integer_rms)
+    shares = np.array(weights) * (_select_inliers(gram, length) if len(slices) >= MIN_FILTERED_COUNT else 1)
+    average, limit = np.zeros(length, np.float32), MAX_DEVIATIONS * median_rms
+    for row, unit, share in zip(integers, units, shares / shares.sum(), strict=True):
+        average += (row[:length] * np.float32(unit)).clip(-limit, limit) * np.float32(share)
+    return average

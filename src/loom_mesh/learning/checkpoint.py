@@ -1,42 +1,44 @@
-"""The learner's shared state and its canonical encoding, which is a safetensors file.
+"""The tensors of a checkpoint and their canonical encoding, which is a safetensors file.
 
-Model weights have their own names, and all other tensors start with "state/". The header depends only on the run's
-settings, so decoding compares it with the expected bytes and parses nothing that a peer supplied.
+The header depends only on the run's settings, so decoding compares it with the expected bytes and parses nothing that a
+peer supplied.
 """
 
 import json
 import math
-from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.basis import Bases, DenseBasis, Selection, Subspace
-from loom_mesh.learning.core_layout import CoreLayout
+from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.learning.matrices import list_axes, list_matrices
 from loom_mesh.learning.model_config import ModelConfig
-from loom_mesh.learning.packed_arrays import PackedArrays
 
-FORMAT_VERSION = "1"
-_NUMPY_TYPES = {"I64": "<i8", "I32": "<i4", "F32": "<f4", "I8": "i1"}
+FORMAT_VERSION = "2"
+LEVEL_COUNT = 11  # A coefficient at level k is sent every 2**k epochs.
+_NUMPY_TYPES = {name: np.dtype(code) for name, code in {"I64": "<i8", "F32": "<f4", "I16": "<i2", "U8": "u1"}.items()}
 
 
 class CheckpointFormatError(ValueError):
     pass
 
 
-@dataclass(frozen=True, eq=False)
-class SketchCheckpoint:
-    """No array may be modified or contain a negative zero."""
-
-    epoch: int
-    weights: Mapping[str, FloatArray]  # `PackedArrays`: read one tensor at a time.
-    bases: Bases  # Those of epoch `epoch + pipeline_depth - 1`.
-    overlap: FloatArray  # This epoch's step in the coordinates of `bases`; zero at a pipeline depth of 1.
-    # The subspace of epoch `epoch + pipeline_depth`, once derived from the other fields. It is not encoded.
-    subspace_cache: list[Subspace] = field(default_factory=list)
+def list_tensor_types(model: ModelConfig, pipeline_depth: int) -> dict[str, tuple[str, tuple[int, ...]]]:
+    """Return each tensor's safetensors type and shape, in the order of the encoding, which aligns them all."""
+    tensors: dict[str, tuple[str, tuple[int, ...]]] = {"epoch": ("I64", (1,)), "step_count": ("I64", (1,))}
+    for matrix in list_matrices(model):
+        line_count = sum(matrix.shape)
+        tensors[f"{matrix.name}/codes"] = "I16", matrix.shape  # See weights.py.
+        tensors[f"{matrix.name}/units"] = "F32", (matrix.rows.length, 1)
+        tensors[f"{matrix.name}/moments"] = "F32", (2, line_count + LEVEL_COUNT)  # See shared_step.py.
+        tensors[f"{matrix.name}/forecasts"] = "U8", (pipeline_depth, 2 * line_count + LEVEL_COUNT)  # See schedule.py.
+    for axis in list_axes(model):  # See factors.py.
+        tensors[f"{axis.name}/spectrum"] = "F32", (axis.length,)
+        if axis.has_basis:
+            tensors[f"{axis.name}/basis"] = "I16", (axis.length, axis.length)
+    return dict(sorted(tensors.items(), key=lambda item: -_NUMPY_TYPES[item[1][0]].itemsize))
 
 
 class _ChunkReader:
@@ -46,7 +48,7 @@ class _ChunkReader:
         self._remainder, self._byte_count = memoryview(b""), 0
 
     def read_array(self, dtype: str, shape: tuple[int, ...]) -> NDArray[Any]:
-        array = np.empty(shape, dtype)
+        array: NDArray[Any] = np.empty(shape, _NUMPY_TYPES[dtype])
         target = array.data.cast("B")
         while target:
             source = self._remainder or next(self._chunks, self._remainder)
@@ -64,64 +66,33 @@ class _ChunkReader:
 
 
 class CheckpointCodec:
-    def __init__(self, model: ModelConfig, layout: CoreLayout) -> None:
-        self._weight_names, self._layout = list(model.weight_shapes), layout
-        self._tensors: dict[str, tuple[str, tuple[int, ...]]] = {
-            "state/epoch": ("I64", (1,)),
-            "state/overlap": ("F32", (layout.vector_length,)),
-            "state/basis_steps": ("F32", (len(layout.dense_shapes),)),
-            **{f"state/{key}/indices": ("I32", shape[1:]) for key, shape in layout.selection_shapes.items()},
-            **{f"state/{key}/scales": ("F32", shape[1:]) for key, shape in layout.selection_shapes.items()},
-            **{name: ("F32", shape) for name, shape in model.weight_shapes.items()},
-            **{f"state/{key}": ("I8", shape) for key, shape in layout.dense_shapes.items()},
-        }
+    def __init__(self, model: ModelConfig, pipeline_depth: int) -> None:
+        self._tensors = list_tensor_types(model, pipeline_depth)
         entries: dict[str, object] = {"__metadata__": {"loom_checkpoint_version": FORMAT_VERSION}}
         offset = 0
         for name, (dtype, shape) in self._tensors.items():
-            end = offset + math.prod(shape) * np.dtype(_NUMPY_TYPES[dtype]).itemsize
+            end = offset + math.prod(shape) * _NUMPY_TYPES[dtype].itemsize
             entries[name], offset = {"dtype": dtype, "shape": shape, "data_offsets": [offset, end]}, end
         text = json.dumps(entries, separators=(",", ":")).encode()
         text += b" " * (-len(text) % 8)
         self._header = len(text).to_bytes(8, "little") + text
         self.byte_count = len(self._header) + offset
 
-    def encode_checkpoint(self, checkpoint: SketchCheckpoint) -> Iterator[bytes | memoryview]:
-        arrays: dict[str, Any] = {
-            "state/epoch": [checkpoint.epoch],
-            "state/overlap": checkpoint.overlap,
-            "state/basis_steps": [checkpoint.bases.dense[key].step for key in self._layout.dense_shapes],
-            **{f"state/{key}": basis.levels for key, basis in checkpoint.bases.dense.items()},
-        }
-        for key, selection in checkpoint.bases.selections.items():
-            arrays[f"state/{key}/indices"], arrays[f"state/{key}/scales"] = selection
+    def encode_checkpoint(self, checkpoint: Checkpoint) -> Iterator[bytes | memoryview]:
+        arrays = {**checkpoint.tensors, "epoch": np.array([checkpoint.epoch])}
         yield self._header
         for name, (dtype, _) in self._tensors.items():
-            array = arrays[name] if name in arrays else checkpoint.weights[name]
-            yield np.ascontiguousarray(array, _NUMPY_TYPES[dtype]).data.cast("B").toreadonly()
+            yield np.ascontiguousarray(arrays[name], _NUMPY_TYPES[dtype]).data.cast("B").toreadonly()
 
-    def decode_checkpoint(self, chunks: Iterable[bytes]) -> SketchCheckpoint:
+    def decode_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
         reader = _ChunkReader(chunks, self.byte_count)
-        if reader.read_array("u1", (len(self._header),)).tobytes() != self._header:
+        if reader.read_array("U8", (len(self._header),)).tobytes() != self._header:
             raise CheckpointFormatError(
                 f"checkpoint header does not match version {FORMAT_VERSION} and the run's shapes"
             )
-        arrays: dict[str, NDArray[Any]] = {}
-        weights = PackedArrays({})
-        for name, (dtype, shape) in self._tensors.items():
-            array = reader.read_array(_NUMPY_TYPES[dtype], shape)
-            if not np.isfinite(array).all():
-                raise CheckpointFormatError(f"checkpoint tensor {name!r} has values that are not finite")
-            (weights if name in self._weight_names else arrays)[name] = array
+        arrays = {name: reader.read_array(dtype, shape) for name, (dtype, shape) in self._tensors.items()}
         reader.verify_end()
-        selections = {}
-        for key, (dimension, _) in self._layout.selection_shapes.items():
-            selections[key] = Selection(arrays[f"state/{key}/indices"], arrays[f"state/{key}/scales"])
-            if not 0 <= selections[key].indices.min() <= selections[key].indices.max() < dimension:
-                raise CheckpointFormatError(f"checkpoint selection {key!r} has an index outside {dimension=}")
-        steps = zip(self._layout.dense_shapes, arrays["state/basis_steps"].tolist(), strict=True)
-        return SketchCheckpoint(
-            arrays["state/epoch"].item(),
-            weights,
-            Bases({key: DenseBasis(arrays[f"state/{key}"], step) for key, step in steps}, selections),
-            arrays["state/overlap"],
-        )
+        for name, array in arrays.items():
+            if array.dtype.kind == "f" and not (np.isfinite(array) & (array > 0)).all():
+                raise CheckpointFormatError(f"checkpoint tensor {name!r} has values that are not finite and positive")
+        return Checkpoint(arrays.pop("epoch").item(), arrays)

@@ -1,36 +1,42 @@
 """The boundary between the protocol and the learning code.
 
-Every method is a pure, thread-safe function that gives identical bits on every supported processor. Checkpoints
-and residuals are immutable and opaque to the protocol. Checkpoint 0 is the initial one. The updates merged in epoch
-`e` are trained on checkpoint `max(0, e - pipeline_depth)`, and their delta is applied to checkpoint `e - 1`.
+Every method is a pure, thread-safe function that gives identical bits on every backend. Checkpoints and residuals are
+immutable. Checkpoint 0 is the initial one. The updates merged in epoch `e` are trained on checkpoint
+`max(0, e - pipeline_depth)`, and their delta is applied to checkpoint `e - 1`.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, NamedTuple, Protocol, TypeAlias
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeAlias
 
-Checkpoint: TypeAlias = Any
-Residual: TypeAlias = Any
+from loom_mesh.learning.epoch_settings import EpochSettings
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+    from loom_mesh.exact.interface import FloatArray, Tensor
+
+Arrays: TypeAlias = Mapping[str, "NDArray[Any]"]
 
 
 class TaskCancelledError(Exception):
-    """`Task.is_cancelled` returned True between two local steps."""
+    """`Task.is_cancelled` returned True between two batches."""
 
 
-@dataclass(frozen=True)
-class SketchLayout:
-    """What the planner grants the compressor. A delta has `group_count` slices."""
+@dataclass(frozen=True, eq=False)
+class Checkpoint:
+    """The state that all nodes share: weights, bases and second moments."""
 
-    group_count: int
-    pipeline_depth: int
-    sketch_slice_bytes: int  # Upper bound on one encoded slice of a sketch.
-    delta_slice_bytes: int  # Upper bound on one encoded slice of a delta.
-    # In a direct exchange nothing is merged en route: a sketch is one slice, and slice `g` of the delta is group `g`'s.
-    is_direct: bool = False
+    epoch: int
+    tensors: Arrays
 
-    @property
-    def sketch_slice_count(self) -> int:
-        return 1 if self.is_direct else self.group_count
+
+@dataclass(frozen=True, eq=False)
+class Residual:
+    """A group's private state after its task of `epoch`. It does not depend on which sketches were merged."""
+
+    epoch: int
+    tensors: Mapping[str, "Tensor"]
 
 
 class WeightedSlice(NamedTuple):
@@ -38,23 +44,24 @@ class WeightedSlice(NamedTuple):
     weight: int  # Number of groups whose sketches the payload averages.
 
 
+# For each slice: the output of its last merge round, or that slice of each sketch in a direct exchange, or nothing.
+Delta: TypeAlias = Sequence[Sequence[WeightedSlice]]
+
+
 @dataclass(frozen=True)
 class Task:
     epoch: int
+    group: int
     batch_seed: bytes
-    # Per slice of the base epoch's delta: whether this group's sketch contributed to it. It is ignored if the
-    # residual holds no sketch of that epoch.
-    merged_slices: tuple[bool, ...]
+    settings: EpochSettings
     is_cancelled: Callable[[], bool] = lambda: False
-    group: int = 0
 
 
 @dataclass(frozen=True)
 class Update:
-    change_hash: bytes  # Hash of the uncompressed weight change: a function of the base, epoch, group and batch.
+    change_hash: bytes  # Hash of the task's own unquantized coefficients, which its sketch does not reveal.
     slices: tuple[bytes, ...]
     residual: Residual
-    residual_hash: bytes
 
 
 class Learner(Protocol):
@@ -63,17 +70,34 @@ class Learner(Protocol):
     def compute_update(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
         """Train and sketch. `residual` comes from the group's update of the previous epoch; None after a reset."""
 
-    def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
-        """Return the robust average of slices of sketches or of earlier merges. A malformed input counts as zero."""
+    def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
+        """Return the robust average of one slice of sketches or of partial averages. Malformed inputs are ignored."""
 
-    def apply_delta(self, parent: Checkpoint, epoch: int, slices: Sequence[WeightedSlice | None]) -> Checkpoint:
-        """Return checkpoint `epoch`. A missing or malformed slice counts as zero; the result is always finite."""
+    def prefetch_batches(self, checkpoint: Checkpoint) -> None:
+        """Download the shared batches of the deltas that follow `checkpoint`, so that those need no mirror."""
+
+    def refresh_factors(self, parent: Checkpoint) -> Arrays:
+        """Do the part of `apply_delta` that does not depend on the delta. Most epochs have none."""
+
+    def apply_delta(
+        self, parent: Checkpoint, settings: EpochSettings, delta: Delta, factors: Arrays | None = None
+    ) -> Checkpoint:
+        """Return the next checkpoint, which is finite and reloadable whatever `delta` holds.
+
+        `factors` is `refresh_factors(parent)`, if the caller has it. An empty delta reads no training data.
+        """
 
     def serialize_checkpoint(self, checkpoint: Checkpoint) -> Iterator[bytes | memoryview]:
-        """Yield the canonical, versioned encoding as byte buffers of any size, without copying the weights."""
+        """Yield the canonical, versioned encoding as byte buffers of any size, without copying the tensors."""
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
         """Invert `serialize_checkpoint`; `chunks` may split the encoding anywhere."""
+
+    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, "FloatArray"]:
+        """Return the model's weights. Each lookup converts one tensor to float32."""
+
+    def compute_validation_loss(self, weights: Mapping[str, "FloatArray"], sequence_count: int = ...) -> float:
+        """Return nats per held-out token."""
 
 
 def count_checkpoint_bytes(learner: Learner, checkpoint: Checkpoint) -> int:

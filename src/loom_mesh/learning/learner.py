@@ -1,87 +1,54 @@
-"""Training in a shared subspace, sketching, merging and the outer step. See docs/learning.md."""
+"""The learner: linear sketches on shared bases, error feedback, private offsets and a shared optimizer.
+
+This module connects the parts to `Learner`. docs/learning.md describes the method.
+"""
 
 import contextlib
+import functools
 import hashlib
 import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from loom_mesh.exact.formulas import ROUNDING_OFFSET, clear_mantissa
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
-from loom_mesh.exact.reductions import quantize_axis
-from loom_mesh.learning.averaging import clip_slice, compute_robust_average
-from loom_mesh.learning.basis import (
-    Bases,
-    Subspace,
-    Transfers,
-    compute_subspace,
-    transfer_coefficients,
-)
-from loom_mesh.learning.checkpoint import CheckpointCodec, SketchCheckpoint
-from loom_mesh.learning.core_layout import CoreLayout
-from loom_mesh.learning.core_maps import create_core_maps
+from loom_mesh.learning import hyperparameters as rules
+from loom_mesh.learning.averaging import compute_robust_average
+from loom_mesh.learning.checkpoint import CheckpointCodec
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
+from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.factors import compute_factors, create_factor
 from loom_mesh.learning.initialization import create_initial_weights
-from loom_mesh.learning.interface import SketchLayout, Task, TaskCancelledError, Update, WeightedSlice
-from loom_mesh.learning.local_training import train_cores
-from loom_mesh.learning.matrix_functions import compute_norms
+from loom_mesh.learning.interface import (
+    Arrays,
+    Checkpoint,
+    Delta,
+    Residual,
+    Task,
+    TaskCancelledError,
+    Update,
+    WeightedSlice,
+)
+from loom_mesh.learning.local_training import MatrixResult, MatrixTrainer, TaskContext
+from loom_mesh.learning.matrices import Matrix, list_axes, list_matrices, split_weights
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
-from loom_mesh.learning.packed_arrays import PackedArrays
-from loom_mesh.learning.partition import EpochLayouts, select_group_bases
-from loom_mesh.learning.ranks import RANK_WARMUP_EPOCHS
-from loom_mesh.learning.schedule import Schedule
-from loom_mesh.learning.slice_codec import (
-    FAST_STATE_BIT_COUNT,
-    STATE_BIT_COUNT,
-    MalformedSliceError,
-    QuantizedSlice,
-    decode_slice,
-    encode_slice,
-)
+from loom_mesh.learning.schedule import MatrixSchedule, create_schedules
+from loom_mesh.learning.shared_step import MatrixDelta, compute_step, create_forecast, create_moments
+from loom_mesh.learning.slice_codec import decode_slice, encode_slice
 from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.learning.weights import WeightView, encode_weights, view_weights
 
-CALIBRATION_TOKENS_PER_WIDTH = 8
-MAX_CALIBRATION_TOKEN_COUNT = 4096
-LARGE_VECTOR_LENGTH = 2**24  # Such models train on a GPU, which would wait for the slower trellis on the host.
-OVERLAP_BITS = 5
-GRID_SPACING = 0.5  # Upper bound on the spacing of a tensor's grid, relative to the RMS of its last change.
-MAX_GAIN = 16.0  # Of a norm. It keeps the activations finite.
-MAX_COEFFICIENT = 16.0  # Far above honest values. It keeps the recursions of the residual and the overlap bounded.
+PREFETCHED_STEP_COUNT = 64
 
 
-class Change(NamedTuple):
-    """A task's weight change before quantization, as coefficients in its epoch's subspace."""
-
-    coefficients: FloatArray
-    hash: bytes
-
-
-class SketchResidual(NamedTuple):
-    """A group's error feedback after `epoch`. All vectors are in the coordinates of the epoch that they belong to."""
-
-    epoch: int
-    error: FloatArray  # Assumes that all of `sketches` will be merged.
-    sketches: dict[int, tuple[bytes, ...]]  # By epoch: those whose blocks the group has not seen.
-    transfers: Transfers | None  # Those of `epoch` if `sketches` includes the epoch before it.
-
-
-def _hash_vector(vector: FloatArray) -> bytes:
-    return hashlib.sha256((vector + 0.0).astype("<f4", copy=False).data).digest()
-
-
-def _add_on_grid(backend: Backend, weight: FloatArray, change: Tensor) -> FloatArray:
-    """Return `weight + change` rounded to multiples of a power of two, which compress well. Overwrites `change`."""
-    norm = compute_norms(backend, change.reshape(-1, change.shape[-1]))
-    spacing = clear_mantissa(norm * np.float32(GRID_SPACING / math.sqrt(weight.size))).item()
-    change += backend.upload_array(weight)
-    change += spacing * ROUNDING_OFFSET
-    change -= spacing * ROUNDING_OFFSET
-    return backend.download_array(change)
+def _run_jobs(function: Callable[..., Any], *arguments: Iterable[Any]) -> Iterable[Any]:
+    """Like `Executor.map`, start every job without waiting for the caller to ask for its result."""
+    return list(map(function, *arguments))
 
 
 class SketchLearner:
@@ -89,224 +56,219 @@ class SketchLearner:
         self,
         model: ModelConfig,
         training: TrainingConfig,
-        layout: SketchLayout,
+        pipeline_depth: int,
         dataset: Dataset,
         backend: Backend,
         *,
         recompute_activations: bool = False,  # See `Decoder`.
-        thread_count: int = 1,  # For coding and for applying deltas. It does not change the bits.
-        load_initial_weights: Callable[[], dict[str, FloatArray]] | None = None,  # By default they are random.
+        thread_count: int = 1,  # For the work on different matrices and slices. It does not change the bits.
+        load_initial_weights: Callable[[], Mapping[str, FloatArray]] | None = None,  # By default they are random.
     ) -> None:
-        self.model, self.training, self.layout, self.dataset, self.backend = model, training, layout, dataset, backend
-        self.core_layout = CoreLayout(model, layout)
-        self.schedule = Schedule(training, training.get_task_token_count(model), layout)
+        self.model, self.training, self.pipeline_depth = model, training, pipeline_depth
+        self.dataset, self.backend = dataset, backend
+        self._matrices, self._codec = list_matrices(model), CheckpointCodec(model, pipeline_depth)
         self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
-        self._epoch_layouts: dict[int, EpochLayouts] = {}
-        self._codec = CheckpointCodec(model, self._get_layouts(RANK_WARMUP_EPOCHS).union)
         self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
-        is_large = self.core_layout.vector_length > LARGE_VECTOR_LENGTH
-        self._state_bit_count = FAST_STATE_BIT_COUNT if is_large else STATE_BIT_COUNT
-        self._map_jobs: Callable[..., Iterable[Any]] = ThreadPoolExecutor(thread_count).map if thread_count > 1 else map
-        self._subspace_lock = threading.Lock()
-        # A device that needs recomputation has no memory for two copies of the model.
+        self._map_jobs: Callable[..., Iterable[Any]] = _run_jobs
+        if thread_count > 1:
+            self._map_jobs = ThreadPoolExecutor(thread_count).map
+        # A device that needs recomputation has no memory for two jobs' activations.
         self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
-
-    def create_initial_checkpoint(self) -> SketchCheckpoint:
-        weights = PackedArrays(self._load_initial_weights())
-        bases = self._compute_subspace(weights, self.layout.pipeline_depth - 1, Bases({}, {})).bases
-        return SketchCheckpoint(0, weights, bases, np.zeros(self._get_layouts(1).union.vector_length, np.float32))
-
-    def compute_update(self, base: SketchCheckpoint, task: Task, residual: SketchResidual | None) -> Update:
-        return self.sketch_change(base, task, self.compute_change(base, task), residual)
-
-    def compute_change(self, base: SketchCheckpoint, task: Task) -> Change:
-        """Run the local steps, which are the costly part of `compute_update` and do not depend on the residual."""
-        if task.epoch < 1 or base.epoch != max(0, task.epoch - self.layout.pipeline_depth):
-            raise ValueError(f"{task.epoch=} does not train on {base.epoch=} at depth {self.layout.pipeline_depth}")
-        layout, steps = self._get_layouts(task.epoch).group, self._generate_steps(task)
-        bases = select_group_bases(self._get_bases(base, task.epoch), layout, task.group)
-        with self._memory_lock:
-            coefficients = train_cores(self._decoder, layout, base.weights, bases, steps, self.training)
-        return Change(coefficients, _hash_vector(coefficients))
-
-    def sketch_change(
-        self, base: SketchCheckpoint, task: Task, change: Change, residual: SketchResidual | None
-    ) -> Update:
-        """Add the residual to `change` and encode the sum."""
-        total, sketches, transfers = change.coefficients, {}, None
-        if residual is not None and self.training.residual_decay:
-            if residual.epoch != task.epoch - 1:
-                raise ValueError(f"{residual.epoch=} is not the epoch before {task.epoch=}")
-            total = total + self._carry_residual(base, task, residual) * np.float32(self.training.residual_decay)
-            sketches = {epoch: slices for epoch, slices in residual.sketches.items() if epoch > base.epoch}
-            transfers = self._get_next_subspace(base).transfers if sketches else None
-        total = total.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
-        byte_limit = self.layout.delta_slice_bytes if self.layout.is_direct else self.layout.sketch_slice_bytes
-        slices = tuple(
-            encode_slice(values, byte_limit, self._state_bit_count, task.group + 1, self._map_jobs)
-            for values in self.core_layout.split_vector(total)
+        self._get_shared_batch = functools.lru_cache(PREFETCHED_STEP_COUNT)(self._sample_shared_batch)
+        self._first_factors: tuple[NDArray[Any], Arrays] | None = (
+            None  # With the `step_count` tensor that they are for.
         )
-        sketches[task.epoch] = slices
-        error = total - self._decode_vector(slices)
-        digests = [hashlib.sha256(payload).digest() for sketch in sketches.values() for payload in sketch]
-        residual_hash = hashlib.sha256(b"".join([_hash_vector(error), *digests])).digest()
-        return Update(change.hash, slices, SketchResidual(task.epoch, error, sketches, transfers), residual_hash)
 
-    def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
-        inputs = [item for item in inputs if item.weight > 0]
-        if not inputs:
-            return b""
-        slices = [self._decode_slice(item.payload, restore_norms=True) for item in inputs]
-        average = compute_robust_average(slices, [item.weight for item in inputs])
-        return encode_slice(average, self.layout.delta_slice_bytes, self._state_bit_count, 0, self._map_jobs)
+    def create_initial_checkpoint(self) -> Checkpoint:
+        return self.create_checkpoint(self._load_initial_weights(), 0)
+
+    def create_checkpoint(self, weights: Mapping[str, FloatArray], epoch: int) -> Checkpoint:
+        """Return a checkpoint with `weights`, rounded to 16 bits, and an optimizer that has taken no step."""
+        tensors: dict[str, NDArray[Any]] = {"step_count": np.zeros(1, np.int64)}
+        for axis in list_axes(self.model):
+            tensors |= create_factor(axis)
+        for name, matrices in split_weights(self.model).items():
+            weight = weights[name]
+            for matrix in matrices:
+                tensors |= encode_weights(self.model, matrix, weight)
+                tensors[f"{matrix.name}/moments"] = create_moments(matrix)
+                tensors[f"{matrix.name}/forecasts"] = np.stack([create_forecast(tensors, matrix)] * self.pipeline_depth)
+        return Checkpoint(epoch, tensors)
+
+    def compute_update(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
+        if task.epoch < 1 or base.epoch != max(0, task.epoch - self.pipeline_depth):
+            raise ValueError(f"{task.epoch=} does not train on {base.epoch=} at depth {self.pipeline_depth}")
+        if residual and residual.epoch != task.epoch - 1:
+            raise ValueError(f"{residual.epoch=} is not the epoch before {task.epoch=}")
+        base, settings = self._add_first_factors(base), task.settings
+        batches = self._sample_task_batches(task)
+        with self._memory_lock:
+            results = self._train_matrices(base, task, residual, batches)
+        change_hash = hashlib.sha256()
+        for result in results:
+            change_hash.update((result.change + 0.0).astype("<f4", copy=False).data)
+        sketch = np.concatenate([result.sketch for result in results])
+        slices = self._map_jobs(
+            lambda index: encode_slice(settings, sketch[index :: settings.slice_count], settings.sketch_slice_bytes),
+            range(settings.slice_count),
+        )
+        tensors = {name: tensor for result in results for name, tensor in result.residual_tensors.items()}
+        return Update(change_hash.digest(), tuple(slices), Residual(task.epoch, tensors))
+
+    def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
+        byte_limit = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
+        return encode_slice(settings, self._average_slices(settings, inputs)[0], byte_limit)
+
+    def prefetch_batches(self, checkpoint: Checkpoint) -> None:
+        step_count = checkpoint.tensors["step_count"].item()
+        for step_index in filter(rules.has_shared_batch, range(step_count, step_count + PREFETCHED_STEP_COUNT)):
+            self._get_shared_batch(step_index)
+
+    def refresh_factors(self, parent: Checkpoint) -> Arrays:
+        step_count = parent.tensors["step_count"]
+        if not rules.has_shared_batch(step_index := step_count.item()):
+            return {}
+        # The first tasks need these factors too. Empty deltas pass `step_count` on, together with the weights.
+        if (cached := self._first_factors) and cached[0] is step_count:
+            return cached[1]
+        tokens = self._get_shared_batch(step_index)
+        sample_index = min(
+            step_index, rules.EARLY_STEP_COUNT + (step_index - rules.EARLY_STEP_COUNT) // rules.SHARED_BATCH_INTERVAL
+        )
+        with self._memory_lock:
+            factors = compute_factors(self._decoder, parent.tensors, tokens, sample_index)
+        if step_index == 0 or step_index > self.pipeline_depth:
+            self._first_factors = None if step_index else (step_count, factors)
+        return factors
 
     def apply_delta(
-        self, parent: SketchCheckpoint, epoch: int, slices: Sequence[WeightedSlice | None]
-    ) -> SketchCheckpoint:
-        group_count = self.layout.group_count
-        if epoch != parent.epoch + 1 or len(slices) != group_count:
-            raise ValueError(f"{epoch=} with {len(slices)} slices does not follow {parent.epoch=} with {group_count=}")
-        delta, shares = self._decode_delta(epoch, slices)
-        delta = delta.reshape(-1, len(shares))
-        step = delta * self.schedule.get_outer_learning_rate(epoch)
-        step -= parent.overlap.reshape(delta.shape) * self.schedule.get_overlap_share(epoch)
-        # An average of fewer groups is noisier, so it takes a shorter step.
-        step *= (np.sqrt(shares) * delta.any(0)).astype(np.float32)
-        step = step.ravel().clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
+        self, parent: Checkpoint, settings: EpochSettings, delta: Delta, factors: Arrays | None = None
+    ) -> Checkpoint:
+        if len(delta) not in (0, settings.slice_count):
+            raise ValueError(f"the delta has {len(delta)} slices; expected none or {settings.slice_count=}")
+        averages = list(self._map_jobs(functools.partial(self._average_slices, settings), delta))
+        tensors = dict(parent.tensors)
+        if any(weight for _, weight in averages):
+            factors = self.refresh_factors(parent) if factors is None else factors
+            parent = self._add_first_factors(parent)
+            tensors = {**parent.tensors, **factors, "step_count": parent.tensors["step_count"] + 1}
+            for results in self._step_matrices(parent, settings, averages):
+                tensors |= results
+        for matrix in self._matrices:
+            name = f"{matrix.name}/forecasts"
+            tensors[name] = np.concatenate([tensors[name][1:], create_forecast(tensors, matrix)[None]])
+        return Checkpoint(parent.epoch + 1, tensors)
 
-        weights = self._apply_step(parent, epoch, step) if step.any() else parent.weights
-        subspace, overlap = self._get_next_subspace(parent), parent.overlap
-        if self.layout.pipeline_depth == 2:
-            overlap = self._transfer_vector(epoch + 1, subspace.transfers, step)
-            overlap = quantize_axis(overlap, 0, OVERLAP_BITS)
-        return SketchCheckpoint(epoch, weights, subspace.bases, overlap)
-
-    def serialize_checkpoint(self, checkpoint: SketchCheckpoint) -> Iterator[bytes | memoryview]:
+    def serialize_checkpoint(self, checkpoint: Checkpoint) -> Iterator[bytes | memoryview]:
         return self._codec.encode_checkpoint(checkpoint)
 
-    def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> SketchCheckpoint:
+    def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
         return self._codec.decode_checkpoint(chunks)
 
-    def get_weights(self, checkpoint: SketchCheckpoint) -> Mapping[str, FloatArray]:
-        """Return the model's weights. They share the checkpoint's memory and must not be modified."""
-        return checkpoint.weights
+    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, FloatArray]:
+        return view_weights(self.model, checkpoint.tensors)
 
     def compute_validation_loss(
         self, weights: Mapping[str, FloatArray], sequence_count: int = VALIDATION_SEQUENCE_COUNT
     ) -> float:
-        """Return nats per held-out token. Entries of `weights` that the model does not have are ignored."""
         tokens = self.dataset.get_validation_batch(sequence_count, self.model.sequence_length)
-        names = self.model.weight_shapes.keys() & weights.keys()
         with self._memory_lock:
-            uploaded = {name: self.backend.upload_array(weights[name]) for name in names}
-            return self._decoder.compute_loss(uploaded, tokens)
+            return self._decoder.compute_loss(self._decoder.upload_weights(weights), tokens)
 
-    def _generate_steps(self, task: Task) -> Iterator[tuple[IntegerArray, float]]:
-        for index in range(self.schedule.get_step_count(task.epoch)):
+    def _sample_shared_batch(self, step_index: int) -> IntegerArray:
+        count = rules.count_shared_sequences(self.model, self.training)
+        if step_index == 0:
+            count = max(count, rules.get_micro_batch_size(self.model, self.training))
+        seed = b"shared/%d/%d" % (self.training.seed, step_index)
+        return self.dataset.sample_batch(seed, count, self.model.sequence_length)
+
+    def _sample_task_batches(self, task: Task) -> list[IntegerArray]:
+        """Return the batch of each local step. They leave time for the shared batch."""
+        shared_count = rules.has_shared_batch(task.epoch) * rules.count_shared_sequences(self.model, self.training)
+        count = max(1, task.settings.sequence_count - shared_count)
+        step_count = rules.derive_hyperparameters(self.model, self.training, task.settings).local_step_count
+        tokens = self.dataset.sample_batch(task.batch_seed, count, self.model.sequence_length)
+        return np.array_split(tokens, min(count, step_count))
+
+    def _add_first_factors(self, checkpoint: Checkpoint) -> Checkpoint:
+        """A checkpoint is created without training data, so it lacks its factors until its first step."""
+        if checkpoint.tensors["step_count"].item():
+            return checkpoint
+        tensors = {**checkpoint.tensors, **self.refresh_factors(checkpoint)}
+        for matrix in self._matrices:
+            tensors[f"{matrix.name}/forecasts"] = np.stack([create_forecast(tensors, matrix)] * self.pipeline_depth)
+        return Checkpoint(checkpoint.epoch, tensors)
+
+    def _train_matrices(
+        self, base: Checkpoint, task: Task, residual: Residual | None, batches: Sequence[IntegerArray]
+    ) -> list[MatrixResult]:
+        hyperparameters = rules.derive_hyperparameters(self.model, self.training, task.settings)
+        share = rules.compute_rate_share(self.training, task.settings, hyperparameters, task.epoch)
+        rate = hyperparameters.local_rate * rules.compute_power(share, hyperparameters.local_schedule_exponent)
+        residual_tensors = residual.tensors if residual else {}
+        context = TaskContext(self.backend, base.tensors, task, residual_tensors, hyperparameters, len(batches))
+        trainers: dict[Matrix, MatrixTrainer] = {}
+        tensors: dict[str, Tensor] = dict(base.tensors)
+        pending_jobs = []
+
+        def start_matrix(schedule: MatrixSchedule) -> None:
+            matrix = schedule.matrix
+            scale = rules.ROLES[matrix.role].local_rate * rules.get_width_scale(self.model, matrix.role)
+            trainers[matrix] = MatrixTrainer(context, schedule, rate * scale)
+            tensors[f"{matrix.name}/codes"] = trainers[matrix].compute_codes()
+
+        def consume_gradient(is_last: bool, name: str, gradient: Tensor) -> None:
+            def step_matrix(matrix: Matrix) -> None:
+                trainers[matrix].add_gradient(gradient.reshape(-1, matrix.columns.length)[matrix.row_range], is_last)
+                tensors[f"{matrix.name}/codes"] = None if is_last else trainers[matrix].compute_codes()
+
+            pending_jobs.append(self._map_jobs(step_matrix, split_weights(self.model)[name]))
+
+        list(self._map_jobs(start_matrix, create_schedules(base, self._matrices, task.epoch, hyperparameters)))
+        for index, tokens in enumerate(batches):
             if task.is_cancelled():
                 raise TaskCancelledError(f"the task of epoch {task.epoch} was cancelled before step {index}")
-            seed = b"step/%d/" % index + task.batch_seed
-            tokens = self.dataset.sample_batch(seed, self.training.sequences_per_step, self.model.sequence_length)
-            yield tokens, self.schedule.get_learning_rate(task.epoch, index)
-
-    def _compute_subspace(self, weights: Mapping[str, FloatArray], epoch: int, previous_bases: Bases) -> Subspace:
-        seed, length = b"calibration/%d/%d" % (self.training.seed, epoch), self.model.sequence_length
-        token_count = min(CALIBRATION_TOKENS_PER_WIDTH * self.model.width, MAX_CALIBRATION_TOKEN_COUNT)
-        tokens = self.dataset.sample_batch(seed, -(-token_count // length), length)
-        with self._memory_lock:
-            return compute_subspace(
-                self._decoder,
-                self._get_layouts(epoch).union,
-                weights,
+            micro_batch_count = -(-len(tokens) // rules.get_micro_batch_size(self.model, self.training))
+            self._decoder.stream_gradients(
+                WeightView(self.model, self.backend, tensors),
                 tokens,
-                self.training.seed,
-                epoch,
-                previous_bases,
+                functools.partial(consume_gradient, index == len(batches) - 1),
+                micro_batch_size=-(-len(tokens) // micro_batch_count),
+            )
+            while pending_jobs:
+                list(pending_jobs.pop())
+        return list(self._map_jobs(lambda matrix: trainers[matrix].finish_task(), self._matrices))
+
+    def _average_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice]) -> tuple[FloatArray, int]:
+        """Return the robust average of the valid `inputs`, and the number of groups in them."""
+        decoded = [(decode_slice(settings, payload), weight) for payload, weight in inputs if weight > 0]
+        weights = [min(weight, settings.group_count) for item, weight in decoded if item]
+        if not weights:
+            return np.zeros(0, np.float32), 0
+        return compute_robust_average([item for item, _ in decoded if item], weights), sum(weights)
+
+    def _step_matrices(
+        self, parent: Checkpoint, settings: EpochSettings, averages: Sequence[tuple[FloatArray, int]]
+    ) -> Iterable[Arrays]:
+        epoch, hyperparameters = parent.epoch + 1, rules.derive_hyperparameters(self.model, self.training, settings)
+        schedules = create_schedules(parent, self._matrices, epoch, hyperparameters)
+        selections = list(self._map_jobs(lambda schedule: schedule.select_coefficients(epoch), schedules))
+        ends = np.cumsum([len(selection.indices) for selection in selections])
+        values, confidences = np.zeros((2, ends[-1]), np.float32)
+        for index, (average, weight) in enumerate(averages):
+            target = values[index :: len(averages)][: len(average)]
+            target[:] = average[: len(target)]
+            confidences[index :: len(averages)][: len(average)] = math.sqrt(min(1, weight / settings.group_count))
+        values *= math.sqrt(settings.group_count)  # The moments of noise then do not depend on the group count.
+        rate = hyperparameters.rate * rules.compute_rate_share(self.training, settings, hyperparameters, epoch)
+        decay = min(1.0, rate * hyperparameters.weight_decay)
+
+        def step_matrix(index: int) -> Arrays:
+            role, part = self._matrices[index].role, slice(ends[index] - len(selections[index].indices), ends[index])
+            delta = MatrixDelta(schedules[index], selections[index], values[part], confidences[part])
+            scale = rules.ROLES[role].rate * rules.get_width_scale(self.model, role)
+            return compute_step(
+                self.backend, parent, delta, hyperparameters, rate * scale, decay * rules.ROLES[role].weight_decay
             )
 
-    def _get_next_subspace(self, checkpoint: SketchCheckpoint) -> Subspace:
-        """Return the subspace of the tasks on `checkpoint`. A node that trains has it cached when the delta arrives."""
-        if not checkpoint.subspace_cache:
-            with self._subspace_lock:
-                if not checkpoint.subspace_cache:
-                    epoch = checkpoint.epoch + self.layout.pipeline_depth
-                    checkpoint.subspace_cache.append(
-                        self._compute_subspace(checkpoint.weights, epoch, checkpoint.bases)
-                    )
-        return checkpoint.subspace_cache[0]
-
-    def _get_bases(self, checkpoint: SketchCheckpoint, epoch: int) -> Bases:
-        is_stored = epoch < checkpoint.epoch + self.layout.pipeline_depth
-        return checkpoint.bases if is_stored else self._get_next_subspace(checkpoint).bases
-
-    def _get_layouts(self, epoch: int) -> EpochLayouts:
-        epoch = min(max(epoch, 1), RANK_WARMUP_EPOCHS)
-        if epoch not in self._epoch_layouts:
-            group, union = (CoreLayout(self.model, self.layout, epoch, is_union=value) for value in (False, True))
-            self._epoch_layouts[epoch] = EpochLayouts(group, union)
-        return self._epoch_layouts[epoch]
-
-    def _transfer_vector(self, epoch: int, transfers: Transfers, vector: FloatArray) -> FloatArray:
-        """Map `vector` from the coordinates of `epoch - 1` to those of `epoch`."""
-        previous_layout, layout = self._get_layouts(epoch - 1).union, self._get_layouts(epoch).union
-        return transfer_coefficients(self.backend, previous_layout, layout, transfers, vector)
-
-    def _apply_step(self, parent: SketchCheckpoint, epoch: int, step: FloatArray) -> PackedArrays:
-        backend, layout = self.backend, self._get_layouts(epoch).union
-        weights, bases = PackedArrays(parent.weights), self._get_bases(parent, epoch)
-        for name, change in layout.compute_gain_changes(step).items():
-            weights[name] = _add_on_grid(backend, weights[name], backend.upload_array(change)).clip(-MAX_GAIN, MAX_GAIN)
-
-        def update_weight(name: str) -> None:
-            weight, cores = weights[name], layout.cores[name]
-            change = backend.create_zeros(weight.shape)
-            for core_map in create_core_maps(backend, cores, bases):
-                core_map.add_change(backend.upload_array(core_map.core.select_coefficients(step)), change)
-            weights[name] = _add_on_grid(backend, weight, change)
-
-        list(self._map_jobs(update_weight, layout.cores))
-        return weights
-
-    def _carry_residual(self, base: SketchCheckpoint, task: Task, residual: SketchResidual) -> FloatArray:
-        """Return the quantization error plus the slices that the base's block omitted, in the task's subspace."""
-        error = self._get_layouts(residual.epoch).scatter_vector(residual.error, task.group)
-        merged_slices = task.merged_slices[task.group : task.group + 1] if self.layout.is_direct else task.merged_slices
-        if base.epoch in residual.sketches and not all(merged_slices):
-            outcomes = zip(residual.sketches[base.epoch], merged_slices, strict=True)
-            lost = self._decode_vector([b"" if is_merged else payload for payload, is_merged in outcomes])
-            lost = self._get_layouts(base.epoch).scatter_vector(lost, task.group)
-            if residual.transfers:
-                lost = self._transfer_vector(residual.epoch, residual.transfers, lost)
-            error = error + lost
-        error = self._transfer_vector(task.epoch, self._get_next_subspace(base).transfers, error)
-        return self._get_layouts(task.epoch).gather_vector(error, task.group)
-
-    def _decode_delta(self, epoch: int, slices: Sequence[WeightedSlice | None]) -> tuple[FloatArray, list[float]]:
-        """Return the average of the sketches, and the share of the groups that each of its slices includes.
-
-        A direct exchange gives one slice, in which a missing sketch counts as zero.
-        """
-        group_count = self.layout.group_count
-        decoded = (self._decode_slice(item.payload if item else b"", restore_norms=True) for item in slices)
-        # The robust average cannot bound a merged slice, or a sketch that is the only one in its delta.
-        clipped = (clip_slice(item, self.schedule.get_max_sketch_rms(epoch)) for item in decoded)
-        if self.layout.is_direct:
-            layouts, sketches = self._get_layouts(epoch), []
-            for group, (levels, step) in enumerate(clipped):
-                sketches.append(QuantizedSlice(layouts.scatter_vector(levels, group), step))
-            average = compute_robust_average(sketches, [1] * group_count)
-            layouts.amplify_partitions(average)
-            return average, [1]
-        shares = [min(max(item.weight, 0), group_count) / group_count if item else 0.0 for item in slices]
-        return self.core_layout.join_slices([item.dequantize() for item in clipped]), shares
-
-    def _decode_slice(self, payload: bytes, *, restore_norms: bool) -> QuantizedSlice:
-        try:
-            return decode_slice(payload, self.core_layout.slice_length, restore_norms=restore_norms)
-        except MalformedSliceError:
-            return decode_slice(b"", self.core_layout.slice_length)
-
-    def _decode_vector(self, payloads: Sequence[bytes]) -> FloatArray:
-        return self.core_layout.join_slices(
-            [self._decode_slice(payload, restore_norms=False).dequantize() for payload in payloads]
-        )
+        return self._map_jobs(step_matrix, range(len(schedules)))

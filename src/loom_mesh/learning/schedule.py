@@ -1,65 +1,175 @@
-"""Step counts and rates by epoch. They use only sqrt and arithmetic, which unlike pow are the same everywhere."""
+"""The public schedule: which coefficients every group sends in an epoch, and their expected magnitudes.
 
-import math
+A coefficient's level follows from its K-FAC variance, and it is sent when its phase is a multiple of `2**level`. So the
+schedule keeps no state per coefficient, no index travels, and the sketches of all groups add.
+"""
+
+import bisect
+import functools
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from loom_mesh.learning.interface import SketchLayout
-from loom_mesh.learning.training_config import TrainingConfig
+import numpy as np
+from numba import types
+from numpy.typing import NDArray
 
-# Tuned values; see journal/learning-direct-exchange.md.
-BASE_LEARNING_RATE = 0.155
-MIN_RATE_STEP_COUNT = 32  # Shorter tasks use the inner rate of this step count.
-FINAL_STEP_RATE_SHARE = 0.75
-COOLDOWN_EPOCH_SHARE = 0.35
-COOLDOWN_RATE_SHARE = 0.4
-FIRST_TASK_SHARE = 0.3
-UNPIPELINED_OUTER_RATE = 1.05
-PIPELINED_OUTER_RATE = 0.66
-SHORT_TASK_RATE_INCREASE = 0.27
-SHORT_TASK_TOKEN_COUNT = 50_000
-MERGE_ROUND_GAIN = 1.05  # Each round of merging averages noise out, and its quantizer weakens the signal.
-SKETCH_RMS_FACTOR = 4.0
-OVERLAP_SHARE = 0.7
-OVERLAP_DECAY_EPOCHS = 5.0
+from loom_mesh.exact.cpu.compiler import INDICES, compile_kernel
+from loom_mesh.exact.formulas import Values
+from loom_mesh.exact.interface import FloatArray, IntegerArray
+from loom_mesh.learning.checkpoint import LEVEL_COUNT
+from loom_mesh.learning.hyperparameters import ROLES, Hyperparameters, compute_power
+from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.learning.matrices import Matrix
+from loom_mesh.learning.variance_codes import (
+    CODES_PER_OCTAVE,
+    UNIT_CODE,
+    VarianceCodes,
+    encode_variances,
+    get_power_table,
+)
 
-
-def get_task_share(epoch: int, pipeline_depth: int) -> float:
-    """The links are idle during the first task of a pipeline, so that task is short."""
-    return FIRST_TASK_SHARE if epoch < pipeline_depth else 1
+_PRIORITY_COUNT = 2048  # A priority is the sum of the codes of a row and a column, plus a term for the role.
+_ROW_STRIDE = 21  # Odd, so that the rows of a column take turns evenly.
 
 
-class Schedule(NamedTuple):
-    training: TrainingConfig
-    task_token_count: int
-    layout: SketchLayout
+class Forecast(NamedTuple):
+    """What the base of an epoch predicts about one matrix. A checkpoint holds those of all epochs in the pipeline."""
 
-    def get_step_count(self, epoch: int) -> int:
-        return math.ceil(self.training.local_step_count * get_task_share(epoch, self.layout.pipeline_depth))
+    row_variances: VarianceCodes  # K-FAC's spectra, which whiten the gradients.
+    column_variances: VarianceCodes
+    row_moments: VarianceCodes  # Factors of the second moments of a delta.
+    column_moments: VarianceCodes
+    level_moments: VarianceCodes
 
-    def get_learning_rate(self, epoch: int, step_index: int) -> float:
-        """Return the RMS change of the coefficients in one local step."""
-        training, step_count = self.training, self.get_step_count(epoch)
-        rate = BASE_LEARNING_RATE * training.learning_rate_scale
-        rate /= math.sqrt(max(step_count, MIN_RATE_STEP_COUNT) * (1 + epoch / training.learning_rate_decay_epochs))
-        if end_epoch := training.cooldown_end_epoch:
-            remaining_share = min(1, max(0, end_epoch - epoch) / (COOLDOWN_EPOCH_SHARE * end_epoch))
-            rate *= COOLDOWN_RATE_SHARE + (1 - COOLDOWN_RATE_SHARE) * remaining_share
-        return rate * (1 - (1 - FINAL_STEP_RATE_SHARE) * step_index / step_count)
 
-    def get_max_sketch_rms(self, epoch: int) -> float:
-        """Local steps are nearly uncorrelated, so the RMS of their sum grows with the square root of their count."""
-        return SKETCH_RMS_FACTOR * self.get_learning_rate(epoch, 0) * math.sqrt(self.get_step_count(epoch))
+class Selection(NamedTuple):
+    """One entry per selected coefficient of a matrix."""
 
-    def get_outer_learning_rate(self, epoch: int) -> float:
-        """Consecutive pipelined deltas correct the same errors, and more so after long tasks."""
-        rate, short_task_weight = UNPIPELINED_OUTER_RATE, 1 / (1 + self.task_token_count / SHORT_TASK_TOKEN_COUNT)
-        if self.layout.pipeline_depth > 1 and epoch > 1:
-            rate = PIPELINED_OUTER_RATE + SHORT_TASK_RATE_INCREASE * short_task_weight
-        if not self.layout.is_direct and self.layout.group_count > 4:
-            round_count = 2 if self.layout.group_count <= 16 else 3  # With the default fan-in.
-            rate *= math.prod([MERGE_ROUND_GAIN + SHORT_TASK_RATE_INCREASE * short_task_weight] * round_count)
-        return rate * self.training.outer_learning_rate
+    indices: IntegerArray  # Into the flattened matrix.
+    rows: IntegerArray
+    columns: IntegerArray
+    levels: IntegerArray
 
-    def get_overlap_share(self, epoch: int) -> float:
-        """Return the share of the previous step that a delta trained without it is assumed to repeat."""
-        return OVERLAP_SHARE / (1 + epoch / OVERLAP_DECAY_EPOCHS)
+
+def read_forecast(checkpoint: Checkpoint, matrix: Matrix, epoch: int) -> Forecast:
+    codes = checkpoint.tensors[f"{matrix.name}/forecasts"][epoch - checkpoint.epoch - 1]
+    rows, lines = matrix.rows.length, sum(matrix.shape)
+    return Forecast(
+        codes[:rows],
+        codes[rows:lines],
+        codes[lines : lines + rows],
+        codes[lines + rows : 2 * lines],
+        codes[2 * lines :],
+    )
+
+
+def compute_damping(row_factor: Values, column_factor: Values) -> Values:
+    return 1.0 / (row_factor * column_factor + 1.0)
+
+
+@compile_kernel(INDICES, INDICES, INDICES, INDICES, types.Array(types.int64, 2, "C"))
+def _write_selection(
+    row_priorities: IntegerArray,
+    column_priorities: IntegerArray,
+    levels: IntegerArray,
+    first_columns: IntegerArray,
+    selection: NDArray[np.int64],
+) -> int:
+    """Fill the fields of a `Selection`, and return its length. Only columns at a row's shortest period are visited."""
+    count, column_count, max_priority = 0, len(column_priorities), column_priorities.max()
+    for row in range(len(row_priorities)):
+        stride = 1 << levels[row_priorities[row] + max_priority]
+        for column in range(first_columns[row] & (stride - 1), column_count, stride):
+            level = levels[row_priorities[row] + column_priorities[column]]
+            selection[0, count], selection[1, count] = row * column_count + column, row
+            selection[2, count], selection[3, count] = column, level
+            count += ((column - first_columns[row]) & ((1 << level) - 1) == 0) & (count + 1 < selection.shape[1])
+    return count
+
+
+def _count_sums(left: NDArray[np.integer], right: NDArray[np.integer]) -> tuple[slice, IntegerArray]:
+    """Return the range of the sums of all pairs, and how often each occurs."""
+    left_min, right_min = left.min(), right.min()
+    counts = np.convolve(np.bincount(left - left_min), np.bincount(right - right_min))
+    return slice(start := int(left_min) + int(right_min), start + len(counts)), counts
+
+
+class MatrixSchedule(NamedTuple):
+    matrix: Matrix
+    forecast: Forecast
+    row_priorities: IntegerArray
+    column_priorities: IntegerArray
+    levels: IntegerArray  # By priority.
+    capacity: int  # Upper bound on the length of a selection.
+
+    def get_first_columns(self, epoch: int) -> IntegerArray:
+        """Return for each row a column whose phase is 0. The phase grows with the column."""
+        return np.arange(epoch, epoch + _ROW_STRIDE * self.matrix.rows.length, _ROW_STRIDE, dtype=np.int64)
+
+    def select_coefficients(self, epoch: int) -> Selection:
+        fields = np.empty((len(Selection._fields), self.capacity + 1), np.int64)
+        count = _write_selection(
+            self.row_priorities, self.column_priorities, self.levels, self.get_first_columns(epoch), fields
+        )
+        return Selection(*fields[:, :count])
+
+    def compute_damping_factors(
+        self, damping_variance: float, vocabulary_exponent: float
+    ) -> tuple[FloatArray, FloatArray, float]:
+        """Return the operands of `compute_damping` by row and by column, and the RMS of its results."""
+        rows, columns = self.forecast.row_variances, self.forecast.column_variances
+        if self.matrix.rows.is_vocabulary:  # Frequencies span so many decades that frequent tokens would hardly move.
+            rows = ((rows - np.float32(UNIT_CODE)) * vocabulary_exponent + UNIT_CODE).astype(np.uint8)
+        scale, (sums, counts) = compute_power(damping_variance, -0.5), _count_sums(rows, columns)
+        damping = compute_damping(get_power_table(0.5, 2)[sums], scale)
+        rms = np.sqrt((counts * (damping * damping)).cumsum()[-1] / (len(rows) * len(columns)))
+        return get_power_table(0.5)[rows] * scale, get_power_table(0.5)[columns], float(rms)
+
+
+@functools.cache
+def _get_level_table(exponent: float) -> tuple[IntegerArray, IntegerArray]:
+    """Return the levels and the relative frequencies. A window of _PRIORITY_COUNT entries maps priorities to them."""
+    octaves = np.arange(_PRIORITY_COUNT + 1024, -_PRIORITY_COUNT, -1) * (exponent / CODES_PER_OCTAVE)
+    levels = octaves.astype(np.int64).clip(0, LEVEL_COUNT - 1)
+    return levels, 1 << (LEVEL_COUNT - levels)
+
+
+@functools.cache
+def _get_role_priority(role: str, exponent: float) -> int:
+    return round((int(encode_variances(ROLES[role].density)) - UNIT_CODE) / exponent) + 512
+
+
+def create_schedules(
+    checkpoint: Checkpoint, matrices: Sequence[Matrix], epoch: int, hyperparameters: Hyperparameters
+) -> list[MatrixSchedule]:
+    """Return the schedules of `epoch` with the lowest levels at which they select `coefficient_count` on average."""
+    exponent, forecasts = (
+        hyperparameters.frequency_exponent,
+        [read_forecast(checkpoint, item, epoch) for item in matrices],
+    )
+    priorities = [
+        (
+            forecast.row_variances.astype(np.int64) + _get_role_priority(matrix.role, exponent),
+            forecast.column_variances.astype(np.int64),
+        )
+        for matrix, forecast in zip(matrices, forecasts, strict=True)
+    ]
+    histograms, total = [_count_sums(*pair) for pair in priorities], np.zeros(_PRIORITY_COUNT, np.int64)
+    for sums, counts in histograms:
+        total[sums] += counts
+    levels, frequencies = _get_level_table(exponent)
+    shift = bisect.bisect_right(
+        range(1, len(levels) - _PRIORITY_COUNT),
+        hyperparameters.coefficient_count << LEVEL_COUNT,
+        key=lambda shift: int(total @ frequencies[shift : shift + _PRIORITY_COUNT]),
+    )
+    return [
+        MatrixSchedule(
+            matrix,
+            forecast,
+            *pair,
+            levels[shift:],
+            sum(matrix.shape) + (5 * int(counts @ frequencies[shift:][sums]) >> LEVEL_COUNT + 2),
+        )
+        for matrix, forecast, pair, (sums, counts) in zip(matrices, forecasts, priorities, histograms, strict=True)
+    ]

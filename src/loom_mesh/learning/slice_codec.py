@@ -1,136 +1,111 @@
-"""Fixed-rate coding of one slice of coefficients, which must be roughly Gaussian within each block.
+"""Entropy-coded scalar quantization of one slice of coefficients.
 
-Encoding: the codebook's variant and state bit count (4 bits each), the logarithm of each block's RMS (1 byte each),
-then the trellis bits of all blocks. The block boundaries and the bits per block follow from these fields and the
-payload's length. The empty string encodes zeros.
+Encoding: the unit as a float16, the coefficient count in as few bytes as its bound needs, both little-endian, and the
+arithmetic code of the integers. The empty string encodes no coefficient.
 """
 
-import bisect
-import itertools
 import math
-from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
+from numba import types
 from numpy.typing import NDArray
 
-from loom_mesh.exact.formulas import LOG2_E, compute_exp
+from loom_mesh.exact.cpu.compiler import FLOAT, compile_kernel
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.exact.reductions import sum_axis
-from loom_mesh.learning.trellis import MAX_CODEWORD, decode_block, encode_block, get_codebook
+from loom_mesh.learning.arithmetic_coder import MAX_MAGNITUDE, decode_integers, encode_integers
+from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.hyperparameters import count_coefficients
 
-STATE_BIT_COUNT = 10
-FAST_STATE_BIT_COUNT = 6  # Encodes 6 times faster, and needs 10% more bits for the same error.
-MAX_BITS_PER_COEFFICIENT = 4
-OVERHEAD_BYTES = 2  # The least size of the fields before the trellis bits.
-MIN_RESTORED_GAIN = 0.25  # Blocks that keep less of their variance are mostly noise, and are amplified no further.
-_MAX_LEVEL = 127
-_MIN_BLOCK_BYTES = 96
-_RATE_EFFICIENCY = 0.9  # The trellis has the error of an ideal quantizer with this share of the bits.
-_CLASSES_PER_OCTAVE = 8
-# The RMS of each scale class. Class 0 is a block of zeros, and the last one bounds every decoded value.
-_DEVIATIONS = compute_exp(np.arange(-223, 33, dtype=np.float32) / np.float32(_CLASSES_PER_OCTAVE * LOG2_E))
-_CLASS_THRESHOLDS = np.sqrt(_DEVIATIONS[:-1] * _DEVIATIONS[1:])
-
-
-class MalformedSliceError(ValueError):
-    pass
+DEAD_ZONE = 0.08  # Rounding thresholds move away from zero by this share of a unit.
+MIN_UNIT, MAX_UNIT = 2.0**-14, 2.0**12
+_UNIT_BYTES = 2
+_FIXED_POINT_SCALE = 256  # Of the terms of exact sums.
+_MAX_ATTEMPT_COUNT = 24
+_SAMPLE_LENGTH = 2**15  # The search for a longer slice's unit starts on about this many of its coefficients.
 
 
 class QuantizedSlice(NamedTuple):
-    levels: NDArray[np.int8]
-    step: float
+    integers: NDArray[np.int8]
+    unit: float
 
     def dequantize(self) -> FloatArray:
-        return self.levels * np.float32(self.step)
+        return self.integers * np.float32(self.unit)
 
 
-class _Block(NamedTuple):
-    coefficients: slice
-    bits: slice
-    amplitude: np.float32  # The RMS of the decoded values.
-    gain: np.float32  # The share of the variance that they keep.
+def get_max_length(settings: EpochSettings) -> int:
+    """Return the bound on a slice's coefficient count, which also bounds the time and memory of decoding it."""
+    return 5 * count_coefficients(settings) // (4 * settings.slice_count) + 16
 
 
-def _list_block_boundaries(coefficient_count: int, byte_count: int) -> NDArray[np.int64]:
-    block_count = max(1, min(byte_count // _MIN_BLOCK_BYTES, math.isqrt(byte_count), coefficient_count))
-    return np.array([index * coefficient_count // block_count for index in range(block_count + 1)], np.int64)
+def _count_header_bytes(settings: EpochSettings) -> int:
+    return _UNIT_BYTES + (get_max_length(settings).bit_length() + 7) // 8
 
 
-def _allocate_bits(classes: NDArray[np.uint8], boundaries: NDArray[np.int64], bit_count: int) -> list[_Block]:
-    """Return the blocks that get bits. Reverse water-filling gives all of them the same expected error."""
-    lengths, resolution = np.diff(boundaries), 256
-
-    def count_bits(water_level: int) -> NDArray[np.int64]:
-        counts = (classes.astype(np.int64) * resolution - water_level) * lengths // (_CLASSES_PER_OCTAVE * resolution)
-        return np.asarray(np.minimum(np.maximum(counts, 0), MAX_BITS_PER_COEFFICIENT * lengths))
-
-    water_levels = range(len(_DEVIATIONS) * resolution)
-    counts = count_bits(bisect.bisect_left(water_levels, True, key=lambda level: count_bits(level).sum() <= bit_count))
-    gains = (1 - compute_exp((counts / lengths * (-2 * _RATE_EFFICIENCY / LOG2_E)).astype(np.float32))).clip(2**-20)
-    amplitudes = _DEVIATIONS[classes] * np.sqrt(gains)
-    return [
-        _Block(
-            slice(boundaries[index], boundaries[index + 1]),
-            slice(end - counts[index], end),
-            amplitudes[index],
-            gains[index],
-        )
-        for index, end in enumerate(np.cumsum(counts))
-        if counts[index]
-    ]
+@compile_kernel(types.Array(types.float32, 1, "C", readonly=True), FLOAT, types.Array(types.int8, 1, "C"))
+def _quantize_values(values: FloatArray, scale: float, integers: NDArray[np.int8]) -> tuple[int, int]:
+    """Round `values * scale`. Return their fixed-point products with themselves and with the rounded values."""
+    square_sum = product_sum = 0
+    for index in range(len(values)):
+        magnitude = min(abs(values[index]) * scale, np.float32(MAX_MAGNITUDE))
+        rounded = np.int32(magnitude + np.float32(0.5 - DEAD_ZONE))
+        fixed = np.int32(magnitude * np.float32(_FIXED_POINT_SCALE) + np.float32(0.5))
+        integers[index] = -rounded if values[index] < 0 else rounded
+        square_sum += int(fixed * fixed)
+        product_sum += int(fixed * rounded) * _FIXED_POINT_SCALE
+    return square_sum, product_sum
 
 
-def encode_slice(
-    values: FloatArray,
-    byte_limit: int,
-    state_bit_count: int = STATE_BIT_COUNT,
-    variant: int = 0,
-    map_blocks: Callable[..., Iterable[None]] = map,
-) -> bytes:
-    """Encode finite `values` in `byte_limit` bytes, or in fewer if that exceeds `MAX_BITS_PER_COEFFICIENT`.
+def _search_code(values: FloatArray, byte_limit: int, scale: float) -> tuple[bytes, float, float]:
+    """Return a code that almost fills `byte_limit`, its unbiased unit, which is 0 if there is none, and its scale."""
+    integers, best = np.empty(len(values), np.int8), (b"", 0.0, scale)
+    max_scale = min(4 * MAX_MAGNITUDE / max(float(np.abs(values).max()), MIN_UNIT), 16 * scale)
+    lower, upper, tolerance = 0.0, math.inf, 2 + byte_limit // 128
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        square_sum, product_sum = _quantize_values(values, scale, integers)
+        code, length = encode_integers(integers, byte_limit)
+        if length > byte_limit:
+            upper = scale
+        else:
+            lower, best = scale, (code, square_sum / product_sum / scale if product_sum else 0.0, scale)
+        if 0 <= byte_limit - length <= tolerance or lower >= min(max_scale, 0.998 * upper):
+            break
+        excess_bits = 8 * (length + tolerance / 2 - byte_limit) / len(values)  # Doubling the scale adds about one bit.
+        scale = min(max_scale, scale / (1 + 0.7 * excess_bits) if excess_bits > 0 else scale * (1 - 0.7 * excess_bits))
+        if not lower < scale < upper:
+            scale = (lower + upper) / 2
+    return best
 
-    Similar values get independent errors from different values of `variant` modulo 16. `map_blocks` may use threads.
-    """
-    byte_count = min(byte_limit, OVERHEAD_BYTES + 1 + len(values) * MAX_BITS_PER_COEFFICIENT // 8)
-    boundaries, bound = _list_block_boundaries(len(values), byte_count), MAX_CODEWORD * _DEVIATIONS[-1]
-    blocks = (values[start:end].clip(-bound, bound) for start, end in itertools.pairwise(boundaries))
-    deviations = [math.sqrt(sum_axis(block * block, 0).item() / len(block)) for block in blocks]
-    classes = np.searchsorted(_CLASS_THRESHOLDS, deviations).astype(np.uint8)
-    if byte_count <= OVERHEAD_BYTES or not classes.any():
+
+def encode_slice(settings: EpochSettings, values: FloatArray, byte_limit: int) -> bytes:
+    """Encode finite `values` in `byte_limit` bytes at most. Their projection on the decoded values is unbiased."""
+    values, header_bytes = np.ascontiguousarray(values[: get_max_length(settings)]), _count_header_bytes(settings)
+    byte_limit -= header_bytes
+    if byte_limit < 1 or (peak := float(np.abs(values).max(initial=0))) < MIN_UNIT:
         return b""
-    bits, codebook = (
-        np.zeros(8 * (byte_count - 1 - len(classes)), np.uint8),
-        get_codebook(state_bit_count, variant % 16),
+    square_sum, _ = _quantize_values(values, MAX_MAGNITUDE / peak, np.empty(len(values), np.int8))
+    rms = math.sqrt(square_sum / len(values)) * peak / (MAX_MAGNITUDE * _FIXED_POINT_SCALE)
+    bits = min(4, 8 * byte_limit / len(values))
+    scale = (0.36 + 0.17 * bits * bits) / rms  # Fits Gaussian values.
+    if stride := len(values) // (2 * _SAMPLE_LENGTH) * 2:
+        sample = values[: len(values) // 64 * 64].reshape(-1, 64)[::stride].ravel()
+        scale = _search_code(sample, byte_limit * len(sample) // len(values), scale)[2]
+    code, unit, _ = _search_code(values, byte_limit, scale)
+    if unit < MIN_UNIT:
+        return b""
+    count = len(values).to_bytes(header_bytes - _UNIT_BYTES, "little")
+    return np.array(min(unit, MAX_UNIT), "<f2").tobytes() + count + code
+
+
+def decode_slice(settings: EpochSettings, payload: bytes) -> QuantizedSlice | None:
+    """Invert `encode_slice`. Return None if `payload` is empty or malformed."""
+    header_bytes = _count_header_bytes(settings)
+    if len(payload) <= header_bytes:
+        return None
+    unit, count = (
+        float(np.frombuffer(payload, "<f2", 1)[0]),
+        int.from_bytes(payload[_UNIT_BYTES:header_bytes], "little"),
     )
-
-    def write_block_bits(block: _Block) -> None:
-        encode_block(values[block.coefficients].clip(-bound, bound) / block.amplitude, codebook, bits[block.bits])
-
-    list(map_blocks(write_block_bits, _allocate_bits(classes, boundaries, len(bits))))
-    return bytes([variant % 16 * 16 + state_bit_count]) + classes.tobytes() + np.packbits(bits).tobytes()
-
-
-def decode_slice(payload: bytes, coefficient_count: int, *, restore_norms: bool = False) -> QuantizedSlice:
-    """Invert `encode_slice`. Time and memory depend on `coefficient_count` and the payload's length alone.
-
-    The estimate with the least error shrinks blocks that have few bits. `restore_norms` gives them their full norm.
-    """
-    levels = np.zeros(coefficient_count, np.int8)
-    if not payload:
-        return QuantizedSlice(levels, 0.0)
-    (variant, state_bit_count), byte_count = divmod(payload[0], 16), len(payload)
-    if state_bit_count not in (STATE_BIT_COUNT, FAST_STATE_BIT_COUNT) or byte_count <= OVERHEAD_BYTES:
-        raise MalformedSliceError(f"slice has an unsupported {state_bit_count=} or too small a {byte_count=}")
-    boundaries = _list_block_boundaries(coefficient_count, byte_count)
-    classes, packed_bits = np.split(np.frombuffer(payload, np.uint8, offset=1), [len(boundaries) - 1])
-    bits, codebook = np.unpackbits(packed_bits), get_codebook(state_bit_count, variant)
-    blocks = _allocate_bits(classes, boundaries, len(bits))
-    if restore_norms:
-        blocks = [
-            block._replace(amplitude=block.amplitude / np.sqrt(block.gain.clip(MIN_RESTORED_GAIN))) for block in blocks
-        ]
-    step = max((block.amplitude for block in blocks), default=0) * np.float32(MAX_CODEWORD / _MAX_LEVEL)
-    for block in blocks:
-        decode_block(bits[block.bits], codebook, block.amplitude / step, levels[block.coefficients])
-    return QuantizedSlice(levels, float(step))
+    if not (MIN_UNIT <= unit <= MAX_UNIT and 0 < count <= get_max_length(settings)):
+        return None
+    return QuantizedSlice(decode_integers(payload[header_bytes:], count), unit)

@@ -267,7 +267,7 @@ class BlockAssembler:
         if manifest not in self._checkpoints:
             self._checkpoints.clear()
             learner, chunk_bytes = self._environment.learner, self._context.plan.chunk_bytes
-            checkpoint = apply_manifest(learner, self._parent.checkpoint, self._epoch, manifest, self._blobs)
+            checkpoint = apply_manifest(learner, self._parent, manifest, self._blobs)
             self._checkpoints[manifest] = checkpoint, compute_weights_root(learner, checkpoint, chunk_bytes)
         return self._checkpoints[manifest]
 

@@ -243,7 +243,8 @@ class NodeCore:
             )
             on_done(result)
 
-        job = functools.partial(merge_parts, self.environment.learner, context.plan, group, inputs)
+        settings = self._sessions[item.epoch].assignment.settings
+        job = functools.partial(merge_parts, self.environment.learner, context.plan, settings, group, inputs)
         self.environment.jobs.submit_job(JobQueue.MERGING, job, handle_result)
 
     def is_training(self, epoch: int) -> bool:

@@ -6,7 +6,6 @@ from pathlib import Path
 from threadpoolctl import threadpool_limits
 
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import create_sketch_layout
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.config import DataError
 from loom_mesh.learning.data.dataset import open_dataset
@@ -40,8 +39,7 @@ def create_learner(
     if thread_count is not None:
         threadpool_limits(thread_count)
     run_self_test(backend)
-    layout = create_sketch_layout(config, genesis.plan)
-    estimate = estimate_memory(config.model, config.training, layout)
+    estimate = estimate_memory(config.model, config.training, config.mesh.pipeline_depth)
     free_bytes = measure_available_memory_bytes() - estimate.host_bytes
     if backend.name == "cuda":
         from loom_mesh.exact.cuda.backend import measure_free_bytes
@@ -53,7 +51,7 @@ def create_learner(
     return SketchLearner(
         config.model,
         config.training,
-        layout,
+        config.mesh.pipeline_depth,
         dataset,
         backend,
         recompute_activations=estimate.needs_recomputation(free_bytes),

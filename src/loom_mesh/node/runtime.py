@@ -11,11 +11,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, cast
 
-from loom_mesh.api.history import ValidatingLearner
 from loom_mesh.api.server import serve_api
 from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Priority
 from loom_mesh.network.udp import UdpSocket, format_address
@@ -47,7 +47,7 @@ class NodeComponents:
     """The parts of a node that a caller can supply or observe. Callbacks run on the event loop."""
 
     rules: ChainRules | None = None  # By default built from the data directory's genesis.
-    learner: ValidatingLearner | None = None  # By default built for the chosen device, after its self-test.
+    learner: Learner | None = None  # By default built for the chosen device, after its self-test.
     create_core: Callable[[NodeSettings, Environment], NodeCore] = NodeCore
     create_socket: Callable[[Address], UdpSocket] = UdpSocket
     get_wall_time: Callable[[], float] = time.time
@@ -141,7 +141,7 @@ class _NodeProcess:
         if self._failure is not None:
             raise self._failure
 
-    async def _serve_peers(self, settings: NodeSettings, learner: ValidatingLearner, udp_socket: UdpSocket) -> None:
+    async def _serve_peers(self, settings: NodeSettings, learner: Learner, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:
             api_url = None
             if self._options.api_address is not None:

@@ -15,7 +15,6 @@ from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.learning.interface import Residual, TaskCancelledError, Update
-from loom_mesh.learning.schedule import get_task_share
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.storage.archive import Archive
 
@@ -172,8 +171,7 @@ class Trainer:
 
     def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
         context, seconds = self._context, self._task_seconds
-        task_share = get_task_share(step.epoch, context.config.pipeline_depth)
-        context.timing.record_training(seconds / task_share, context.state.degraded_epoch_count > 1)
+        context.timing.record_training(seconds, context.state.degraded_epoch_count > 1)
         self._on_result(step.epoch, step.group, update.change_hash)
         if is_replay:
             context.record_event("residual_replayed", epoch=step.epoch)

@@ -82,7 +82,7 @@ class Archive:
         epoch = tip.state.epoch + 1
         entry = self.read_entry(epoch)
         payloads = {digest: self.read_blob(epoch, digest) for digest in list_part_digests(entry.manifest)}
-        checkpoint = apply_manifest(learner, tip.checkpoint, epoch, entry.manifest, payloads)
+        checkpoint = apply_manifest(learner, tip, entry.manifest, payloads)
         return Tip(self.rules.apply_entry(tip.state, entry), checkpoint)
 
     def read_snapshot(self, learner: Learner, epoch: int) -> Tip:

@@ -4,8 +4,6 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import create_sketch_layout
-from loom_mesh.learning.core_layout import CoreLayout
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.slice_codec import decode_slice
 from loom_mesh.learning.training_config import TrainingConfig
@@ -80,13 +78,12 @@ def test_forged_sketches_keep_the_norm_and_colluders_agree():
         mesh=replace(SMALL_MESH, traffic_fraction=0.5),
     )
     simulation = Simulation(create_small_config(node_count=6, run=run, real_learner=True))
-    slice_length = CoreLayout(run.model, create_sketch_layout(run, simulation.genesis.plan)).slice_length
 
     def compute_sketch(host, *behaviors):
         simulation.replace_adversary(host, AdversaryConfig(behaviors))
         core = host.process.core
         update = core.environment.learner.compute_update(core.tip.checkpoint, create_task(core.tip.state, 1, 0), None)
-        return decode_slice(update.slices[0], slice_length).dequantize()
+        return decode_slice(core.tip.state.assignments[0].settings, update.slices[0]).dequantize()
 
     first, second = simulation.hosts[:2]
     honest, forged = compute_sketch(first), compute_sketch(first, "forge")

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.records import Aggregate, Kind, Operation, Topic
 from loom_mesh.gossip.epoch_session import EpochSession
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Contribution, Message, Submission
@@ -38,7 +39,7 @@ class Behavior:
     def handle_submitted_update(self, session: EpochSession, group: int, update: Update) -> None:
         """Called on the event loop, after the node has passed `update` to `session`."""
 
-    def alter_merged_slice(self, epoch: int, slice_index: int, payload: bytes) -> bytes:
+    def alter_merged_slice(self, settings: EpochSettings, payload: bytes) -> bytes:
         return payload
 
     def accept_inbound(self, peer: Peer, message: Message) -> bool:

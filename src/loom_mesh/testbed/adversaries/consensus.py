@@ -45,7 +45,7 @@ class ProposeEmptyBlock(Behavior):
         if self._empty_block is None or self._empty_block.epoch != block.epoch:
             plan = self.context.plan
             manifest = (None,) * plan.group_count
-            checkpoint = apply_manifest(self.learner, self.core.tip.checkpoint, block.epoch, manifest, {})
+            checkpoint = apply_manifest(self.learner, self.core.tip, manifest, {})
             self._empty_block = replace(
                 block,
                 body_digest=b"",

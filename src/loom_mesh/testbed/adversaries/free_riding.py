@@ -1,6 +1,5 @@
 """Behaviors that claim an update without running its task."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -43,7 +42,7 @@ class CopyUpdate(Behavior):
         self._held_votes: dict[Topic, list[tuple[Peer, Contribution]]] = {}
 
     def replace_training(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
-        return Update(task.batch_seed, (b"",) * math.prod(self.context.plan.fan_ins), None, task.batch_seed)
+        return Update(task.batch_seed, (b"",) * task.settings.slice_count, Residual(task.epoch, {}))
 
     def accept_inbound(self, peer: Peer, message: Message) -> bool:
         if isinstance(message, Contribution | Certificate) and _is_training_topic(message.topic):

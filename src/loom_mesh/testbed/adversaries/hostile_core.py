@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from loom_mesh.chain.records import Equivocation, FalseResult
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update, WeightedSlice
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Message, Submission, decode_message
@@ -66,17 +67,17 @@ class HostileCore(NodeCore):
         behaviors = self._list_active_behaviors(task.epoch)
         replacement = next(filter(None, (item.replace_training(base, task, residual) for item in behaviors)), None)
         if replacement:
-            update = dataclasses.replace(replacement, residual=None)  # The learner refuses another epoch's residual.
+            update = dataclasses.replace(replacement, residual=Residual(task.epoch, {}))
         else:
             update = self._honest_environment.learner.compute_update(base, task, residual)
         for behavior in behaviors:
             update = behavior.alter_update(base, task, update)
         return update
 
-    def _alter_merge(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
-        payload = self._honest_environment.learner.merge_slices(epoch, slice_index, inputs)
-        for behavior in self._list_active_behaviors(epoch):
-            payload = behavior.alter_merged_slice(epoch, slice_index, payload)
+    def _alter_merge(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
+        payload = self._honest_environment.learner.merge_slices(settings, inputs, is_last_round)
+        for behavior in self._list_active_behaviors():
+            payload = behavior.alter_merged_slice(settings, payload)
         return payload
 
     def _filter_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:

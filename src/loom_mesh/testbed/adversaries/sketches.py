@@ -9,15 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.planner import create_sketch_layout
 from loom_mesh.chain.records import Kind, Topic, hash_statement
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.gossip.parts import build_result
-from loom_mesh.learning.core_layout import CoreLayout
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Task, Update
-from loom_mesh.learning.slice_codec import MalformedSliceError, decode_slice, encode_slice
+from loom_mesh.learning.slice_codec import decode_slice, encode_slice
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Contribution, Message
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -29,8 +28,6 @@ class SketchForgery(Behavior):
     extra_sample_count = 0  # Further batches to train on, as samples of what other groups send.
 
     def initialize_state(self) -> None:
-        config = self.context.rules.genesis.config
-        self._slice_length = CoreLayout(config.model, create_sketch_layout(config, self.context.plan)).slice_length
         self._signed_epoch = 0
 
     def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
@@ -41,7 +38,7 @@ class SketchForgery(Behavior):
         seeds = [hash_values("sample", task.batch_seed, index) for index in range(self.extra_sample_count)]
         extras = [self.learner.compute_update(base, dataclasses.replace(task, batch_seed=seed), None) for seed in seeds]
         samples = zip(update.slices, *(extra.slices for extra in extras), strict=True)
-        slices = tuple(self.forge_slice(task.epoch, index, payloads) for index, payloads in enumerate(samples))
+        slices = tuple(self.forge_slice(task.settings, index, payloads) for index, payloads in enumerate(samples))
         return dataclasses.replace(update, slices=slices)
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
@@ -59,15 +56,15 @@ class SketchForgery(Behavior):
             roots = AggregationTree(len(attesters), session.exchange.group_relays, topic).list_aggregators(1, 0, 0)
             context.send_message(roots, self.create_vote(topic, digest, attesters.index(context.node_id)))
 
-    def forge_slice(self, epoch: int, slice_index: int, payloads: Sequence[bytes]) -> bytes:
-        try:
-            samples = np.stack([decode_slice(payload, self._slice_length).dequantize() for payload in payloads])
-        except MalformedSliceError:  # The slices of the simulator's modelled learner hold no coefficients.
-            return hashlib.shake_128(payloads[0]).digest(len(payloads[0]))
-        forged, byte_limit = self.forge_coefficients(samples, slice_index), len(payloads[0])
-        quantized = decode_slice(encode_slice(forged, byte_limit), self._slice_length).dequantize()
-        norm_correction = np.linalg.norm(forged) / (np.linalg.norm(quantized) or 1)
-        return encode_slice(forged * np.float32(norm_correction), byte_limit)
+    def forge_slice(self, settings: EpochSettings, slice_index: int, payloads: Sequence[bytes]) -> bytes:
+        samples = [item.dequantize() for payload in payloads if (item := decode_slice(settings, payload))]
+        byte_limit = len(payloads[0])
+        if len(samples) == len(payloads) and len(set(map(len, samples))) == 1:
+            forged = self.forge_coefficients(np.stack(samples), slice_index)
+            if quantized := decode_slice(settings, encode_slice(settings, forged, byte_limit)):
+                norm_correction = np.linalg.norm(forged) / np.linalg.norm(quantized.dequantize())
+                return encode_slice(settings, forged * np.float32(norm_correction), byte_limit)
+        return hashlib.shake_128(payloads[0]).digest(byte_limit)  # The modelled learner's slices hold no coefficients.
 
 
 class ForgeSameDirection(SketchForgery):
@@ -99,13 +96,13 @@ class ForgeExtremeValues(SketchForgery):
     """Sends coefficients near the largest encodable magnitude."""
 
     def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
-        return np.full(samples.shape[1], 1000, np.float32)
+        return np.full(samples.shape[1], 10_000, np.float32)
 
 
 class ForgeNan(SketchForgery):
     """Sends the bytes of float32 NaNs, because the slice format itself cannot express one."""
 
-    def forge_slice(self, epoch: int, slice_index: int, payloads: Sequence[bytes]) -> bytes:
+    def forge_slice(self, settings: EpochSettings, slice_index: int, payloads: Sequence[bytes]) -> bytes:
         return np.full(len(payloads[0]) // 4, np.nan, np.float32).tobytes()
 
 
@@ -115,5 +112,5 @@ class ForgeMerge(ForgeSameDirection):
     def alter_update(self, base: Checkpoint, task: Task, update: Update) -> Update:
         return update
 
-    def alter_merged_slice(self, epoch: int, slice_index: int, payload: bytes) -> bytes:
-        return self.forge_slice(epoch, slice_index, [payload])
+    def alter_merged_slice(self, settings: EpochSettings, payload: bytes) -> bytes:
+        return self.forge_slice(settings, 0, [payload])

@@ -43,7 +43,7 @@ class DemoProgress:
             chunks = stream_response(
                 url, f"/v1/checkpoints/{state.epoch}/weights", sys.maxsize, DEFAULT_TIMEOUT_SECONDS
             )
-            loss = learner.compute_validation_loss(learner.deserialize_checkpoint(chunks).weights)
+            loss = learner.compute_validation_loss(learner.get_weights(learner.deserialize_checkpoint(chunks)))
             suffix = f"  loss {loss:.3f}"
         launcher.log_epoch(suffix)
         for line in lines:

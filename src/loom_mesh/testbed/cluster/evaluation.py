@@ -71,5 +71,5 @@ def _compute_loss(path: Path | None) -> float:
     if path:
         path.unlink()
     return learner.compute_validation_loss(
-        checkpoint.weights, _worker_image.population.scenario.validation_sequence_count
+        learner.get_weights(checkpoint), _worker_image.population.scenario.validation_sequence_count
     )

@@ -14,10 +14,9 @@ from typing import Any
 import psutil
 from msgspec.structs import replace
 
-from loom_mesh.audit.merges import recompute_slice
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.learning.interface import WeightedSlice
+from loom_mesh.learning.offline import merge_sketches
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
 from loom_mesh.node.learner_setup import create_learner
@@ -59,13 +58,10 @@ class NodeImage:
     def _run_first_epoch(self) -> float:
         """Compile every kernel before the fork, and return the CPU seconds of one task."""
         learner, base = self.learner, self.learner.create_initial_checkpoint()
-        start_time = time.process_time()
-        update = learner.compute_update(base, create_task(self.rules.create_initial_state(), 1, 0), None)
+        task, start_time = create_task(self.rules.create_initial_state(), 1, 0), time.process_time()
+        update = learner.compute_update(base, task, None)
         task_seconds = time.process_time() - start_time
-        plan = self.rules.genesis.plan
-        sketches = dict.fromkeys(range(plan.group_count), update.slices)
-        slices = [recompute_slice(learner, plan.fan_ins, 1, index, sketches) or b"" for index in sketches]
-        learner.apply_delta(base, 1, [WeightedSlice(payload, len(update.slices)) for payload in slices])
+        learner.apply_delta(base, task.settings, merge_sketches(learner, task.settings, {0: update.slices}))
         return round(task_seconds, 3)
 
     def run_node(self, slot: int, options: NodeOptions) -> None:

@@ -52,12 +52,9 @@ class SimulationConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # simulator's time; turn them on to check the models. See journal/simulator-design.md.
     real_signatures: bool = False
     real_learner: bool = False
-    checkpoint_bytes: Annotated[int, Meta(ge=32)] = 100_000  # Of the modelled learner, which hashes it in each epoch.
+    checkpoint_bytes: Annotated[int, Meta(ge=40)] = 100_000  # Of the modelled learner, which hashes it in each epoch.
 
     training_seconds: NonNegative = 2.0
-    # Shortens the first task as the real learner does. Nodes extrapolate from that task, so turn this on where tasks
-    # set the pace. It is off because it changes the trace of every recorded seed. See journal/promise-check.md.
-    short_first_task: bool = False
     merge_seconds: NonNegative = 0.005
     apply_seconds: NonNegative = 0.05
     cpu_sigma: NonNegative = 0.0  # Of the log-normal factor on a host's job durations.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
-from loom_mesh.chain.planner import create_plan, create_sketch_layout
+from loom_mesh.chain.planner import create_plan
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
@@ -47,7 +47,7 @@ SHARDED_LEAVE_EPOCHS = 4
 def _create_learner(config: SimulationConfig, genesis: Genesis) -> Learner:
     if config.real_learner:
         return create_learner(genesis, device="cpu")
-    return HashLearner(create_sketch_layout(genesis.config, genesis.plan), config.checkpoint_bytes)
+    return HashLearner(config.checkpoint_bytes)
 
 
 class Mesh:

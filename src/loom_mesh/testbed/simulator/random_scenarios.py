@@ -135,7 +135,6 @@ def draw_mixed_scenario(seed: int, training_seconds: float = 2.0) -> SimulationC
         node_count=node_count,
         run=RunConfig(mesh=generator.choice(FULL_SIZE_MESHES)),
         training_seconds=training_seconds,
-        short_first_task=True,
         apply_seconds=training_seconds / 40,
         hostile_fraction=hostile_fraction,
         adversary=AdversaryConfig(tuple(generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))), seed),

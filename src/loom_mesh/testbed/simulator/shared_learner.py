@@ -1,21 +1,30 @@
 """Computes each distinct learner result once for the whole mesh, and records which results are valid."""
 
-from collections.abc import Iterable, Iterator, Sequence
+import collections
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import cast
 
-from loom_mesh.api.history import ValidatingLearner
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
-from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, TaskCancelledError, Update, WeightedSlice
-from loom_mesh.learning.schedule import get_task_share
+from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.interface import (
+    Arrays,
+    Checkpoint,
+    Delta,
+    Learner,
+    Residual,
+    Task,
+    TaskCancelledError,
+    Update,
+    WeightedSlice,
+)
 from loom_mesh.testbed.simulator.config import SimulationConfig
 
 
 @dataclass(frozen=True, eq=False)
-class SharedCheckpoint:
-    epoch: int
-    value: Checkpoint
+class SharedCheckpoint(Checkpoint):
     encoding: bytes
 
 
@@ -32,17 +41,17 @@ class SharedLearner:
     def __init__(self, learner: Learner, config: SimulationConfig) -> None:
         self.cost = JobCost()
         self._learner, self._config = learner, config
-        self._valid_slices: set[tuple[int, bytes]] = set()
+        self._valid_epochs: dict[bytes, set[int]] = collections.defaultdict(set)  # By the digest of a slice.
         self._change_hashes: dict[bytes, bytes] = {}  # By batch seed.
         self._checkpoints: dict[bytes, SharedCheckpoint] = {}
         self._updates: dict[object, Update] = {}
         self._merges: dict[object, bytes] = {}
         self._successors: dict[object, SharedCheckpoint] = {}
-        self._initial_checkpoint = self._share_checkpoint(0, learner.create_initial_checkpoint())
+        self._initial_checkpoint = self._share_checkpoint(learner.create_initial_checkpoint())
 
     def is_valid_slice(self, epoch: int, digest: bytes) -> bool:
         """Return whether a slice derives only from unaltered updates of `epoch` that were trained on its base."""
-        return (epoch, digest) in self._valid_slices
+        return epoch in self._valid_epochs.get(digest, ())
 
     def find_change_hash(self, batch_seed: bytes) -> bytes:
         """Return that of the unaltered update with `batch_seed` on its epoch's base; empty if nobody computed it."""
@@ -51,55 +60,63 @@ class SharedLearner:
     def create_initial_checkpoint(self) -> SharedCheckpoint:
         return self._initial_checkpoint
 
-    def compute_update(self, base: SharedCheckpoint, task: Task, residual: Residual | None) -> Update:
+    def compute_update(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
         if task.is_cancelled():
             raise TaskCancelledError
         if self.cost.is_mirror_down:
             raise ConnectionError("the simulated data mirror is down")
         pipeline_depth = self._config.run.mesh.pipeline_depth
-        task_share = get_task_share(task.epoch, pipeline_depth) if self._config.short_first_task else 1
-        self.cost.seconds += self._config.training_seconds * task_share
+        self.cost.seconds += self._config.training_seconds
         self.cost.task = task
         # `_updates` keeps every residual alive, so its id is unique.
-        key = (base, task.epoch, task.group, task.batch_seed, task.merged_slices, id(residual))
+        key = (base, task.epoch, task.group, task.batch_seed, task.settings, id(residual))
         if key not in self._updates:
-            self._updates[key] = update = self._learner.compute_update(base.value, task, residual)
+            self._updates[key] = update = self._learner.compute_update(base, task, residual)
             if base.epoch == max(0, task.epoch - pipeline_depth):
-                self._valid_slices.update((task.epoch, hash_bytes(payload)) for payload in update.slices)
+                for payload in update.slices:
+                    self._valid_epochs[hash_bytes(payload)].add(task.epoch)
                 self._change_hashes[task.batch_seed] = update.change_hash
         return self._updates[key]
 
-    def merge_slices(self, epoch: int, slice_index: int, inputs: Sequence[WeightedSlice]) -> bytes:
+    def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
         self.cost.seconds += self._config.merge_seconds
-        key = (epoch, slice_index, *inputs)
+        key = (settings, is_last_round, *inputs)
         if key not in self._merges:
-            self._merges[key] = payload = self._learner.merge_slices(epoch, slice_index, inputs)
-            if all(self.is_valid_slice(epoch, hash_bytes(item.payload)) for item in inputs):
-                self._valid_slices.add((epoch, hash_bytes(payload)))
+            self._merges[key] = payload = self._learner.merge_slices(settings, inputs, is_last_round)
+            epoch_sets = [self._valid_epochs[hash_bytes(item.payload)] for item in inputs]
+            self._valid_epochs[hash_bytes(payload)] |= set.intersection(*epoch_sets or [set()])
         return self._merges[key]
 
+    def prefetch_batches(self, checkpoint: Checkpoint) -> None:
+        """The simulated data is always available."""
+
+    def refresh_factors(self, parent: Checkpoint) -> Arrays:
+        """`apply_delta` computes the factors, once for all nodes."""
+        return {}
+
     def apply_delta(
-        self, parent: SharedCheckpoint, epoch: int, slices: Sequence[WeightedSlice | None]
+        self, parent: Checkpoint, settings: EpochSettings, delta: Delta, factors: Arrays | None = None
     ) -> SharedCheckpoint:
         self.cost.seconds += self._config.apply_seconds
-        key = (parent, epoch, *slices)
+        key = (parent, settings, *map(tuple, delta))
         if key not in self._successors:
-            value = self._learner.apply_delta(parent.value, epoch, slices)
-            self._successors[key] = self._share_checkpoint(epoch, value)
+            self._successors[key] = self._share_checkpoint(self._learner.apply_delta(parent, settings, delta))
         return self._successors[key]
 
-    def serialize_checkpoint(self, checkpoint: SharedCheckpoint) -> Iterator[bytes | memoryview]:
-        yield checkpoint.encoding
+    def serialize_checkpoint(self, checkpoint: Checkpoint) -> Iterator[bytes | memoryview]:
+        yield cast(SharedCheckpoint, checkpoint).encoding
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> SharedCheckpoint:
         return self._checkpoints[b"".join(chunks)]
 
-    def compute_validation_loss(self, checkpoint: SharedCheckpoint) -> float:
-        """Requires `real_learner`."""
-        learner = cast(ValidatingLearner, self._learner)
-        return learner.compute_validation_loss(checkpoint.value.weights, VALIDATION_SEQUENCE_COUNT)
+    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, FloatArray]:
+        return self._learner.get_weights(checkpoint)
 
-    def _share_checkpoint(self, epoch: int, value: Checkpoint) -> SharedCheckpoint:
-        checkpoint = SharedCheckpoint(epoch, value, b"".join(self._learner.serialize_checkpoint(value)))
-        self._checkpoints[checkpoint.encoding] = checkpoint
-        return checkpoint
+    def compute_validation_loss(
+        self, weights: Mapping[str, FloatArray], sequence_count: int = VALIDATION_SEQUENCE_COUNT
+    ) -> float:
+        return self._learner.compute_validation_loss(weights, sequence_count)
+
+    def _share_checkpoint(self, checkpoint: Checkpoint) -> SharedCheckpoint:
+        encoding = b"".join(self._learner.serialize_checkpoint(checkpoint))
+        return self._checkpoints.setdefault(encoding, SharedCheckpoint(checkpoint.epoch, checkpoint.tensors, encoding))

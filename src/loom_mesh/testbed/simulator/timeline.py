@@ -27,7 +27,6 @@ def convert_scenario(scenario: Scenario) -> SimulationConfig:
         run=hosts.run_config,
         checkpoint_bytes=min(MAX_CHECKPOINT_BYTES, int(SNAPSHOT_BYTES_PER_PARAMETER * parameter_count)),
         training_seconds=hosts.task_seconds or token_count * parameter_count / PARAMETER_TOKENS_PER_SECOND,
-        short_first_task=True,
         jitter_seconds=defaults.jitter_seconds / scenario.time_compression,
         nat_timeout_seconds=scenario.network.nat_timeout_seconds,
     )

@@ -1,0 +1,181 @@
+"""Tracks the eigenvectors and eigenvalues of K-FAC's factors from shared batches, without storing a covariance.
+
+In its own basis, a factor is the diagonal matrix of its spectrum. A sample adds small off-diagonal entries, and one
+simultaneous Jacobi rotation removes them again. Pairs with almost equal eigenvalues are not rotated: that would gain
+nothing, and residuals are not rotated with the basis. See journal/learner-bases.md.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from loom_mesh.exact.elementwise import (
+    download_tensor,
+    map_elements,
+    measure_rms,
+    round_to_codes,
+    scale_values,
+)
+from loom_mesh.exact.formulas import MIN_MAGNITUDE, Values
+from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
+from loom_mesh.exact.reductions import sum_axis
+from loom_mesh.learning.hyperparameters import EARLY_STEP_COUNT
+from loom_mesh.learning.interface import Arrays
+from loom_mesh.learning.matrices import Axis, Matrix, split_weights
+from loom_mesh.learning.model import Decoder
+from loom_mesh.learning.weights import WeightView, expand_codes
+
+BASIS_SCALE = 2.0**12  # A basis is stored as integer multiples of its reciprocal.
+WIDE_BITS = 15
+MIN_SAMPLE_WEIGHT = 0.03  # In a spectrum.
+MIN_ROTATION_WEIGHT = 0.01  # Of a sample in a basis.
+ROTATION_GAIN = 1.5
+MIN_RELATIVE_GAP = 0.1  # Eigenvalues that differ by less than this share of their sum count as equal.
+MAX_ANGLE = 0.8  # In radians. One Newton-Schulz step can restore orthogonality after such a rotation.
+EIGENVALUE_FLOOR = 0.05  # All eigenvalues are relative to their mean.
+FIRST_ROTATION_COUNT = 16  # The first sample must take a basis all the way from the identity.
+
+
+def create_factor(axis: Axis) -> dict[str, NDArray[Any]]:
+    tensors: dict[str, NDArray[Any]] = {f"{axis.name}/spectrum": np.ones(axis.length, np.float32)}
+    if axis.has_basis:
+        tensors[f"{axis.name}/basis"] = np.diag(np.full(axis.length, BASIS_SCALE, np.int16))
+    return tensors
+
+
+def _load_basis(backend: Backend, tensors: Mapping[str, Tensor], axis: Axis) -> Tensor:
+    return map_elements(backend, expand_codes, (tensors[f"{axis.name}/basis"], 1 / BASIS_SCALE), "float32")[0]
+
+
+class Rotation:
+    """Converts a matrix between the model's coordinates and coefficients in the bases of its two axes."""
+
+    def __init__(self, backend: Backend, tensors: Mapping[str, Tensor], matrix: Matrix, bits: int) -> None:
+        self._backend, self._bits = backend, bits
+        self._left, self._right = (
+            _load_basis(backend, tensors, axis) if axis.has_basis else None for axis in (matrix.rows, matrix.columns)
+        )
+
+    def rotate_matrix(self, values: Tensor, *, is_inverse: bool = False) -> Tensor:
+        left, right, bits = self._left, self._right, self._bits
+        if left is not None:
+            values = self._backend.multiply_matrices(left if is_inverse else left.T, values, bits, bits)
+        if right is not None:
+            values = self._backend.multiply_matrices(values, right.T if is_inverse else right, bits, bits)
+        return values
+
+
+def _normalize_sample(values: Values, scale: Values) -> tuple[Values]:
+    return (scale_values(values, scale, 1.0),)
+
+
+def _mix_sample(sample: Values, row: Values, column: Values, eigenvalue: Values, weight: Values) -> tuple[Values]:
+    is_off_diagonal = row != column
+    return (sample * weight * is_off_diagonal + (eigenvalue - eigenvalue * is_off_diagonal),)
+
+
+def _compute_angles(covariance: Values, row_eigenvalue: Values, column_eigenvalue: Values) -> tuple[Values]:
+    gap = column_eigenvalue - row_eigenvalue
+    min_gap = (row_eigenvalue + column_eigenvalue + 2 * EIGENVALUE_FLOOR) * MIN_RELATIVE_GAP
+    return (covariance * gap / (gap * gap + min_gap * min_gap + covariance * covariance),)
+
+
+def _encode_basis(basis: Values, correction: Values) -> tuple[Values]:
+    return (round_to_codes((basis - correction * 0.5) * BASIS_SCALE, BASIS_SCALE),)
+
+
+class _FactorUpdate:
+    def __init__(self, backend: Backend, tensors: Arrays, sample_index: int) -> None:
+        self._backend, self._tensors = backend, tensors
+        weight = 1.5 / (sample_index + 1.5)
+        self._spectrum_weight = max(MIN_SAMPLE_WEIGHT, weight)
+        self._rotation_weight = max(MIN_ROTATION_WEIGHT, ROTATION_GAIN / (sample_index + ROTATION_GAIN))
+        self._rotation_count = max(
+            1 + (sample_index < EARLY_STEP_COUNT), FIRST_ROTATION_COUNT // (3 * sample_index + 1)
+        )
+        self.results: dict[str, NDArray[Any]] = {}
+
+    def update_spectrum(self, axis: Axis, variances: FloatArray) -> float:
+        """Mix `variances` into the spectrum, and return the factor that scales their mean to 1."""
+        scale = axis.length / max(sum_axis(variances, 0).item(), MIN_MAGNITUDE)
+        spectrum = self._tensors[f"{axis.name}/spectrum"]
+        self._set_spectrum(axis, spectrum + (variances * scale - spectrum) * self._spectrum_weight)
+        return float(scale)
+
+    def update_factor(self, axis: Axis, samples: Tensor) -> None:
+        """Each row of `samples` is one vector along `axis`, and their RMS is about 1."""
+        backend, multiply = self._backend, self._backend.multiply_matrices
+        if not axis.has_basis:
+            ones = backend.upload_array(np.ones((1, len(samples)), np.float32))
+            self.update_spectrum(axis, backend.download_array(multiply(ones, samples * samples, 2, WIDE_BITS))[0])
+            return
+        basis = _load_basis(backend, self._tensors, axis)
+        rotated = multiply(samples, basis)
+        covariance = multiply(rotated.T, rotated)
+        weight = self._rotation_weight * self.update_spectrum(axis, self._read_diagonal(covariance))
+        covariance = self._replace_diagonal(covariance, weight, self.results[f"{axis.name}/spectrum"])
+        for _ in range(self._rotation_count):
+            change = self._compute_rotation(covariance, self.results[f"{axis.name}/spectrum"])
+            basis += multiply(basis, change)
+            if self._rotation_count > 1:  # The angles are large, so the spectrum changes with them.
+                covariance += multiply(covariance, change, WIDE_BITS, WIDE_BITS)
+                covariance += multiply(change.T, covariance, WIDE_BITS, WIDE_BITS)
+                self._set_spectrum(axis, self._read_diagonal(covariance))
+                basis = _load_basis(backend, {f"{axis.name}/basis": self._orthogonalize_basis(basis)}, axis)
+        self.results[f"{axis.name}/basis"] = download_tensor(self._orthogonalize_basis(basis))
+
+    def _compute_rotation(self, covariance: Tensor, spectrum: FloatArray) -> Tensor:
+        """Return a rotation minus the identity: two terms of the exponential of the angles, whose norm is bounded."""
+        backend = self._backend
+        (angles,) = map_elements(backend, _compute_angles, (covariance, spectrum[:, None], spectrum[None]), "float32")
+        square = backend.multiply_matrices(angles, angles)
+        scale = min(1, MAX_ANGLE / math.sqrt(measure_rms(backend, square) * len(square)))
+        return angles * scale + square * (scale * scale / 2)
+
+    def _orthogonalize_basis(self, basis: Tensor) -> Tensor:
+        """Return the codes of `basis` after one Newton-Schulz step."""
+        gram = self._backend.multiply_matrices(basis.T, basis, WIDE_BITS, WIDE_BITS)
+        correction = self._backend.multiply_matrices(
+            basis, self._replace_diagonal(gram, 1.0, self._read_diagonal(gram) - 1)
+        )
+        return map_elements(self._backend, _encode_basis, (basis, correction), "int16")[0]
+
+    def _replace_diagonal(self, values: Tensor, weight: float, diagonal: FloatArray) -> Tensor:
+        indices = np.arange(len(values), dtype=np.float32)
+        operands = values, indices[:, None], indices[None], diagonal[None], weight
+        return map_elements(self._backend, _mix_sample, operands, "float32")[0]
+
+    def _read_diagonal(self, values: Tensor) -> FloatArray:
+        return np.array(self._backend.download_array(values.diagonal()))
+
+    def _set_spectrum(self, axis: Axis, spectrum: FloatArray) -> None:
+        spectrum = np.maximum(spectrum, 2.0**-20)
+        self.results[f"{axis.name}/spectrum"] = spectrum * (axis.length / sum_axis(spectrum, 0))
+
+
+def compute_factors(decoder: Decoder, tensors: Arrays, tokens: IntegerArray, sample_index: int) -> Arrays:
+    """Return the spectra and bases of `tensors` after `tokens`, the shared batch number `sample_index`."""
+    backend, matrices = decoder.backend, split_weights(decoder.config)
+    update = _FactorUpdate(backend, tensors, sample_index)
+
+    def normalize_samples(values: Tensor) -> Tensor:
+        return map_elements(backend, _normalize_sample, (values, 1 / measure_rms(backend, values)), "float32")[0]
+
+    def observe_linear(name: str, inputs: Tensor, gradient: Tensor) -> None:
+        parts, gradient = matrices.get(name) or matrices["embedding"], normalize_samples(gradient)
+        update.update_factor(parts[0].columns, normalize_samples(inputs))
+        for matrix in parts:
+            update.update_factor(matrix.rows, gradient[:, matrix.row_range])
+
+    def observe_gradient(name: str, gradient: Tensor) -> None:
+        if (matrix := matrices[name][0]).role == "embedding":
+            counts = np.bincount(tokens[:, :-1].ravel(), minlength=matrix.rows.length)
+            update.update_spectrum(matrix.rows, counts.astype(np.float32))
+            update.update_factor(matrix.columns, normalize_samples(gradient[np.flatnonzero(counts)]))
+
+    weights = WeightView(decoder.config, backend, tensors)
+    decoder.stream_gradients(weights, tokens, observe_gradient, observe_linear=observe_linear)
+    return update.results
