@@ -17,11 +17,11 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.credit import build_receipt_message, get_period_topic
 from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.records import (
+    COMMITMENT_BYTES,
     Aggregate,
     Attendance,
     Block,
     Certificate,
-    Commitment,
     Identity,
     Join,
     Kind,
@@ -102,10 +102,10 @@ class SyntheticChain:
     def create_entry(self, body):
         state, epoch, plan, draw = self.state, self.state.epoch + 1, self.genesis.plan, self.random.randbytes
         groups = encode_mask(2**plan.group_count - 1)
-        update_keys = (derive_update_key(hash_values("change", epoch, group)) for group in range(plan.group_count))
+        slice_count = plan.exchange.topology.slice_count
+        commitments = tuple((group, draw(COMMITMENT_BYTES)) for group in range(plan.group_count))
         manifest = tuple(
-            SliceEntry(tuple(draw(32) for _ in range(plan.parts_per_slice)), groups, Commitment(key, draw(32)))
-            for key in update_keys
+            SliceEntry(index, draw(32), groups, commitments[index::slice_count]) for index in range(slice_count)
         )
         block = Block(
             epoch,
@@ -145,7 +145,7 @@ def main():
     plan = chain.genesis.plan
     print(
         f"{byte_count / 1e3:.1f} kB and {1e3 * seconds:.0f} ms of CPU time per entry; "
-        f"a delta has {plan.group_count * plan.delta_slice_bytes / 1e6:.1f} MB"
+        f"a delta has {plan.exchange.delta_bytes / 1e6:.1f} MB"
     )
 
 

@@ -100,7 +100,7 @@ class StoredChain:
         return self
 
     def append_epoch(
-        self, contributors=None, forged_group=None, merge_slices=None, weights_root=None, alter_parts=list, body=()
+        self, contributors=None, forged_group=None, merge_slices=None, weights_root=None, altered_parts=(), body=()
     ):
         """`contributors` lists the merged groups of each slice. `forged_group` trains on the other group's batch."""
         epoch, mesh = self.tip.state.epoch + 1, self.genesis.config.mesh
@@ -112,15 +112,21 @@ class StoredChain:
             task = create_task(base.state, epoch, 1 - group if group == forged_group else group)
             updates.append(self.learner.compute_update(base.checkpoint, task, self._residuals.get(group)))
             self._residuals[group] = updates[group].residual
-        manifest, payloads = [None, None], {}
-        plan, merger = self.genesis.plan, SimpleNamespace(merge_slices=merge_slices or self.learner.merge_slices)
-        for index, groups in enumerate(contributors or ([(0, 1), (0, 1)] if plan.fan_ins else [(0,), (1,)])):
-            sketches = {group: updates[group].slices for group in groups}
-            if (payload := recompute_slice(merger, plan.fan_ins, task.settings, index, sketches)) is not None:
-                parts = {hash_bytes(part): part for part in alter_parts(plan.split_slice(payload))}
-                payloads |= parts
-                commitment = create_commitment(updates[index]) if index in groups else None
-                manifest[index] = SliceEntry(tuple(parts), encode_mask(build_mask(groups)), commitment)
+        manifest, payloads = [], {}
+        topology = self.tip.state.assignments[0].era.exchange.topology
+        merger = SimpleNamespace(merge_slices=merge_slices or self.learner.merge_slices)
+        all_groups = [(0, 1) if topology.row_count else (topology.get_role(item),) for item in topology.delta_outputs]
+        for index, groups in enumerate(contributors or all_groups):
+            sketches, slice_index = {group: updates[group].slices for group in groups}, index % topology.slice_count
+            if (payload := recompute_slice(merger, topology, task.settings, slice_index, sketches)) is not None:
+                payload = payload[::-1] if index in altered_parts else payload
+                payloads[hash_bytes(payload)] = payload
+                commitments = tuple(
+                    (group, create_commitment(updates[group])) for group in groups if group == slice_index
+                )
+                manifest.append(
+                    SliceEntry(slice_index, hash_bytes(payload), encode_mask(build_mask(groups)), commitments)
+                )
         checkpoint = apply_manifest(self.learner, self.tip, manifest, payloads)
         weights_root = weights_root or compute_weights_root(self.learner, checkpoint, self.genesis.plan.chunk_bytes)
         entry = self._certify_block(tuple(manifest), weights_root, body)

@@ -71,7 +71,7 @@ def test_node_that_is_catching_up_serves_only_numbered_epochs(stored_chain, star
 
 def test_missing_deltas_are_recomputed(stored_chain, start_api):
     archive, url = stored_chain.archive, start_api(stored_chain)
-    digests = {epoch: archive.read_entry(epoch).manifest[0].digests[0] for epoch in (2, 3, 6)}
+    digests = {epoch: archive.read_entry(epoch).manifest[0].digest for epoch in (2, 3, 6)}
     expected_part = archive.read_blob(6, digests[6])
     archive.store.delete_blobs(digests.values())
     assert send_request(url, f"/v1/blobs/{digests[6].hex()}")[0] == 404
@@ -85,7 +85,7 @@ def test_missing_delta_that_does_not_replay_is_reported_with_its_epoch(create_st
     chain = create_stored_chain().append_epochs(1)
     chain.append_epoch(forged_group=0)
     chain.append_epochs(2)
-    chain.archive.store.delete_blobs([chain.archive.read_entry(2).manifest[0].digests[0]])
+    chain.archive.store.delete_blobs([chain.archive.read_entry(2).manifest[0].digest])
     status, body = send_request(start_api(chain), "/v1/checkpoints/3/weights")
     assert (status, json.loads(body)["error"][:8]) == (503, "epoch 2:")
 
@@ -158,7 +158,7 @@ def test_blocked_rebuild_bounds_its_queue_and_leaves_other_routes_working(stored
 
 def delete_part(chain, epoch):
     """Return the API path of the deleted part."""
-    digest = chain.archive.read_entry(epoch).manifest[0].digests[0]
+    digest = chain.archive.read_entry(epoch).manifest[0].digest
     chain.archive.store.delete_blobs([digest])
     return f"/v1/checkpoints/{epoch}/parts/{digest.hex()}"
 
@@ -169,7 +169,7 @@ def test_requests_for_missing_parts_are_bounded(create_stored_chain, start_api, 
     monkeypatch.setattr(chain.learner, "compute_update", lambda *args: can_continue.wait(120) and compute_update(*args))
     monkeypatch.setattr(server, "MAX_HISTORY_REQUEST_COUNT", 3)
     url, path = start_api(chain), delete_part(chain, 1)
-    stored_digest = chain.archive.read_entry(1).manifest[1].digests[0]
+    stored_digest = chain.archive.read_entry(1).manifest[1].digest
     with ThreadPoolExecutor(4) as executor:
         responses = as_completed([executor.submit(send_request, url, path) for _ in range(4)], timeout=60)
         try:

@@ -41,14 +41,14 @@ def test_invalid_result_fails_despite_its_certificate(create_stored_chain, fault
     ("fault", "expected_failures"),
     [
         ({}, []),
-        ({"contributors": ((0,), ())}, []),
+        ({"contributors": ((0,),)}, []),
         ({"forged_group": 1}, [(2, 1)]),
-        ({"alter_parts": reversed}, [(2, 0), (2, 1)]),
+        ({"altered_parts": (0, 1)}, [(2, 0), (2, 1)]),
     ],
 )
 def test_direct_exchange_verifies_unless_a_sketch_was_altered(create_stored_chain, fault, expected_failures):
     chain = create_stored_chain(max_direct_group_count=2, payload_bytes=None).append_epochs(1)
-    assert chain.genesis.plan.parts_per_slice > 1
+    assert chain.genesis.plan.exchange.topology.slice_count > 1
     chain.append_epoch(**fault)
     chain.append_epochs(2)
     assert [failure[:2] for failure in verify_chain(chain.archive, chain.create_learner).failures] == expected_failures
@@ -77,11 +77,10 @@ def test_a_change_to_any_byte_of_an_entry_is_detected(create_stored_chain, monke
 
 
 @pytest.mark.parametrize("epoch", [1, 2, 4, 6])
-def test_one_update_replays_alone_and_with_its_residual(stored_chain, epoch):
+def test_one_update_replays_with_its_residual(stored_chain, epoch):
     arguments = stored_chain.archive, stored_chain.create_learner, epoch, 1
-    expected = stored_chain.archive.read_entry(epoch).manifest[1].commitment
-    assert replay_update(*arguments, include_sketch=True) == (expected, expected)
-    assert replay_update(*arguments, include_sketch=False)[1].update_key == expected.update_key
+    expected = stored_chain.archive.read_entry(epoch).manifest[1].commitments[0][1]
+    assert replay_update(*arguments) == (expected, expected)
 
 
 @pytest.mark.parametrize(("forged_group", "expected_failures"), [(None, []), (1, [(1, 1)])])
@@ -90,7 +89,7 @@ def test_omitted_update_is_replayed_once_it_is_credited(create_stored_chain, for
     arguments = chain.archive, chain.create_learner
     chain.append_epoch(contributors=((), ()), forged_group=forged_group)
     with pytest.raises(ValueError, match="no merged update"):
-        replay_update(*arguments, 1, 1, include_sketch=True)
+        replay_update(*arguments, 1, 1)
     chain.append_epoch()
     assert 1 not in [failure.epoch for failure in verify_chain(*arguments, stop_at_failure=False).failures]
     chain.append_epoch(body=tuple(map(chain.create_receipt, chain.tip.state.credit_periods)))

@@ -10,11 +10,11 @@ from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
+    COMMITMENT_BYTES,
     Aggregate,
     Attendance,
     Block,
     Certificate,
-    Commitment,
     Departure,
     Identity,
     Join,
@@ -30,7 +30,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import NodeKey, derive_update_key
+from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme
 
 
@@ -88,14 +88,16 @@ class ChainBuilder:
         return hash_values("change", epoch, group)
 
     def create_commitment(self, epoch, group):
-        return Commitment(derive_update_key(self.get_change_hash(epoch, group)), bytes(32))
+        return self.get_change_hash(epoch, group)[:COMMITMENT_BYTES]
 
     def create_entry(self, body=(), signer_count=None, is_empty=False):
-        state, epoch, groups = self.state, self.state.epoch + 1, range(self.genesis.plan.group_count)
+        state, epoch, groups = self.state, self.state.epoch + 1, range(self.state.assignments[0].era.group_count)
         bitmap = encode_mask(build_mask(groups))
-        manifest = tuple(SliceEntry((bytes(32),), bitmap, self.create_commitment(epoch, group)) for group in groups)
+        manifest = (
+            SliceEntry(0, bytes(32), bitmap, tuple((group, self.create_commitment(epoch, group)) for group in groups)),
+        )
         if is_empty:
-            bitmap, manifest = b"", (None,) * len(groups)
+            bitmap, manifest = b"", ()
         beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(self.genesis.run_id, epoch))
         block = Block(
             epoch,

@@ -1,10 +1,8 @@
-import math
-
 import pytest
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.planner import PlanError, create_plan
-from loom_mesh.chain.topology import get_part_index, list_partners
+from loom_mesh.chain.planner import PlanError, create_plan, plan_exchange
+from loom_mesh.chain.topology import Topology
 
 
 @pytest.mark.parametrize("node_count", [1, 4, 16, 32, 64, 512, 4000, 10_000])
@@ -21,7 +19,7 @@ def test_default_plan_meets_the_traffic_cap_and_the_forgery_bound(node_count):
     [
         ({"traffic_fraction": 0.001}, "largest term"),
         ({"payload_bytes": 10**6}, "sketches and deltas"),
-        ({"group_count": 17}, "prime factor"),
+        ({"group_count": 5, "max_fan_in": 2}, "more than two rounds"),
         ({"group_count": 16}, "threshold"),
     ],
 )
@@ -30,22 +28,39 @@ def test_infeasible_plan_is_refused_with_its_cause(settings, message):
         create_plan(RunConfig(mesh=MeshConfig(**settings)), 64)
 
 
-@pytest.mark.parametrize("fan_ins", [(1,), (3,), (4, 2), (4, 3, 2)])
-def test_butterfly_gives_each_group_its_own_slice_of_every_sketch_once(fan_ins):
-    groups = range(math.prod(fan_ins))
-    contributors, slices = [[group] for group in groups], [list(groups) for _ in groups]
-    for stage, fan_in in enumerate(fan_ins, 1):
-        partners = [list_partners(fan_ins, stage, group) for group in groups]
-        assert all(slices[partner] == slices[group] for group in groups for partner in partners[group])
-        contributors = [[item for partner in partners[group] for item in contributors[partner]] for group in groups]
-        size = len(slices[0]) // fan_in
-        slices = [slices[group][get_part_index(fan_ins, stage, group) * size :][:size] for group in groups]
-    assert slices == [[group] for group in groups]
-    assert all(sorted(contributors[group]) == list(groups) for group in groups)
+@pytest.mark.parametrize("topology", [Topology(1, 2, 1), Topology(12, 5, 1), Topology(7, 3, 2), Topology(64, 4, 6)])
+def test_each_slice_of_the_delta_averages_that_slice_of_every_sketch_once(topology):
+    def list_sketch_outputs(output):
+        if (role := topology.get_role(output)) < topology.group_count:
+            return [output]
+        assert {topology.get_consumer(item) for item in topology.list_inputs(role)} == {role}
+        assert len(topology.list_inputs(role)) <= topology.fan_ins[topology.get_stage(role) - 1]
+        return [leaf for item in topology.list_inputs(role) for leaf in list_sketch_outputs(item)]
+
+    for slice_index, output in enumerate(topology.delta_outputs):
+        expected = [topology.list_outputs(group)[slice_index] for group in range(topology.group_count)]
+        assert sorted(list_sketch_outputs(output)) == expected
 
 
-@pytest.mark.parametrize(("founder_count", "expected_group_count"), [(4, 2), (8, 2), (9, 3), (64, 3)])
-def test_small_model_gets_a_third_group_only_if_its_founders_can_fill_it(
-    create_chain, founder_count, expected_group_count
-):
-    assert create_chain(founder_count, expected_node_count=64).genesis.plan.group_count == expected_group_count
+@pytest.mark.parametrize(
+    ("node_count", "group_count", "round_count"), [(4, 1, 0), (30, 3, 0), (128, 4, 0), (512, 12, 1), (4000, 64, 2)]
+)
+def test_registry_size_determines_groups_and_rounds(node_count, group_count, round_count):
+    topology = create_plan(RunConfig(), node_count).exchange.topology
+    assert (topology.group_count, topology.round_count) == (group_count, round_count)
+
+
+def test_first_era_follows_its_founders_and_not_the_expected_registry(create_chain):
+    chain = create_chain(4, expected_node_count=512)
+    assert (chain.genesis.plan.group_count, chain.state.assignments[0].era.group_count) == (12, 1)
+
+
+def test_registry_too_small_for_the_configured_group_count_gets_fewer_groups():
+    config = RunConfig(mesh=MeshConfig(group_count=4))
+    assert [plan_exchange(config, 1000, count).topology.group_count for count in (20, 8, 2)] == [4, 2, 1]
+
+
+def test_payload_shrinks_if_few_nodes_must_supply_all_others():
+    usual, scarce = (plan_exchange(RunConfig(), 1000, 30, relay_factor) for relay_factor in (1, 4))
+    assert scarce.payload_bytes < 0.6 * usual.payload_bytes
+    assert scarce.max_traffic_bytes <= 0.6 * create_plan(RunConfig(), 30).traffic_cap_bytes

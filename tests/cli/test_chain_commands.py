@@ -29,7 +29,7 @@ def test_intact_chain_verifies_replays_and_exports(run_loom, stored_chain, sourc
     result = run_loom("verify --device numpy --workers 1", source, "--run-id", stored_chain.run_id)
     assert (result.exit_status, "12 updates" in result.stdout) == (0, True)
     result = run_loom("replay --device numpy --workers 1 --epoch 3 --group 1 --sketch", source)
-    assert stored_chain.archive.read_entry(3).manifest[1].commitment.sketch_hash.hex() in result.stdout
+    assert stored_chain.archive.read_entry(3).manifest[1].commitments[0][1].hex() in result.stdout
     for epoch in (0, 3, 5):
         run_loom(f"export --device numpy --epoch {epoch} --output-directory model{epoch}", source)
         head = safetensors.numpy.load_file(f"model{epoch}/model.safetensors")["lm_head.weight"]
@@ -45,7 +45,7 @@ def test_verify_names_the_epoch_of_a_changed_certificate(run_loom, stored_chain,
 
 
 def test_verify_names_the_epoch_of_a_changed_delta(run_loom, stored_chain, source, monkeypatch):
-    part = stored_chain.archive.read_blob(5, stored_chain.archive.read_entry(5).manifest[1].digests[0])
+    part = stored_chain.archive.read_blob(5, stored_chain.archive.read_entry(5).manifest[1].digest)
     if isinstance(source, Path):
         flip_stored_bit(stored_chain, "blobs", part)
     else:  # An honest node would recompute a part that is damaged on its disk.

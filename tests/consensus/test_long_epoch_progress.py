@@ -2,8 +2,7 @@
 
 import pytest
 
-from loom_mesh.gossip.distribution import Distributor
-from loom_mesh.network.messages import SignedBody
+from loom_mesh.exchange.channel import BODY_STREAM, Channel
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -45,10 +44,14 @@ def test_epoch_ends_soon_if_the_delta_reaches_only_the_leader(monkeypatch):
     simulation = start_mesh()
     leader = simulation.monitor.latest_state.assignments[0].leader
 
-    def may_serve(self, upload, receiver):
-        return receiver == leader or isinstance(upload.message, SignedBody)
+    read_chunk = Channel._read_chunk
 
-    monkeypatch.setattr(Distributor, "_may_serve", may_serve)
+    def serve_leader_only(channel, receiver, key):
+        return read_chunk(channel, receiver, key) if receiver == leader or key.stream == BODY_STREAM else None
+
+    for host in simulation.hosts:
+        channel = host.process.core.exchange._channel
+        monkeypatch.setattr(channel.server, "_read_chunk", serve_leader_only.__get__(channel))
     assert measure_epoch_seconds(simulation, 4) < 1.5 * TASK_SECONDS
 
 
@@ -56,7 +59,7 @@ def test_exchange_uses_the_control_reserve_that_a_large_cap_does_not_need():
     simulation = start_mesh(LARGE_CAP)
     fill_windows(simulation, 0.7)
     assert measure_epoch_seconds(simulation, 4) < 1.1 * TASK_SECONDS
-    assert all(simulation.monitor.chain[4].entry.manifest)
+    assert all(simulation.monitor.chain[4].state.recent[-1].commitments)
 
 
 def test_new_node_helps_a_bare_quorum_to_replace_a_leader():

@@ -78,7 +78,7 @@ class ScriptedMesh(Mesh):
 
     def create_block(self, view):
         plan, run_id = self.genesis.plan, self.genesis.run_id
-        manifest = (None,) * plan.group_count
+        manifest = ()
         checkpoint = apply_manifest(self.learner, create_initial_tip(self.rules, self.learner), manifest, {})
         beacon = self.hosts[self.assignment.get_leader(view)].settings.key.sign_message(build_beacon_message(run_id, 1))
         weights_root = compute_weights_root(self.learner, checkpoint, plan.chunk_bytes)

@@ -5,7 +5,7 @@ import pytest
 
 from loom_mesh.crypto.blob_tree import MIN_PARALLEL_CHUNK_BYTES, build_index_blobs, read_chunks, split_chunks
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
-from loom_mesh.crypto.merkle import build_merkle_tree, verify_merkle_proof
+from loom_mesh.crypto.merkle import build_merkle_tree, compute_merkle_root
 
 
 def test_hash_values_separates_domains_and_value_boundaries():
@@ -19,12 +19,11 @@ def test_merkle_proof_binds_leaf_index_and_depth(leaf_count):
     root, proofs = build_merkle_tree(leaves)
     for index, proof in enumerate(proofs):
         for claimed_index in range(-1, 2 * leaf_count + 1):
-            assert verify_merkle_proof(root, leaves[index], claimed_index, leaf_count, proof) == (
-                claimed_index == index
-            )
-        assert not verify_merkle_proof(root, bytes(32), index, leaf_count, proof)
-        assert not verify_merkle_proof(root, leaves[index], index, leaf_count, (*proof, root))
-    assert verify_merkle_proof(root, root, 0, leaf_count, ()) == (leaf_count == 1)
+            is_valid = compute_merkle_root(leaves[index], claimed_index, leaf_count, proof) == root
+            assert is_valid == (claimed_index == index)
+        assert compute_merkle_root(bytes(32), index, leaf_count, proof) != root
+        assert compute_merkle_root(leaves[index], index, leaf_count, proof + root) is None
+    assert (compute_merkle_root(root, 0, leaf_count, b"") == root) == (leaf_count == 1)
 
 
 @pytest.mark.parametrize("seed", range(20))

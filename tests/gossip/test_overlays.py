@@ -3,11 +3,8 @@ import itertools
 import pytest
 
 from loom_mesh.chain.records import Kind, Topic
-from loom_mesh.chain.state import Assignment, Era, Roster
 from loom_mesh.gossip.aggregation_tree import AggregationTree
 from loom_mesh.gossip.flood_graph import FloodGraph
-from loom_mesh.gossip.matching import Matching
-from loom_mesh.network.messages import ItemId
 
 TOPIC = Topic(Kind.PREPARE, 1)
 
@@ -64,24 +61,6 @@ def test_a_range_has_two_distinct_aggregators_and_more_on_retries():
         for level in range(1, tree.root_level + 1):
             attempts = [set(tree.list_aggregators(level, 0, attempt)) for attempt in range(20)]
             assert len(attempts[0]) >= 2 and len(set.union(*attempts)) >= 8, (committee_size, candidate_count)
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_every_node_has_one_primary_source_in_each_other_group(seed):
-    groups, registry = ((0, 1, 2, 3, 4), (5, 6, 7, 8, 9, 10), (11, 12, 13, 14, 15)), tuple(range(20))
-    era, candidates = Era(1, b"", groups, 3, 16), Roster(registry, registry)
-    assignment = Assignment(1, 0, b"", bytes([seed]), era, (1, 1, 1), registry, candidates, registry, 0, None)
-    matching = Matching(assignment, 4)
-    for group, members in enumerate(assignment.groups):
-        pairs = [
-            (source, receiver)
-            for source, target in itertools.product(members, range(len(groups)))
-            for receiver in matching.list_receivers(source, ItemId(1, 0, group, seed), target, True)[0]
-        ]
-        assert sorted(receiver for _, receiver in pairs) == sorted(set(registry) - set(members))
-        assert all(
-            source in matching.list_sources(receiver, assignment.find_group(receiver)) for source, receiver in pairs
-        )
 
 
 @pytest.mark.parametrize("node_count", [32, 64, 512, 4000, 10_000])

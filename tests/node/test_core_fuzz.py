@@ -83,7 +83,16 @@ def test_handlers_survive_mutations_of_all_traffic(seed):
     for host in generator.sample(simulation.hosts, 8):
         host.process.endpoint.on_datagram_sent = schedule_mutations
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(8))
-    assert {"Certificate", "Contribution", "Proposal", "Part", "Submission", "PollReply"} <= fuzzed_types
+    assert {
+        "Certificate",
+        "Contribution",
+        "Proposal",
+        "Chunk",
+        "ChunkLease",
+        "ResultVote",
+        "Submission",
+        "PollReply",
+    } <= fuzzed_types
     assert simulation.monitor.records.violations == []
 
 

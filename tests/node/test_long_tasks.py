@@ -3,8 +3,8 @@
 import pytest
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.gossip.distribution import Distributor
-from loom_mesh.network.messages import Cancellation, Request
+from loom_mesh.network.chunks import Chunk
+from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -35,18 +35,16 @@ def test_founder_that_starts_a_minute_late_loses_no_slice(max_direct_group_count
     assert sum(report.epoch_durations_seconds) < (EPOCH_COUNT + 1) * TASK_SECONDS
 
 
-def test_lost_request_to_the_only_source_delays_an_epoch_by_far_less_than_a_task(monkeypatch):
-    handle_message, dropped = Distributor.handle_message, set()
+def test_lost_push_delays_an_epoch_by_far_less_than_a_task(monkeypatch):
+    handle_message, dropped = Resolver.handle_message, set()
 
-    def drop_first_request(distributor, sender, message):
-        if isinstance(message, Request) and message.item.stage == 0 and (sender, message.item.epoch) not in dropped:
-            dropped.add((sender, message.item.epoch))
-        elif isinstance(message, Cancellation):  # A request that follows at once overtakes it.
-            distributor._context.clock.call_later(0.1, lambda: handle_message(distributor, sender, message))
+    def drop_first_copy(resolver, sender, message):
+        if isinstance(message, Chunk) and len(message.data) > 500 and (resolver, message.key.index) not in dropped:
+            dropped.add((resolver, message.key.index))
         else:
-            handle_message(distributor, sender, message)
+            handle_message(resolver, sender, message)
 
-    monkeypatch.setattr(Distributor, "handle_message", drop_first_request)
+    monkeypatch.setattr(Resolver, "handle_message", drop_first_copy)
     report = simulate_long_tasks(4)
     assert len(dropped) >= 4 * EPOCH_COUNT
     assert report.merged_fraction == 1

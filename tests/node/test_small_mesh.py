@@ -1,7 +1,5 @@
 """The operator guide's mesh has one group, so no slice travels unless a node that does not train needs it."""
 
-import itertools
-
 import pytest
 
 from loom_mesh.consensus.hotstuff import VoteLog
@@ -33,12 +31,3 @@ def test_joiner_reaches_the_tip_although_votes_fill_the_links(seed):
     archive = simulation.admit_host().process.core.archive
     assert simulation.run_until(lambda: archive.read_value(LOG_KEY, VoteLog).prepared_digest, timeout_seconds=120)
     assert simulation.monitor.records.violations == []
-
-
-def test_paced_epochs_do_not_end_in_pairs():
-    simulation, end_times = Simulation(SimulationConfig(node_count=4)), []
-    for epoch in range(1, 9):
-        assert simulation.run_to_epoch(epoch)
-        end_times.append(simulation.scheduler.now)
-    durations = [end - start for start, end in itertools.pairwise(end_times)]
-    assert durations == pytest.approx([simulation.genesis.plan.min_epoch_seconds] * 7, rel=0.3)

@@ -13,7 +13,7 @@ def test_founders_train_in_the_first_epoch(has_initial_log, restart_with_empty_d
     simulation = Simulation(create_small_config(node_count=46))
     for host in () if has_initial_log else simulation.hosts:
         restart_with_empty_disk(simulation, host)
-    assert simulation.run_to_epoch(1) and all(simulation.monitor.chain[1].entry.manifest)
+    assert simulation.run_to_epoch(1) and all(simulation.monitor.chain[1].state.recent[-1].commitments)
 
 
 @pytest.mark.parametrize(

@@ -5,10 +5,9 @@ import heapq
 import msgspec
 from msgspec import Struct
 
-from loom_mesh.audit.merges import list_merged_groups
 from loom_mesh.chain.bitmaps import decode_mask, encode_plain_mask
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import LedgerEntry, hash_block, list_part_digests
+from loom_mesh.chain.records import LedgerEntry, hash_block, list_merged_groups, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 

@@ -3,57 +3,44 @@
 from collections.abc import Mapping, Sequence
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask
-from loom_mesh.chain.planner import Plan
-from loom_mesh.chain.records import LedgerEntry, Manifest
-from loom_mesh.chain.topology import list_partners
+from loom_mesh.chain.records import SliceEntry
+from loom_mesh.chain.state import Assignment
+from loom_mesh.chain.topology import Topology
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Learner, Update, WeightedSlice
 
 
-def list_merged_groups(manifest: Manifest) -> tuple[int, ...]:
-    """Return the groups that contribute to at least one slice."""
-    masks = {decode_mask(item.contributors) for item in manifest if item}
-    return tuple(group for group in range(len(manifest)) if any(mask >> group & 1 for mask in masks))
-
-
 def recompute_slice(
     learner: Learner,
-    fan_ins: Sequence[int],
+    topology: Topology,
     settings: EpochSettings,
     slice_index: int,
     sketches: Mapping[int, Sequence[bytes]],
 ) -> bytes | None:
-    """`sketches` maps each contributing group to the slices of its sketch."""
+    """`sketches` maps each contributing group to the slices of its sketch. In a direct exchange, there is one."""
 
-    def compute_output(stage: int, group: int) -> WeightedSlice | None:
-        if stage == 0:
-            return WeightedSlice(sketches[group][slice_index if fan_ins else 0], 1) if group in sketches else None
-        outputs = [compute_output(stage - 1, partner) for partner in list_partners(fan_ins, stage, group)]
-        inputs = [output for output in outputs if output is not None]
+    def compute_output(role: int) -> WeightedSlice | None:
+        if role < topology.group_count:
+            return WeightedSlice(sketches[role][slice_index], 1) if role in sketches else None
+        inputs = list(filter(None, (compute_output(topology.get_role(item)) for item in topology.list_inputs(role))))
         if not inputs:
             return None
-        payload = learner.merge_slices(settings, inputs, stage == len(fan_ins))
+        payload = learner.merge_slices(settings, inputs, topology.get_stage(role) == topology.round_count)
         return WeightedSlice(payload, sum(item.weight for item in inputs))
 
-    output = compute_output(len(fan_ins), slice_index)
+    role = topology.get_role(topology.delta_outputs[slice_index]) if topology.row_count else min(sketches, default=0)
+    output = compute_output(role)
     return None if output is None else output.payload
 
 
-def recompute_parts(
-    learner: Learner,
-    plan: Plan,
-    settings: EpochSettings,
-    entry: LedgerEntry,
-    slice_index: int,
-    updates: Mapping[int, Update],
-) -> list[bytes] | None:
-    """Return the parts of a slice of `entry`, or None unless the epoch's `updates`, by group, reproduce its digests."""
-    item = entry.manifest[slice_index]
-    if item is None or (mask := decode_mask(item.contributors)) & ~build_mask(updates):
+def recompute_part(
+    learner: Learner, assignment: Assignment, item: SliceEntry, updates: Mapping[int, Update]
+) -> bytes | None:
+    """Return the payload of `item`, or None unless the epoch's `updates`, by group, reproduce its digest."""
+    if (mask := decode_mask(item.contributors)) & ~build_mask(updates):
         return None
     sketches = {group: update.slices for group, update in updates.items() if mask >> group & 1}
-    payload = recompute_slice(learner, plan.fan_ins, settings, slice_index, sketches)
-    if payload is None or tuple(map(hash_bytes, parts := plan.split_slice(payload))) != item.digests:
-        return None
-    return parts
+    topology = assignment.era.exchange.topology
+    payload = recompute_slice(learner, topology, assignment.settings, item.slice_index, sketches)
+    return payload if payload is not None and hash_bytes(payload) == item.digest else None

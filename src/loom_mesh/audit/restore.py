@@ -4,11 +4,11 @@ import functools
 import itertools
 from collections.abc import Callable, Iterator, Mapping
 
-from loom_mesh.audit.merges import recompute_parts
+from loom_mesh.audit.merges import recompute_part
 from loom_mesh.audit.replay import Replayer, TipCursor, compute_next_update, get_base_epoch
 from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
@@ -33,17 +33,17 @@ def restore_deltas(archive: Archive, learner: Learner, is_cancelled: Callable[[]
                     updates[group] = update
                     yield epoch - 1
             replayed_epoch = epoch
-            _store_delta(archive, learner, assignment.settings, entry, updates)
+            _store_delta(archive, learner, assignment, entry, updates)
         yield epoch
 
 
 def _store_delta(
-    archive: Archive, learner: Learner, settings: EpochSettings, entry: LedgerEntry, updates: Mapping[int, Update]
+    archive: Archive, learner: Learner, assignment: Assignment, entry: LedgerEntry, updates: Mapping[int, Update]
 ) -> None:
-    for index in [index for index, item in enumerate(entry.manifest) if item]:
-        if (parts := recompute_parts(learner, archive.rules.genesis.plan, settings, entry, index, updates)) is None:
-            raise ChainError(entry.block.epoch, f"delta slice {index} does not replay to its digests")
+    for index, item in enumerate(entry.manifest):
+        if (part := recompute_part(learner, assignment, item, updates)) is None:
+            raise ChainError(entry.block.epoch, f"delta slice {index} does not replay to its digest")
         try:
-            archive.store.write_batch({}, parts)
+            archive.store.write_batch({}, [part])
         except StorageError as error:
             raise ChainError(entry.block.epoch, f"the recomputed delta slice {index} was not stored: {error}") from None

@@ -19,20 +19,18 @@ from loom_mesh.audit.ledger import (
     load_verified_state,
     load_verified_tip,
 )
-from loom_mesh.audit.merges import list_merged_groups, recompute_parts
+from loom_mesh.audit.merges import recompute_part
 from loom_mesh.audit.replay import Replayer, get_base_epoch
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment
 from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, is_valid_period_key, list_attested_periods
-from loom_mesh.chain.planner import Plan
-from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_part_digests
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_merged_groups, list_part_digests
+from loom_mesh.chain.state import Assignment, ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import read_chunks
-from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Learner, Update
-from loom_mesh.learning.window import find_change_start, find_sketch_start
+from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.archive import Archive
 
 
@@ -85,8 +83,8 @@ def verify_chain(
                 entry, updates = pending.entry, pending.wait_for_updates()
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
                 result.update_count += len(list_merged_groups(entry.manifest))
-                result.slice_count += sum(item is not None for item in entry.manifest)
-                result.failures += _compare_epoch(learner, genesis.plan, parent.assignments[0].settings, entry, updates)
+                result.slice_count += len(entry.manifest)
+                result.failures += _compare_epoch(learner, parent.assignments[0], entry, updates)
                 change_hashes[result.last_epoch] = {group: update.change_hash for group, update in updates.items()}
                 result.failures += _compare_credit(parent, pending.state, change_hashes)
                 parent = pending.state
@@ -104,21 +102,18 @@ def replay_update(
     epoch: int,
     group: int,
     *,
-    include_sketch: bool,
     worker_count: int = 1,
     track_progress: ProgressTracker = lambda description, epochs: epochs,
 ) -> tuple[Commitment, Commitment]:
-    """Return the chain's commitment to an update, and the replayed one.
-
-    Without `include_sketch`, only the tasks in the group's offset are replayed, and only `update_key` is comparable.
-    """
+    """Return the chain's commitment to an update, and the replayed one."""
     state = load_verified_state(source, epoch)
     merged = state.recent[-1]
+    if group >= (group_count := len(merged.commitments)):
+        raise ValueError(f"{group=} must be below the {group_count=} of {epoch=}")
     if (commitment := merged.commitments[group]) is None:
         merged_groups = [index for index, item in enumerate(merged.commitments) if item]
         raise ValueError(f"{epoch=} has no merged update of {group=}; it has those of groups {merged_groups}")
-    find_start = find_sketch_start if include_sketch else find_change_start
-    epochs = range(find_start(epoch, group, merged.assignment.residual_start_epochs[group]), epoch + 1)
+    epochs = range(find_sketch_start(epoch, group, merged.assignment.residual_start_epochs[group]), epoch + 1)
     learner = create_learner()
     base_epoch = get_base_epoch(source.rules.genesis, epochs[0])
     tip = load_verified_tip(source, learner, base_epoch, track_progress)
@@ -199,18 +194,18 @@ def _compare_credit(parent: ChainState, state: ChainState, change_hashes: dict[i
 
 
 def _compare_epoch(
-    learner: Learner, plan: Plan, settings: EpochSettings, entry: LedgerEntry, updates: Mapping[int, Update]
+    learner: Learner, assignment: Assignment, entry: LedgerEntry, updates: Mapping[int, Update]
 ) -> list[Failure]:
     epoch = entry.block.epoch
     failures = [
         Failure(epoch, group, f"the update of group {group} does not replay to its commitment")
-        for group, item in enumerate(entry.manifest)
-        if item and item.commitment and (group not in updates or item.commitment != create_commitment(updates[group]))
+        for group, commitment in sorted({pair for item in entry.manifest for pair in item.commitments})
+        if group not in updates or commitment != create_commitment(updates[group])
     ]
     if failures:  # The merges of an invalid update differ too.
         return failures
     for index, item in enumerate(entry.manifest):
-        if item and recompute_parts(learner, plan, settings, entry, index, updates) is None:
+        if recompute_part(learner, assignment, item, updates) is None:
             groups = [group for group in updates if decode_mask(item.contributors) >> group & 1]
             reason = f"delta slice {index} is not the merge of the sketches of groups {groups}"
             failures.append(Failure(epoch, index, reason))

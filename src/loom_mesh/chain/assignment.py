@@ -11,9 +11,12 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import create_epoch_settings
+from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability
+from loom_mesh.chain.planner import create_epoch_settings, plan_exchange
+from loom_mesh.chain.records import Manifest
 from loom_mesh.chain.state import Assignment, ChainState, Era, Roster, TrainingControls
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_frozen_threshold
+from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.epoch_settings import EpochSettings
 
@@ -42,19 +45,27 @@ def select_candidates(state: ChainState) -> Roster:
 def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
     seed, registry = hash_values("era", state.beacon, start_epoch), set(state.registry)
     order = shuffle_nodes(select_candidates(state).nodes, "groups", seed)
-    group_count = genesis.plan.group_count
+    profiles = (state.accounts[node_id].profile for node_id in order if node_id in registry)
+    links = bytes(encode_link(profile, genesis.plan.uplink_bytes_per_second) for profile in profiles)
+    exchange = plan_exchange(genesis.config, genesis.plan.body_bytes, len(links), compute_relay_factor(links))
+    group_count = exchange.topology.group_count
     bounds = [len(order) * group // group_count for group in range(group_count + 1)]
     groups = tuple(tuple(filter(registry.__contains__, order[start:end])) for start, end in itertools.pairwise(bounds))
     attester_count = min(MAX_ATTESTER_COUNT, max(map(len, groups)))
     threshold = compute_frozen_threshold(order, registry, attester_count, genesis.config.mesh)
-    return Era(start_epoch, seed, groups, threshold, len(order))
+    return Era(start_epoch, seed, groups, threshold, len(order), exchange, links)
 
 
 def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bool:
     """No rule concerns a single group, because its hostile members could then force new draws."""
     attesters = {node_id for group in range(era.group_count) for node_id in era.get_attesters(group)}
+    relinked_count = sum(
+        get_reachability(link) != state.accounts[node_id].profile.reachability
+        for node_id, link in zip(itertools.chain(*era.groups), era.links, strict=True)
+    )
     return (
-        epoch - era.start_epoch >= genesis.config.mesh.era_epochs
+        ERA_CHANGE_DIVISOR * relinked_count >= len(era.links)
+        or epoch - era.start_epoch >= genesis.config.mesh.era_epochs
         or ERA_CHANGE_DIVISOR * len(attesters.difference(state.registry)) >= len(attesters)
         or ERA_CHANGE_DIVISOR * abs((count := len(select_candidates(state).nodes)) - era.candidate_count) >= count
     )
@@ -68,6 +79,17 @@ def record_omissions(parent: ChainState, leader: int, merged_groups: Container[i
             previous = parent.omitting_leaders.get(group, ()) if start_epoch <= parent.epoch else ()
             omissions[group] = tuple(dict.fromkeys((*previous, leader)))
     return omissions
+
+
+def count_merger_misses(parent: ChainState, manifest: Manifest) -> dict[int, int]:
+    """A miss does not count while a replacement of the merger is pending."""
+    current, latest = parent.assignments[0], parent.assignments[-1]
+    is_counted = current.has_task and current.era.start_epoch == latest.era.start_epoch
+    return {
+        merge: parent.merger_miss_counts.get(merge, 0) % MAX_MERGER_MISS_COUNT + 1
+        for merge in current.era.exchange.topology.list_missing_merges(manifest)
+        if is_counted and current.mergers[merge] == latest.mergers[merge]
+    }
 
 
 def list_failed_leaders(parent: ChainState, view: int) -> tuple[int, ...]:
@@ -90,9 +112,9 @@ def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignm
     )
 
 
-def _derive_settings(genesis: Genesis, controls: TrainingControls) -> EpochSettings:
+def _derive_settings(genesis: Genesis, era: Era, controls: TrainingControls) -> EpochSettings:
     return replace(
-        create_epoch_settings(genesis.config, genesis.plan),
+        create_epoch_settings(genesis.config, era.exchange),
         sequence_count=controls.sequence_count,
         learning_rate_scale=controls.learning_rate_scale,
         final_epoch=controls.final_epoch or None,
@@ -104,9 +126,10 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
     epoch = previous.epoch + 1 if previous else 1
     if previous is None or is_era_over(genesis, state, previous.era, epoch):
         era = draw_era(genesis, state, epoch)
-        residual_start_epochs = (epoch,) * era.group_count
+        residual_start_epochs, mergers = (epoch,) * era.group_count, era.exchange.topology.list_initial_mergers()
     else:
         era, residual_start_epochs = previous.era, _list_residual_start_epochs(state, epoch, previous)
+        mergers = era.exchange.topology.replace_mergers(previous.mergers, state.merger_miss_counts)
     seed, candidates = hash_values("epoch", state.beacon, epoch), select_candidates(state)
     reachable = state.roster.public_nodes or state.registry
     active = [node_id for node_id in reachable if node_id not in state.missed_heartbeats]
@@ -126,6 +149,7 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         relays,
         leader,
         state.controls,
-        _derive_settings(genesis, state.controls),
+        _derive_settings(genesis, era, state.controls),
+        mergers,
     )
     return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)

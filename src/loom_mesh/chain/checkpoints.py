@@ -4,11 +4,10 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.records import Commitment, Manifest
+from loom_mesh.chain.records import COMMITMENT_BYTES, Commitment, Manifest
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
-from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update, WeightedSlice
 
 
@@ -25,19 +24,15 @@ def create_task(base: ChainState, epoch: int, group: int, is_cancelled: Callable
 
 
 def create_commitment(update: Update) -> Commitment:
-    sketch_hash = hash_values("sketch", [hash_bytes(payload) for payload in update.slices])
-    return Commitment(derive_update_key(update.change_hash), sketch_hash)
+    return hash_values("update", update.change_hash, list(map(hash_bytes, update.slices)))[:COMMITMENT_BYTES]
 
 
 def apply_manifest(learner: Learner, parent: Tip, manifest: Manifest, payloads: Mapping[bytes, bytes]) -> Checkpoint:
-    slices = [
-        WeightedSlice(b"".join(map(payloads.__getitem__, entry.digests)), decode_mask(entry.contributors).bit_count())
-        if entry
-        else None
-        for entry in manifest
-    ]
     settings = parent.state.assignments[0].settings
-    delta = [[item] if item else [] for item in slices] if settings.delta_slice_bytes else [list(filter(None, slices))]
+    delta: list[list[WeightedSlice]] = [[] for _ in range(settings.slice_count)]
+    for entry in manifest:
+        weight = decode_mask(entry.contributors).bit_count()
+        delta[entry.slice_index].append(WeightedSlice(payloads[entry.digest], weight))
     return learner.apply_delta(parent.checkpoint, settings, delta)
 
 

@@ -21,14 +21,13 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Size of a delta, plus that of a sketch if there are gossip rounds. By default `payload_share` sets it.
     payload_bytes: PositiveInt | None = None
     # Share of the largest payload that fits the cap. The rest lets nodes cover for slow, silent and joining ones.
-    # 1 needs fewer epochs, but suits only large groups on even links. See journal/direct-exchange.md.
     payload_share: Annotated[float, Meta(ge=0.7, le=1)] = 0.75
-    # By default the largest count that is safe and available, and that the traffic cap makes worthwhile.
+    # By default each era has the most groups, up to 64, that its registry can fill safely.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
     # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.
     max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 4
     # Most groups that one gossip round joins.
-    max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 4
+    max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 16
     # Epochs in flight. With 2, an epoch trains while its predecessor is exchanged and finalized.
     pipeline_depth: Annotated[int, Meta(ge=1, le=3)] = 2
     # Epochs between two draws of the groups, each of which resets the residuals.

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import Plan, create_plan
+from loom_mesh.chain.planner import Plan, create_plan, validate_group_count
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, Reachability
 from loom_mesh.chain.records import (
     Digest,
@@ -111,12 +111,7 @@ def create_genesis(
     if not any(member.address for member in members):
         raise ValueError(f"none of the {len(members)} members has an address; at least one must be reachable")
     plan = create_plan(config, len(members))
-    create_plan(_pin_group_count(config, plan.group_count), len(members))  # The first era must be able to attest too.
+    validate_group_count(config.mesh, len(members))
     genesis = Genesis(config, plan, admission_key, tuple(members), seed, predecessor=predecessor)
     # Decoding validates the settings and converts integers in float fields, so `run_id` equals that of the stored file.
     return msgspec.json.decode(msgspec.json.encode(genesis), type=Genesis)
-
-
-def _pin_group_count(config: RunConfig, group_count: int) -> RunConfig:
-    mesh = msgspec.structs.replace(config.mesh, group_count=group_count, expected_node_count=None)
-    return msgspec.structs.replace(config, mesh=mesh)

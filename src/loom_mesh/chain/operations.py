@@ -183,7 +183,7 @@ class StateEditor:
         attestation, mask = evidence.attestation, decode_mask(evidence.attestation.aggregate.signers)
         return any(
             attestation.topic == Topic(Kind.ATTEST, case.epoch, 0, case.group)
-            and evidence.statement.commitment == case.commitment
+            and evidence.statement.commitments == case.commitment
             and attestation.digest == hash_statement(evidence.statement)
             and self._verifier.verify_certificate(bind_task(attestation, case.task_id), case.members, 1)
             and self._registry.ban_nodes(select_members(mask, case.members), "forgery")

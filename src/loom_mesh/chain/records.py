@@ -6,11 +6,15 @@ from typing import Annotated, NamedTuple, TypeAlias
 import msgspec
 from msgspec import Meta, Struct
 
+from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.reachability import PUBLIC, Reachability
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 
 MAX_BITMAP_BYTES = 4096
 RECOVERY_NONCE_BYTES = 8
+# Both are truncated digests of values that honest nodes fix, so only second preimages matter.
+COMMITMENT_BYTES = 8
+PROOF_NODE_BYTES = 16
 KEY_HASH_BYTES = 16
 INVITATION_ID_BYTES = 8
 MAX_PERIOD_EPOCHS = 40
@@ -30,6 +34,9 @@ EpochMask: TypeAlias = Annotated[
 ]  # Bit i stands for epoch i of a credit period.
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
 Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=MAX_BITMAP_BYTES)]
+Commitment: TypeAlias = Annotated[
+    bytes, Meta(max_length=COMMITMENT_BYTES)
+]  # Identifies one group's update in one epoch.
 RecoveryNonce: TypeAlias = Annotated[bytes, Meta(max_length=RECOVERY_NONCE_BYTES)]
 NodeAddress: TypeAlias = tuple[Annotated[str, Meta(max_length=45)], Annotated[int, Meta(gt=0, lt=2**16)]]
 
@@ -65,7 +72,7 @@ class Kind(IntEnum):
 
 
 class Topic(Record, frozen=True):
-    """What a signature is about. `index` is the view in consensus, and the stage in an attestation."""
+    """What a signature is about. `index` is the view in consensus, and the role of a merge in an attestation."""
 
     kind: Kind
     epoch: Index
@@ -84,28 +91,24 @@ class Certificate(Record, frozen=True, tag=0):
     aggregate: Aggregate
 
 
-class Commitment(Record, frozen=True):
-    """Identifies one group's update in one epoch."""
-
-    update_key: Digest  # Derived from the hash of the uncompressed weight change.
-    sketch_hash: Digest  # Covers the sketch's slices and the next residual.
-
-
 class Statement(Record, frozen=True):
-    """The result of one stage of a group's work: training at stage 0, a merge at each later stage."""
+    """The result of one role in the exchange: a group's training, or a merge."""
 
-    output_root: Digest
+    output_root: OptionalDigest
     contributors: Bitmap  # Groups whose sketches the output averages.
-    commitment: Commitment | None  # The group's own update, if it is among the contributors.
+    commitments: Annotated[bytes, Meta(max_length=256 * COMMITMENT_BYTES)]  # Those of some contributors, concatenated.
 
 
 class SliceEntry(Record, frozen=True):
-    digests: Annotated[tuple[Digest, ...], Meta(max_length=16)]  # Of the parts whose concatenation is the slice.
+    """One part of the delta: a merged slice, or in a direct exchange one slice of one sketch."""
+
+    slice_index: Index
+    digest: Digest
     contributors: Bitmap
-    commitment: Commitment | None
+    commitments: tuple[tuple[Index, Commitment], ...]  # Each with its group.
 
 
-Manifest: TypeAlias = tuple[SliceEntry | None, ...]  # Element g is the slice of the delta that group g attested.
+Manifest: TypeAlias = tuple[SliceEntry, ...]
 
 
 class ExpiredAccount(Record, frozen=True):
@@ -264,7 +267,7 @@ class Block(Record, frozen=True):
     parent_hash: Digest
     beacon_signature: Signature
     body_digest: OptionalDigest  # Empty if the block has no operations.
-    slices: Bitmap  # The entries of the manifest that are present.
+    slices: Bitmap  # The version of each possible part of the delta, with zeros for absent ones. Empty if all are.
     manifest_digest: Digest
     weights_root: Digest  # Root of the blob tree over the serialized checkpoint.
     state_root: Digest  # Of the state after the parent block, whose registry certifies this one.
@@ -303,7 +306,14 @@ def hash_block(block: Block) -> bytes:
 
 def list_part_digests(manifest: Manifest) -> list[bytes]:
     """Return the digests of the blobs that make up the delta."""
-    return [digest for entry in manifest if entry for digest in entry.digests]
+    return [entry.digest for entry in manifest]
+
+
+def list_merged_groups(manifest: Manifest) -> tuple[int, ...]:
+    """Return the groups that contribute to at least one slice."""
+    masks = {decode_mask(item.contributors) for item in manifest}
+    groups = range(max(masks, default=0).bit_length())
+    return tuple(group for group in groups if any(mask >> group & 1 for mask in masks))
 
 
 def hash_statement(statement: Statement) -> bytes:

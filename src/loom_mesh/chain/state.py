@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.planner import ExchangePlan
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import (
     Authority,
@@ -91,6 +92,8 @@ class Era(Record, frozen=True):
     groups: tuple[tuple[int, ...], ...]  # Each in random order.
     threshold: int
     candidate_count: int
+    exchange: ExchangePlan
+    links: bytes  # One per member, in the order of `groups`. See chain/links.py.
 
     @property
     def group_count(self) -> int:
@@ -115,6 +118,7 @@ class Assignment(Record, frozen=True, dict=True):
     leader: int  # Leader of view 0.
     controls: TrainingControls
     settings: EpochSettings
+    mergers: tuple[int, ...]  # The group of each merge in the era's topology.
 
     @property
     def has_task(self) -> bool:
@@ -249,6 +253,7 @@ class ChainState(Record, frozen=True, dict=True):
     failed_leaders: tuple[int, ...]  # The latest leaders whose views timed out. They do not lead view 0.
     recent: tuple[MergedEpoch, ...]
     omitting_leaders: dict[int, tuple[int, ...]]  # By group, the leaders of the consecutive blocks without it.
+    merger_miss_counts: dict[int, int]  # By merge, the consecutive blocks without its output.
     audits: AuditState
     authority: Authority
     controls: TrainingControls  # Those of the latest assignment.

@@ -1,22 +1,98 @@
-"""The butterfly over replica groups.
+"""The gossip rounds of an era, as a graph of roles and their outputs.
 
-A group's index is a mixed-radix number with one digit per gossip round. Stage 0 is training, and its output is the
-whole sketch. The output of each stage is cut into one part per partner in the next round. At stage `s >= 1` a group
-merges the parts that its digit `s` selects, so after the last stage group `g` holds slice `g` of the delta.
-A direct exchange has no round: stage 0 is the last one.
+Roles 0 to `group_count - 1` train, and each outputs one part per slice. Every later role is a merge, which averages one
+slice and outputs one part. The first round has one merge per row of groups and slice. If there are several rows, a
+second round averages the rows. Without rows, the exchange is direct: the delta consists of the sketches themselves.
 """
 
-import math
-from collections.abc import Sequence
+from collections import Counter
+
+from loom_mesh.chain.bitmaps import build_mask, decode_mask
+from loom_mesh.chain.records import Manifest, Record
+
+MAX_MERGER_MISS_COUNT = 3  # Consecutive blocks without a merge's output, after which another group takes it over.
 
 
-def get_part_index(fan_ins: Sequence[int], stage: int, group: int) -> int:
-    """Return which part of its partners' outputs `group` merges at `stage`."""
-    return group // math.prod(fan_ins[stage:]) % fan_ins[stage - 1]
+class Topology(Record, frozen=True):
+    group_count: int
+    slice_count: int
+    row_count: int
 
+    @property
+    def round_count(self) -> int:
+        return min(self.row_count, 2)
 
-def list_partners(fan_ins: Sequence[int], stage: int, group: int) -> list[int]:
-    """Return the groups whose outputs `group` merges at `stage`, itself included, in the order of their parts."""
-    stride = math.prod(fan_ins[stage:])
-    first = group - get_part_index(fan_ins, stage, group) * stride
-    return [first + index * stride for index in range(fan_ins[stage - 1])]
+    @property
+    def fan_ins(self) -> tuple[int, ...]:
+        """By round, the most inputs of a merge."""
+        return (-(-self.group_count // max(1, self.row_count)), self.row_count)[: self.round_count]
+
+    @property
+    def merge_count(self) -> int:
+        return (self.row_count + (self.row_count > 1)) * self.slice_count
+
+    @property
+    def role_count(self) -> int:
+        return self.group_count + self.merge_count
+
+    @property
+    def output_count(self) -> int:
+        return self.group_count * self.slice_count + self.merge_count
+
+    @property
+    def delta_outputs(self) -> range:
+        return range(self.output_count - self.slice_count if self.row_count else 0, self.output_count)
+
+    def get_role(self, output: int) -> int:
+        merge = output - self.group_count * self.slice_count
+        return output // self.slice_count if merge < 0 else self.group_count + merge
+
+    def get_stage(self, role: int) -> int:
+        """Return 0 for training, or the number of the merge's round."""
+        return (role >= self.group_count) + (role >= self.group_count + self.row_count * self.slice_count)
+
+    def list_outputs(self, role: int) -> range:
+        if role < self.group_count:
+            return range(role * self.slice_count, (role + 1) * self.slice_count)
+        output = self.group_count * (self.slice_count - 1) + role
+        return range(output, output + 1)
+
+    def list_inputs(self, role: int) -> range:
+        """Return the outputs that the merge `role` averages."""
+        merge, sketch_count = role - self.group_count, self.group_count * self.slice_count
+        first_round_count = self.row_count * self.slice_count
+        if merge < first_round_count:
+            return range(merge, sketch_count, first_round_count)
+        return range(sketch_count + merge % self.slice_count, sketch_count + first_round_count, self.slice_count)
+
+    def get_consumer(self, output: int) -> int:
+        """Return the merge that averages `output`, which must not be part of the delta."""
+        first_round_count = self.row_count * self.slice_count
+        if output < self.group_count * self.slice_count:
+            return self.group_count + output % first_round_count
+        return self.group_count + first_round_count + output % self.slice_count
+
+    def list_initial_mergers(self) -> tuple[int, ...]:
+        return tuple(merge % self.group_count for merge in range(self.merge_count))
+
+    def list_missing_merges(self, manifest: Manifest) -> list[int]:
+        """Return the merges that a block lacks. A missing slice says nothing about the first of two rounds."""
+        masks = {entry.slice_index: decode_mask(entry.contributors) for entry in manifest}
+        missing = []
+        for merge in range(self.merge_count):
+            row, slice_index = divmod(merge, self.slice_count)
+            if merge >= self.merge_count - self.slice_count:
+                is_missing = slice_index not in masks
+            else:
+                is_missing = not masks.get(slice_index, -1) & build_mask(range(row, self.group_count, self.row_count))
+            if is_missing:
+                missing.append(merge)
+        return missing
+
+    def replace_mergers(self, mergers: tuple[int, ...], miss_counts: dict[int, int]) -> tuple[int, ...]:
+        """Give each merge that keeps failing to the next of the groups with the fewest merges."""
+        groups = list(mergers)
+        for merge in sorted(merge for merge, count in miss_counts.items() if count >= MAX_MERGER_MISS_COUNT):
+            others = [(groups[merge] + offset) % self.group_count for offset in range(1, self.group_count)]
+            groups[merge] = min(others, key=Counter(groups).__getitem__, default=groups[merge])
+        return tuple(groups)

@@ -5,7 +5,13 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.assignment import advance_candidates, append_assignment, list_failed_leaders, record_omissions
+from loom_mesh.chain.assignment import (
+    advance_candidates,
+    append_assignment,
+    count_merger_misses,
+    list_failed_leaders,
+    record_omissions,
+)
 from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.credit import advance_periods, is_settled
@@ -24,6 +30,7 @@ from loom_mesh.chain.records import (
     Upgrade,
     hash_block,
     hash_public_key,
+    list_merged_groups,
 )
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import (
@@ -104,6 +111,7 @@ class ChainRules:
             failed_leaders=(),
             recent=(),
             omitting_leaders={},
+            merger_miss_counts={},
             audits=AuditState(),
             authority=Authority(genesis.admission_key, (genesis.admission_key,), 1),
             controls=TrainingControls(
@@ -170,9 +178,10 @@ class ChainRules:
     def _compute_state(self, parent: ChainState, content: BlockContent) -> ChainState:
         block, mesh = content.block, self.genesis.config.mesh
         state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
-        commitments = tuple(item.commitment if item else None for item in content.manifest)
+        by_group = {group: commitment for item in content.manifest for group, commitment in item.commitments}
+        commitments = tuple(map(by_group.get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
-        merged_groups = {group for group, commitment in enumerate(commitments) if commitment}
+        merged_groups = set(list_merged_groups(content.manifest))
         periods = advance_periods(state.credit_periods, merged.assignment, merged_groups)
         task_token_count = merged.assignment.controls.sequence_count * self.genesis.config.model.sequence_length
         has_ended = 0 < state.controls.final_epoch <= block.epoch and not any(
@@ -188,6 +197,7 @@ class ChainRules:
             failed_leaders=list_failed_leaders(parent, block.view),
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
             omitting_leaders=record_omissions(parent, merged.assignment.get_leader(block.view), merged_groups),
+            merger_miss_counts=count_merger_misses(parent, content.manifest),
             credit_periods=periods,
             merged_token_count=parent.merged_token_count + len(merged_groups) * task_token_count,
             is_finished=has_ended and all(is_settled(period, block.epoch) for period in periods),

@@ -172,7 +172,7 @@ class Doctor:
         learner = create_learner(
             genesis, self._arguments.training_data, self._arguments.device, self._arguments.threads
         )
-        base, settings = learner.create_initial_checkpoint(), create_epoch_settings(config, genesis.plan)
+        base, settings = learner.create_initial_checkpoint(), create_epoch_settings(config, genesis.plan.exchange)
 
         def measure_task(sequence_count: int) -> float:
             task = Task(1, 0, b"speed test", msgspec.structs.replace(settings, sequence_count=sequence_count))

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_epoch_settings, create_plan
+from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_plan
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
@@ -65,17 +65,19 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
         compute_run_forgery_bound(probability, group_count, epoch_count, mesh.max_hostile_fraction)
         for probability in (plan.forgery_probability, mesh.max_forgery_probability)
     )
+    topology = plan.exchange.topology
+    fan_ins = topology.fan_ins
     return [
         ("Run", config.name),
         ("Model", f"{config.model.parameter_count:,} parameters, {format_bytes(model_bytes)}"),
         ("Registry", f"{plan.node_count:,} nodes, quorum {compute_quorum(plan.node_count):,}"),
         ("Groups", f"{group_count} of up to {plan.group_size} nodes, threshold {plan.threshold}"),
-        ("Gossip fan-in by round", ", ".join(map(str, plan.fan_ins)) or "none; groups exchange whole sketches"),
+        ("Gossip fan-in by round", ", ".join(map(str, fan_ins)) or "none; groups exchange whole sketches"),
         ("Forgery probability", f"with {mesh.max_hostile_fraction:.0%} hostile nodes, at most"),
         ("  per group drawn", f"{plan.forgery_probability:.2g}"),
         (f"  in {epoch_count:,} epochs", f"{planned_bound:.2g} at this registry size, {general_bound:.2g} at any size"),
-        ("Sketch", format_bytes(create_epoch_settings(config, plan).slice_count * plan.sketch_slice_bytes)),
-        ("Delta", format_bytes(group_count * plan.delta_slice_bytes)),
+        ("Sketch", format_bytes(topology.slice_count * plan.exchange.slice_bytes[0])),
+        ("Delta", format_bytes(plan.exchange.delta_bytes)),
         ("Traffic cap", f"{format_bytes(plan.traffic_cap_bytes)} per node and epoch; the worst node's budget is"),
         *((f"  {purpose}", format_bytes(byte_count)) for purpose, byte_count in plan.budget_bytes.items()),
         ("Uplink", format_rate(plan.uplink_bytes_per_second)),

@@ -14,9 +14,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_replay_options(parser)
     parser.add_argument("--epoch", type=parse_count, metavar="N", help="default: the source's latest")
     parser.add_argument("--group", type=parse_index, default=0, metavar="N", help="replica group (default: 0)")
-    # Off by default: it costs up to 95 tasks, not up to 32. Use it to check the bytes that the group sent, not only
-    # its training. See journal/chain-verification.md.
-    parser.add_argument("--sketch", action="store_true", help="also check the sketch, which needs more earlier tasks")
+    parser.add_argument("--sketch", action="store_true", help="check the sketch too, which is the default")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -24,23 +22,16 @@ def run_command(arguments: argparse.Namespace) -> int:
         genesis, epoch, group = source.rules.genesis, select_epoch(source, arguments.epoch), arguments.group
         if epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to replay")
-        if group >= (group_count := genesis.plan.group_count):
-            raise ValueError(f"{group=} must be below the run's {group_count=}")
-        task_count = epoch if arguments.sketch else 1
-        worker_count = arguments.workers or select_worker_count(genesis, arguments.device, task_count)
+        worker_count = arguments.workers or select_worker_count(genesis, arguments.device, 1)
         expected, replayed = replay_update(
             source,
             bind_learner(source, arguments, worker_count),
             epoch,
             group,
-            include_sketch=arguments.sketch,
             worker_count=worker_count,
             track_progress=create_progress_bar,
         )
-    names = ["update_key", "sketch_hash"] if arguments.sketch else ["update_key"]
-    fields = {name: getattr(replayed, name).hex() for name in names}
-    for name, value in fields.items():
-        if value != (expected_value := getattr(expected, name).hex()):
-            raise ChainError(epoch, f"group {group} replays to {name}={value}, but the chain has {expected_value}")
-    print_fields([("Update", f"epoch {epoch}, group {group} replays bit-exactly"), *fields.items()])
+    if replayed != expected:
+        raise ChainError(epoch, f"group {group} replays to {replayed.hex()}, but the chain has {expected.hex()}")
+    print_fields([("Update", f"epoch {epoch}, group {group} replays bit-exactly"), ("Commitment", replayed.hex())])
     return 0

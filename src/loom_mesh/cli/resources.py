@@ -38,7 +38,7 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     checkpoint_bytes = estimate_memory(config.model, config.training, config.mesh.pipeline_depth).checkpoint_bytes
     snapshot_bytes = _MAX_SNAPSHOT_COUNT * checkpoint_bytes
     state_bytes = 300 * plan.node_count // config.mesh.snapshot_interval_epochs
-    epoch_bytes = plan.group_count * plan.delta_slice_bytes + plan.entry_bytes + state_bytes
+    epoch_bytes = plan.exchange.delta_bytes + plan.entry_bytes + state_bytes
     return _EVENT_LOG_BYTES + int(_DISK_OVERHEAD_FACTOR * (snapshot_bytes + epoch_count * epoch_bytes))
 
 

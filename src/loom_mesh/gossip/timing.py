@@ -5,7 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Callable
 
-from loom_mesh.chain.planner import MAX_PARTS_PER_SLICE, Plan
+from loom_mesh.chain.planner import Plan
 from loom_mesh.network.interface import Clock
 from loom_mesh.overlay.timers import Timers as Timers
 
@@ -45,7 +45,7 @@ class LatencyEstimator:
     def __init__(self, plan: Plan) -> None:
         self._hop_count = HOPS_PER_LATENCY + HOPS_PER_DOUBLING * max(0, math.log2(plan.node_count / 64))
         # With one group no slice travels in a healthy epoch, but timeouts must still allow for one.
-        transfer_bytes = min(plan.delta_slice_bytes, MAX_PARTS_PER_SLICE * plan.delta_part_bytes)
+        transfer_bytes = plan.exchange.delta_bytes // plan.group_count
         self._min_seconds = max(MIN_LATENCY_SECONDS, 2 * transfer_bytes / plan.uplink_bytes_per_second)
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.expected_seconds = 2.4 * plan.roofline_epoch_seconds * self._hop_count / HOPS_PER_LATENCY

@@ -21,26 +21,15 @@ from loom_mesh.chain.records import (
     PublicKey,
     Record,
     Signature,
-    Statement,
     Topic,
 )
 from loom_mesh.network.chunks import Chunk, ChunkLease, ChunkRequest, ChunkStatus
 
-BODY_STAGE = 127
 MAX_BATCH_BLOBS = 16
 FINGERPRINT_BYTES = 4
 CLAIM_PROOF_BYTES = 8
 
 BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger entry.
-
-
-class ItemId(Record, frozen=True):
-    """Names a Part, or with `stage == BODY_STAGE` a SignedBody."""
-
-    epoch: Index
-    stage: Index
-    group: Index = 0
-    part_index: Index = 0
 
 
 class Contribution(Record, frozen=True, tag=1):
@@ -69,35 +58,14 @@ class Proposal(Record, frozen=True, tag=2):
     lock: Certificate | None  # The prepare certificate of a block that is proposed again.
 
 
-class Offer(Record, frozen=True, tag=3):
-    item: ItemId
+class ResultVote(Record, frozen=True, tag=3):
+    """A member's signature on the result of a role in the exchange."""
 
-
-class Request(Record, frozen=True, tag=4):
-    item: ItemId
-
-
-class Cancellation(Record, frozen=True, tag=5):
-    """Either side ends a transfer."""
-
-    item: ItemId
-
-
-class Part(Record, frozen=True, tag=6):
-    item: ItemId
-    statement: Statement
-    attestation: Aggregate
-    proof: tuple[OptionalDigest, ...]
-    slices: Annotated[tuple[bytes, ...], Meta(max_length=256)]
-
-
-class SignedBody(Record, frozen=True, tag=7):
-    """Part `item.part_index` of the encoded body."""
-
-    item: ItemId
-    part_count: Index
-    data: bytes
+    epoch: Index
+    role: Index
+    digest: Digest
     signature: Signature
+    is_retry: bool = False
 
 
 class Submission(Record, frozen=True, tag=8):
@@ -231,7 +199,6 @@ SyncMessage: TypeAlias = (
     | Referral
 )
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim
-TransferMessage: TypeAlias = Offer | Request | Cancellation | Part | SignedBody
 Message: TypeAlias = (
     Certificate
     | Contribution
@@ -239,7 +206,7 @@ Message: TypeAlias = (
     | Proposal
     | Announcement
     | FloodRequest
-    | TransferMessage
+    | ResultVote
     | MembershipMessage
     | Poll
     | PollReply

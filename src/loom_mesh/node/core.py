@@ -7,7 +7,6 @@ are equal, the node runs consensus for the next epoch and a session for each epo
 import contextlib
 import dataclasses
 import functools
-import math
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -27,10 +26,10 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.hotstuff import Consensus, VoteLog
+from loom_mesh.exchange.epoch_exchange import DeltaProgress
+from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
-from loom_mesh.gossip.parts import StageResult, merge_parts
 from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
 from loom_mesh.learning.interface import Update, count_checkpoint_bytes
 from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
@@ -39,14 +38,13 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     Keepalive,
     MembershipMessage,
-    Part,
     Poll,
     PollReply,
     SyncMessage,
     decode_message,
 )
 from loom_mesh.network.wire import compute_wire_bytes
-from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
+from loom_mesh.node.assembler import AssembledBlock, BlockAssembler, StorageFailed
 from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.resync import Resync
@@ -82,7 +80,9 @@ class NodeCore:
         self._votes = VoteStore(self.archive, settings.key.transport_key)
         self._recency = Recency(context)
         checkpoint_bytes = count_checkpoint_bytes(environment.learner, self.tip.checkpoint)
-        self._distributor = Distributor(context)
+        self.exchange = Exchange(
+            self.outbox, environment.transport, environment.learner, context.local, self.is_training
+        )
         self._sync = SyncService(
             context,
             self.archive,
@@ -91,7 +91,7 @@ class NodeCore:
             bootstrap_peers=settings.bootstrap_peers,
             is_reachable=settings.advertised_address is not None,
             checkpoint_bytes=checkpoint_bytes,
-            count_inbound_bytes=self._distributor.count_inbound_bytes,
+            count_inbound_bytes=lambda: self.tip.state.assignments[0].era.exchange.delta_inbound_bytes,
             inspect_entry=self._votes.inspect_entry,
             on_entries=self._handle_entries,
         )
@@ -118,7 +118,7 @@ class NodeCore:
         )
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
-        self._router = EpochRouter(context, self._sessions, self._distributor, self)
+        self._router = EpochRouter(context, self._sessions, self)
         self._consensus: Consensus | None = None
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = False
@@ -148,7 +148,7 @@ class NodeCore:
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch)
         idle_seconds = self.context.get_idle_seconds()
-        return self._reporter.build_status(self._consensus, is_training, idle_seconds, self._distributor.payload_bytes)
+        return self._reporter.build_status(self._consensus, is_training, idle_seconds, self.exchange.payload_bytes)
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
         self._run_event(self._route_message, peer, payload)
@@ -179,8 +179,12 @@ class NodeCore:
             case WriteMembershipLog(log):
                 self._try_write(lambda: self.archive.write_values({MEMBERSHIP_LOG_KEY: log}))
             case PublishBody(epoch):
-                if epoch > self.tip.state.epoch and (session := self._sessions.get(epoch)):
-                    session.publish_body(0)
+                if epoch > self.tip.state.epoch and (exchange := self.exchange.epochs.get(epoch)):
+                    exchange.bodies.provide_body(0, self.membership.select_body)
+            case DeltaProgress(epoch):
+                self.handle_delta_progress(epoch)
+            case StorageFailed(error):
+                self.context.report_storage_error(error)
             case CancelMessages(tag):
                 outside.transport.cancel_messages(tag)
             case _:
@@ -211,6 +215,9 @@ class NodeCore:
                 self._answer_poll(peer, message)
             case PollReply():
                 self._poller.handle_reply(peer, message)
+            case _ if is_exchange_message(message):
+                if sender is not None:
+                    self.exchange.handle_message(sender, message)
             case _ if isinstance(message, SyncMessage):
                 self._sync.handle_message(peer, message)
             case _ if isinstance(message, MembershipMessage):
@@ -221,8 +228,6 @@ class NodeCore:
                 pass
             case _ if isinstance(message, EpochMessage):
                 self._router.route_message(sender, message)
-            case _:
-                self._distributor.handle_message(sender, message)
 
     def _answer_poll(self, peer: Peer, poll: Poll) -> None:
         if self.ledger.reported_epoch > self.ledger.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
@@ -231,38 +236,19 @@ class NodeCore:
         messages = consensus.list_missing_messages(poll) if consensus else []
         self._sync.server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
 
-    # ExchangeHost
-
-    def start_merge(self, group: int, inputs: Sequence[Part], on_done: Callable[[StageResult], None]) -> None:
-        context, item, start_time = self.context, inputs[0].item, self.context.clock.time()
-
-        def handle_result(result: StageResult) -> None:
-            seconds = context.clock.time() - start_time
-            context.record_event(
-                "merged", epoch=item.epoch, stage=item.stage + 1, seconds=seconds, input_count=len(inputs)
-            )
-            on_done(result)
-
-        settings = self._sessions[item.epoch].assignment.settings
-        job = functools.partial(merge_parts, self.environment.learner, context.plan, settings, group, inputs)
-        self.environment.jobs.submit_job(JobQueue.MERGING, job, handle_result)
-
     def is_training(self, epoch: int) -> bool:
         return self._trainer.is_training(epoch) or not self.ledger.is_caught_up
 
-    def estimate_task_seconds(self, epoch: int) -> float:
-        return self._trainer.estimate_remaining_seconds(epoch)
-
     def handle_delta_progress(self, epoch: int) -> None:
-        if epoch in self._sessions and (body := self._sessions[epoch].body):
+        if (exchange := self.exchange.epochs.get(epoch)) and (body := exchange.bodies.body):
             self.membership.handle_body(epoch, body)
         if epoch != self.tip.state.epoch + 1:
             self.propose_successor()
             return
-        consensus, session = self._consensus, self._sessions.get(epoch)
+        consensus = self._consensus
         if self._assembler:
             self._assembler.continue_assembly()
-        if consensus and session and session.exchange.is_delta_ready:
+        if consensus and exchange and exchange.is_delta_ready:
             consensus.start_proposing()
 
     # ConsensusHost
@@ -293,7 +279,10 @@ class NodeCore:
 
     def propose_successor(self) -> None:
         consensus, session = self._consensus, self._sessions.get(self.tip.state.epoch + 2)
-        if not (consensus and consensus.log.lock and self._assembler and session and session.exchange.is_delta_ready):
+        exchange = self.exchange.epochs.get(self.tip.state.epoch + 2)
+        if not (
+            consensus and consensus.log.lock and self._assembler and session and exchange and exchange.is_delta_ready
+        ):
             return
 
         def send_proposal(block: Block) -> None:
@@ -301,7 +290,7 @@ class NodeCore:
                 session.relay_early_proposal(proposal, is_origin=True)
 
         if session.assignment.leader == self.context.node_id:
-            self._assembler.build_successor(consensus.log.lock.digest, session, send_proposal)
+            self._assembler.build_successor(consensus.log.lock.digest, exchange, send_proposal)
 
     def handle_commit(self, certificate: Certificate) -> None:
         self.ledger.certified_epoch = certificate.topic.epoch
@@ -404,7 +393,7 @@ class NodeCore:
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
         session = self._sessions.get(state.epoch)
-        if session and is_live and is_latest and not (state.degraded_epoch_count or session.exchange.is_interrupted):
+        if session and is_live and is_latest and not state.degraded_epoch_count:
             self.context.timing.record_latency(
                 (self.context.clock.time() - session.start_time)
                 * EPOCHS_PER_LATENCY
@@ -440,7 +429,7 @@ class NodeCore:
             is_live=is_live,
             sent_bytes=transport.sent_bytes,
             received_bytes=transport.received_bytes,
-            payload_bytes=self._distributor.payload_bytes,
+            payload_bytes=self.exchange.payload_bytes,
         )
         transport.budget.start_window()
         self.membership.handle_finalization(context.local)
@@ -451,7 +440,7 @@ class NodeCore:
             self._sessions.pop(old_epoch).close()
         if epoch in self._sessions:
             self._sessions[epoch].end_exchange()
-        self._distributor.handle_finalization(epoch)
+        self.exchange.handle_finalization(context.local)
         self._trainer.add_tip(tip)
         self._reporter.handle_finalization()
         self._start_next_epoch()
@@ -469,14 +458,14 @@ class NodeCore:
         if is_latest:
             self._open_sessions()
         session = self._sessions.get(state.epoch + 1)
-        self._assembler = BlockAssembler(context, self.environment, self.tip, session, self._fetcher)
+        exchange, select_body = self.exchange.epochs.get(state.epoch + 1), self.membership.select_body
+        self._assembler = BlockAssembler(
+            context.local, self.outbox, self.environment, self.tip, exchange, self._fetcher, select_body
+        )
         if not is_latest:
             self._router.clear_early_messages()
             self.apply_stored_entries()
             return
-        if session:
-            previous = self._sessions.get(state.epoch)
-            session.exchange.start_deadlines(previous.exchange.end_time if previous else -math.inf)
         if self.ledger.is_caught_up:
             self._enable_signing()
         flood = session.flood if session else None
@@ -497,17 +486,16 @@ class NodeCore:
             epoch = assignment.epoch
             if node_id is None or epoch in self._sessions:
                 continue
-            self._sessions[epoch] = EpochSession(
-                context, node_id, assignment, self._distributor, self, self.membership.select_body
-            )
+            self._sessions[epoch] = EpochSession(context, node_id, assignment)
+        self.exchange.open_epochs()
 
     def _submit_operations(self) -> None:
-        previous = self._sessions.get(self.tip.state.epoch - 1)
+        previous = self.exchange.epochs.get(self.tip.state.epoch - 1)
         operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
         for epoch, session in self._sessions.items():
             if epoch <= self.tip.state.epoch:
                 operations += session.list_operations()
-        self.membership.submit_operations(operations)
+        self.membership.submit_operations(operations + self.exchange.list_evidence())
         self._submit_registration(self.tip.state)
 
     def _submit_registration(self, state: ChainState) -> None:
@@ -517,5 +505,6 @@ class NodeCore:
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         self._reporter.record_task(epoch, update)
-        if epoch in self._sessions:
-            self._sessions[epoch].submit_update(group, update)
+        self.exchange.update_local_state(self.context.local)
+        if exchange := self.exchange.epochs.get(epoch):
+            exchange.submit_update(group, update)

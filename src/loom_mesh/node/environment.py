@@ -9,7 +9,6 @@ from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import MAX_BITMAP_BYTES
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.gossip.parts import get_part_size
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Address, Clock, Peer, Transport
 from loom_mesh.network.limits import TransportLimits
@@ -45,12 +44,11 @@ class Environment:
 
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:
-    largest_part_bytes = max(get_part_size(plan, stage) for stage in range(len(plan.fan_ins) + 1))
     return TransportLimits(
         uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
         datagram_bytes=plan.datagram_bytes,
         # The registry, and so the signer bitmap of an entry, can outgrow the plan.
-        max_message_bytes=max(largest_part_bytes, plan.chunk_bytes) + plan.entry_bytes + MAX_BITMAP_BYTES,
+        max_message_bytes=max(plan.delta_part_bytes, plan.chunk_bytes) + plan.entry_bytes + MAX_BITMAP_BYTES,
         window_limit_bytes=int(0.95 * plan.traffic_cap_bytes),  # The rest is for bytes that are already under way.
         window_seconds=plan.nominal_epoch_seconds,
         peer_quota_bytes=plan.traffic_cap_bytes // 12,

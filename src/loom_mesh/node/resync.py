@@ -88,7 +88,7 @@ class Resync:
             base_epoch, snapshot_bytes = self._snapshot.epoch, len(self._snapshot.stored_digests) * plan.chunk_bytes
         else:
             base_epoch, snapshot_bytes = self._context.state.epoch, self._checkpoint_bytes
-        delta_bytes = (epoch - base_epoch) * plan.group_count * plan.delta_slice_bytes
+        delta_bytes = (epoch - base_epoch) * plan.exchange.delta_bytes
         is_available = not (self._has_snapshot_failed or self._is_snapshot_overdue)
         return epoch if delta_bytes > TRANSFERRED_SNAPSHOT_SHARE * snapshot_bytes and is_available else None
 

@@ -6,21 +6,18 @@ from typing import Protocol
 from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.consensus.hotstuff import VOTE_KINDS, Consensus
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import Distributor
 from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.network.messages import (
-    BODY_STAGE,
     Announcement,
     Contribution,
     ContributionRequest,
     FloodRequest,
-    Offer,
     Proposal,
 )
 
 MAX_EARLY_MESSAGES_PER_PEER = 16
 
-EpochMessage = Certificate | Contribution | ContributionRequest | Proposal | Offer | Announcement | FloodRequest
+EpochMessage = Certificate | Contribution | ContributionRequest | Proposal | Announcement | FloodRequest
 
 
 class RouterHost(Protocol):
@@ -31,10 +28,8 @@ class RouterHost(Protocol):
 
 
 class EpochRouter:
-    def __init__(
-        self, context: NodeContext, sessions: Mapping[int, EpochSession], distributor: Distributor, host: RouterHost
-    ) -> None:
-        self._context, self._sessions, self._distributor, self._host = context, sessions, distributor, host
+    def __init__(self, context: NodeContext, sessions: Mapping[int, EpochSession], host: RouterHost) -> None:
+        self._context, self._sessions, self._host = context, sessions, host
         self._early_messages: dict[int, list[EpochMessage]] = {}
         self.is_replaying = False
 
@@ -57,8 +52,6 @@ class EpochRouter:
         match message:
             case Proposal():
                 epoch, is_consensus = message.block.epoch, True
-            case Offer():
-                epoch, is_consensus = message.item.epoch, False
             case _:
                 epoch, is_consensus = message.topic.epoch, message.topic.kind in (Kind.PROPOSE, *VOTE_KINDS)
         lead = epoch - self._context.state.epoch - (1 if is_consensus else self._context.config.pipeline_depth)
@@ -70,8 +63,7 @@ class EpochRouter:
             and epoch in self._sessions
             and (lead <= 0 or message.topic == Topic(Kind.PROPOSE, epoch))
         ):
-            flood = self._sessions[epoch].flood if is_consensus else self._sessions[epoch].exchange.flood
-            flood.handle_message(sender, message)
+            self._sessions[epoch].flood.handle_message(sender, message)
             return
         if lead > 0:
             self._defer_message(sender, message, lead)
@@ -79,10 +71,6 @@ class EpochRouter:
         consensus = self._host.get_consensus() if is_consensus and lead == 0 else None
         session = None if is_consensus else self._sessions.get(epoch)
         match message:
-            case Offer():
-                if session and (message.item.stage, message.item.group) == (BODY_STAGE, 1):
-                    session.expect_second_body()
-                self._distributor.handle_message(sender, message)
             case Proposal() if consensus:
                 consensus.handle_proposal(message)
             case Contribution() if handler := consensus or session:
@@ -92,8 +80,6 @@ class EpochRouter:
                     aggregation.handle_request(sender, message)
             case Certificate() if consensus:
                 consensus.handle_certificate(message)
-            case Certificate() if session and message.topic.kind == Kind.ATTEST:
-                session.exchange.handle_attestation(message)
 
     def _defer_message(self, sender: int, message: EpochMessage, lead: int) -> None:
         """Keep a message that needs `lead` more finalized epochs."""

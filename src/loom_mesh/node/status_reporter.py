@@ -3,11 +3,11 @@
 from typing import NamedTuple
 
 from loom_mesh.api.status import NodeStatus, Phase
+from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.credit import is_credit_on_schedule
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, MergedEpoch
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
-from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.learning.interface import Update
 from loom_mesh.node.environment import NodeSettings
@@ -20,7 +20,7 @@ SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence
 
 class _FinishedTask(NamedTuple):
     is_in_time: bool  # It was finished before its epoch was finalized.
-    update_key: bytes
+    commitment: bytes
 
 
 class StatusReporter:
@@ -31,7 +31,7 @@ class StatusReporter:
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
 
     def record_task(self, epoch: int, update: Update) -> None:
-        self._tasks[epoch] = _FinishedTask(epoch > self._context.state.epoch, derive_update_key(update.change_hash))
+        self._tasks[epoch] = _FinishedTask(epoch > self._context.state.epoch, create_commitment(update))
 
     def handle_finalization(self) -> None:
         tip_epoch = self._context.state.epoch
@@ -143,7 +143,7 @@ class StatusReporter:
             return f"the update of group {group} was not merged, nor was a later one that builds on it"
         if epoch not in self._tasks:
             return "this node did not run the task: it was offline, behind, or recomputing its group's residual"
-        if self._tasks[epoch].update_key != commitment.update_key:
+        if self._tasks[epoch].commitment != commitment:
             return "this node's result differs from its group's; check the hardware with `loom doctor`"
         if not self._tasks[epoch].is_in_time:
             return "the task was finished after the epoch had been finalized"

@@ -42,7 +42,7 @@ class ChunkServer(Generic[PeerId]):
         self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
         self._served_bytes: Counter[PeerId] = Counter()
         self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
-        self.lease_reserve_bytes = 0  # Replies leave this much of the account.
+        self.sent_data_bytes = 0
 
     def start_window(self) -> None:
         """Call when the traffic budget has been renewed."""
@@ -50,8 +50,9 @@ class ChunkServer(Generic[PeerId]):
         pushes, self._deferred_pushes = self._deferred_pushes, []
         self._push_chunks(pushes)
 
-    def list_subscribers(self, stream: int) -> list[PeerId]:
-        return list(self._leases.get(stream, ()))
+    def list_subscribers(self, stream: int, index: int) -> list[PeerId]:
+        """Return the peers whose leases reach `index` or later ones."""
+        return [peer for peer, (_, indices) in self._leases.get(stream, {}).items() if indices and indices[-1] >= index]
 
     def add_lease(self, peer: PeerId, lease: ChunkLease, rank: float) -> None:
         """Accept `lease`. Subscribers get each chunk in ascending order of `rank`."""
@@ -116,14 +117,16 @@ class ChunkServer(Generic[PeerId]):
         self._send_reply(peer, ChunkStatus(key, True), self._get_priority(key))
 
     def _can_reply(self, peer: PeerId, byte_count: int) -> bool:
-        available_bytes = self._transport.budget.get_available_bytes(self._account) - self.lease_reserve_bytes
+        available_bytes = self._transport.budget.get_available_bytes(self._account)
         return byte_count <= available_bytes and self._served_bytes[peer] < self.max_peer_bytes
 
     def _send_reply(self, peer: PeerId, reply: Chunk | ChunkStatus, priority: Priority) -> bool:
-        byte_count = estimate_wire_bytes(len(reply.data) if isinstance(reply, Chunk) else 0)
+        data_bytes = len(reply.data) if isinstance(reply, Chunk) else 0
+        byte_count = estimate_wire_bytes(data_bytes)
         if not self._can_reply(peer, byte_count):
             return False
         self._served_bytes[peer] += byte_count
+        self.sent_data_bytes += data_bytes
         self._outbox.send_to_peer(self._get_peer(peer), reply, self._account, priority, (peer, reply.key))
         return True
 
@@ -136,5 +139,6 @@ class ChunkServer(Generic[PeerId]):
             if available_bytes < 0:
                 self._deferred_pushes.append((peer, key))
             else:
+                self.sent_data_bytes += len(data)
                 receiver, priority = self._get_peer(peer), self._get_priority(key)
                 self._outbox.send_to_peer(receiver, Chunk(key, data), self._account, priority, (peer, key))

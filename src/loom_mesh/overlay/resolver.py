@@ -112,6 +112,12 @@ class Resolver(Generic[PeerId]):
             self._start_lease(subscription, key)
         self._admit_chunk(subscription.parent, max_bytes)
 
+    def lease_chunk(self, key: ChunkKey, max_bytes: int, source: PeerId) -> None:
+        """Ask `source` to push the expected chunk `key` as well."""
+        if source != self.get_parent(key.stream):
+            self._admit_chunk(source, max_bytes)
+            self._send_message(source, ChunkLease(key, 1))
+
     def cancel_fetch(self, key: ChunkKey, is_computed: bool = False) -> None:
         """`is_computed` means that this node has produced the chunk itself, so it may need no parent."""
         if self._remove_fetch(key, None) and is_computed:
@@ -174,7 +180,7 @@ class Resolver(Generic[PeerId]):
 
     def _update_parent(self, key: ChunkKey, sender: PeerId | None) -> None:
         subscription = self._subscriptions.get(key.stream)
-        if subscription is None or key.digest or key.index < subscription.first_index:
+        if subscription is None or key.index < subscription.first_index:
             return
         if sender == subscription.parent:
             subscription.miss_count = 0

@@ -7,12 +7,11 @@ from collections.abc import Hashable, Sequence
 from typing import NamedTuple
 
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import BlobKey
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import BATCH_FRAMING_BYTES, get_max_round_seconds
-from loom_mesh.sync.budget import SpareBudget
+from loom_mesh.sync.budget import BULK_CAP_SHARE, SpareBudget
 
 REQUEST_LIFETIME_ROUNDS = 0.5  # After a request has left, a reply is expected for this long.
 # Shares of the traffic cap.

@@ -5,7 +5,6 @@ from collections import deque
 from collections.abc import Callable
 
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE, DOWNLOAD_CAP_SHARE, FRAMING
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.sync.batches import get_batch_bytes
@@ -17,6 +16,7 @@ STALLED_EPOCH_COUNT = 1.5
 PAUSE_RENEWAL_COUNT = 2
 PAUSE_EPOCH_COUNT = 5
 # Shares of the traffic cap.
+BULK_CAP_SHARE, DOWNLOAD_CAP_SHARE, FRAMING = 0.78, 0.86, 1.07
 TARGET_SHARE = 0.7  # Spare traffic fills a typical window up to this...
 CATCH_UP_TARGET_SHARE = 0.8  # ...or up to this for a node that will join.
 BATCH_LIMIT_SHARE = 0.72  # Batches stop here, and leave the rest for a view change and for urgent requests...

@@ -125,7 +125,7 @@ class RequesterQueue:
         if not self.is_known(transport_key):
             return
         plan, state = self._context.plan, self._context.state
-        delta_bytes = plan.group_count * plan.delta_slice_bytes
+        delta_bytes = plan.exchange.delta_bytes
         server_count = min(MAX_SERVER_COUNT, max(1, len(state.assignments[-1].relays) - SILENT_RELAY_COUNT))
         if uses_allowance:
             share = byte_count / max(get_batch_bytes(plan) / 2, CURRENT_DELTA_COUNT * delta_bytes / server_count)

@@ -6,7 +6,6 @@ from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.distribution import BULK_CAP_SHARE
 from loom_mesh.gossip.timing import Timers
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
@@ -24,7 +23,7 @@ from loom_mesh.network.messages import (
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.admission import TicketExchange
 from loom_mesh.sync.batch_server import BatchServer
-from loom_mesh.sync.budget import SpareBudget
+from loom_mesh.sync.budget import BULK_CAP_SHARE, SpareBudget
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.history import HistoryRepair
 from loom_mesh.sync.ledger import Ledger

@@ -4,11 +4,14 @@ from collections.abc import Iterator, Sequence
 
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.records import Aggregate, Kind, Operation, Topic
-from loom_mesh.gossip.epoch_session import EpochSession
+from loom_mesh.exchange.attestation import Attestation
+from loom_mesh.exchange.channel import decode_chunk, get_attestation_stream
+from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
+from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Contribution, Message, Submission
+from loom_mesh.network.messages import Contribution, Message, ResultVote, Submission
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -36,8 +39,8 @@ class Behavior:
     def alter_update(self, base: Checkpoint, task: Task, update: Update) -> Update:
         return update
 
-    def handle_submitted_update(self, session: EpochSession, group: int, update: Update) -> None:
-        """Called on the event loop, after the node has passed `update` to `session`."""
+    def handle_submitted_update(self, exchange: EpochExchange, group: int, update: Update) -> None:
+        """Called on the event loop, after the node has passed `update` to `exchange`."""
 
     def alter_merged_slice(self, settings: EpochSettings, payload: bytes) -> bytes:
         return payload
@@ -62,12 +65,22 @@ class Behavior:
         return node_id is not None and state.accounts[node_id].identity.name in self.config.colluder_names
 
     def create_vote(self, topic: Topic, digest: bytes, committee_index: int) -> Contribution:
-        state, task_id = self.context.state, b""
-        if topic.kind == Kind.ATTEST:
-            assignments = (*state.assignments, *(merged.assignment for merged in state.recent))
-            task_id = next((item.task_id for item in assignments if item.epoch == topic.epoch), b"")
-        aggregate = Aggregate(b"\1", self.context.sign_vote(topic, digest + task_id))
+        aggregate = Aggregate(b"\1", self.context.sign_vote(topic, digest))
         return Contribution(topic, digest, 0, committee_index, aggregate)
+
+    def send_training_vote(self, exchange: EpochExchange, group: int, digest: bytes) -> None:
+        epoch, task_id = exchange.assignment.epoch, exchange.assignment.task_id
+        signature = self.context.sign_vote(Topic(Kind.ATTEST, epoch, 0, group), digest + task_id)
+        self.context.send_message(exchange.schedule.list_collectors(group), ResultVote(epoch, group, digest, signature))
+
+
+def find_attested_digest(message: Message) -> tuple[int, int, bytes] | None:
+    """Return the epoch, role and result digest of a vote or an attestation."""
+    if isinstance(message, ResultVote):
+        return message.epoch, message.role, message.digest
+    if isinstance(message, Chunk) and (attestation := decode_chunk(message.data, Attestation)):
+        return message.key.index, (message.key.stream - get_attestation_stream(0)) // 2, attestation.digest
+    return None
 
 
 class OperationSender(Behavior):

@@ -44,7 +44,7 @@ class ProposeEmptyBlock(Behavior):
     def _build_empty_block(self, block: Block) -> Block:
         if self._empty_block is None or self._empty_block.epoch != block.epoch:
             plan = self.context.plan
-            manifest = (None,) * plan.group_count
+            manifest = ()
             checkpoint = apply_manifest(self.learner, self.core.tip, manifest, {})
             self._empty_block = replace(
                 block,

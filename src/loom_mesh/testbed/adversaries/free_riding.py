@@ -3,11 +3,10 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Contribution, Message
-from loom_mesh.testbed.adversaries.behavior import Behavior
+from loom_mesh.network.messages import Message, ResultVote
+from loom_mesh.testbed.adversaries.behavior import Behavior, find_attested_digest
 
 
 class TrainOnStaleBase(Behavior):
@@ -30,31 +29,28 @@ class ResubmitUpdate(Behavior):
         return self._first_update
 
 
-def _is_training_topic(topic: Topic) -> bool:
-    return (topic.kind, topic.index) == (Kind.ATTEST, 0)
-
-
 class CopyUpdate(Behavior):
     """Does not train, signs the digest that it receives from its group, and claims credit with a guessed hash."""
 
     def initialize_state(self) -> None:
-        self._copied_digests: dict[Topic, bytes] = {}
-        self._held_votes: dict[Topic, list[tuple[Peer, Contribution]]] = {}
+        self._copied_digests: dict[int, bytes] = {}  # By epoch.
 
     def replace_training(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
         return Update(task.batch_seed, (b"",) * task.settings.slice_count, Residual(task.epoch, {}))
 
     def accept_inbound(self, peer: Peer, message: Message) -> bool:
-        if isinstance(message, Contribution | Certificate) and _is_training_topic(message.topic):
-            self._copied_digests[message.topic] = message.digest
-            for aggregator, vote in self._held_votes.pop(message.topic, ()):
-                self.context.send_to_peer(aggregator, vote)
+        if found := find_attested_digest(message):
+            epoch, role, digest = found
+            exchange = self.core.exchange.epochs.get(epoch)
+            if (
+                exchange
+                and role == exchange.assignment.find_group(self.context.node_id)
+                and epoch not in self._copied_digests
+            ):
+                self._copied_digests[epoch] = digest
+                self.send_training_vote(exchange, role, digest)
         return True
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        if not (isinstance(message, Contribution) and _is_training_topic(message.topic) and message.level == 0):
-            return [message]
-        if digest := self._copied_digests.get(message.topic):
-            return [self.create_vote(message.topic, digest, message.index)]
-        self._held_votes.setdefault(message.topic, []).append((peer, message))
-        return []
+        is_guess = isinstance(message, ResultVote) and message.digest != self._copied_digests.get(message.epoch)
+        return [] if is_guess else [message]

@@ -50,9 +50,9 @@ class HostileCore(NodeCore):
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         super()._submit_update(epoch, group, update)
-        if session := self._sessions.get(epoch):
+        if exchange := self.exchange.epochs.get(epoch):
             for behavior in self._list_active_behaviors(epoch):
-                behavior.handle_submitted_update(session, group, update)
+                behavior.handle_submitted_update(exchange, group, update)
 
     def _list_active_behaviors(self, epoch: int | None = None) -> Sequence[Behavior]:
         names = self._adversary_config.list_active_behaviors(epoch or self.tip.state.epoch + 1)

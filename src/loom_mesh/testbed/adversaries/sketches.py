@@ -9,16 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.records import Kind, Topic, hash_statement
+from loom_mesh.chain.records import hash_statement
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.gossip.aggregation_tree import AggregationTree
-from loom_mesh.gossip.epoch_session import EpochSession
-from loom_mesh.gossip.parts import build_result
+from loom_mesh.exchange.epoch_exchange import EpochExchange
+from loom_mesh.exchange.parts import build_result
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Task, Update
 from loom_mesh.learning.slice_codec import decode_slice, encode_slice
-from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Contribution, Message
 from loom_mesh.testbed.adversaries.behavior import Behavior
 
 Coefficients: TypeAlias = NDArray[np.float32]
@@ -26,9 +23,6 @@ Coefficients: TypeAlias = NDArray[np.float32]
 
 class SketchForgery(Behavior):
     extra_sample_count = 0  # Further batches to train on, as samples of what other groups send.
-
-    def initialize_state(self) -> None:
-        self._signed_epoch = 0
 
     def forge_coefficients(self, samples: Coefficients, slice_index: int) -> Coefficients:
         """`samples` has one row per batch. Row 0 holds the honest coefficients."""
@@ -41,20 +35,10 @@ class SketchForgery(Behavior):
         slices = tuple(self.forge_slice(task.settings, index, payloads) for index, payloads in enumerate(samples))
         return dataclasses.replace(update, slices=slices)
 
-    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        if isinstance(message, Contribution) and (message.topic.kind, message.topic.index) == (Kind.ATTEST, 0):
-            self._signed_epoch = max(self._signed_epoch, message.topic.epoch)
-        return [message]
-
-    def handle_submitted_update(self, session: EpochSession, group: int, update: Update) -> None:
+    def handle_submitted_update(self, exchange: EpochExchange, group: int, update: Update) -> None:
         """An honest node signs nothing after its group's attestation, so a slow forger would never attack."""
-        context, assignment = self.context, session.assignment
-        topic, attesters = Topic(Kind.ATTEST, assignment.epoch, 0, group), assignment.era.get_attesters(group)
-        if self._signed_epoch < topic.epoch and context.node_id in attesters:
-            statement = build_result(context.plan, 0, update.slices, 1 << group, create_commitment(update)).statement
-            digest = hash_statement(statement)
-            roots = AggregationTree(len(attesters), session.exchange.group_relays, topic).list_aggregators(1, 0, 0)
-            context.send_message(roots, self.create_vote(topic, digest, attesters.index(context.node_id)))
+        statement = build_result(update.slices, 1 << group, create_commitment(update)).statement
+        self.send_training_vote(exchange, group, hash_statement(statement))
 
     def forge_slice(self, settings: EpochSettings, slice_index: int, payloads: Sequence[bytes]) -> bytes:
         samples = [item.dequantize() for payload in payloads if (item := decode_slice(settings, payload))]

@@ -6,6 +6,16 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.records import Operation, Presence, list_part_digests
+from loom_mesh.exchange.channel import get_output_stream
+from loom_mesh.network.chunks import (
+    MAX_LEASE_LENGTH,
+    Chunk,
+    ChunkAction,
+    ChunkKey,
+    ChunkLease,
+    ChunkRequest,
+    ChunkStatus,
+)
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import (
     BatchOffer,
@@ -13,13 +23,9 @@ from loom_mesh.network.messages import (
     BatchRequest,
     BlobReply,
     BlobRequest,
-    ItemId,
     Message,
-    Offer,
-    Part,
     Poll,
     PollReply,
-    Request,
     Subscription,
 )
 from loom_mesh.node.environment import create_transport_limits
@@ -33,15 +39,15 @@ PADDING_HEADER_BYTES = 8
 
 
 class CorruptData(Behavior):
-    """Serves snapshot chunks and slices with their bytes reversed."""
+    """Serves snapshot chunks and slices with altered bytes."""
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
         if isinstance(message, BlobReply) and message.blob:
             return [replace(message, blob=message.blob[::-1])]
         if isinstance(message, BatchReply):
             return [replace(message, blobs=tuple(blob and blob[:1] + blob[:0:-1] for blob in message.blobs))]
-        if isinstance(message, Part):
-            return [replace(message, slices=tuple(payload[::-1] for payload in message.slices))]
+        if isinstance(message, Chunk):
+            return [replace(message, data=message.data[:-1] + bytes([sum(message.data[-1:]) ^ 1]))]
         return [message]
 
 
@@ -64,7 +70,7 @@ class SendMalformed(Behavior):
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
         max_bytes = create_transport_limits(self.context.plan).max_message_bytes
         mutation = mutate_message(message, self.context.random)[:max_bytes]
-        return [mutation] if isinstance(message, Part) else [mutation, message]
+        return [mutation] if isinstance(message, Chunk) else [mutation, message]
 
 
 class SendOversized(Behavior):
@@ -73,13 +79,13 @@ class SendOversized(Behavior):
     is_flooding = True
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        if not isinstance(message, Part | BlobReply):
+        if not isinstance(message, Chunk | BlobReply):
             return [message]
         self.context.transport.start_window()  # It ignores its own traffic cap.
         max_bytes = create_transport_limits(self.context.plan).max_message_bytes
         padding = bytes(max(0, max_bytes - len(msgspec.msgpack.encode(message)) - PADDING_HEADER_BYTES))
-        if isinstance(message, Part):
-            return [replace(message, slices=(*message.slices, padding))]
+        if isinstance(message, Chunk):
+            return [replace(message, data=message.data + padding)]
         return [replace(message, blob=padding)]
 
 
@@ -94,14 +100,15 @@ class Flood(Behavior):
         for _ in range(MAX_FLOOD_MESSAGES_PER_TICK):
             if context.transport.get_queued_bytes(Priority.BULK) > context.plan.traffic_cap_bytes // 16:
                 return
-            stage = len(context.plan.fan_ins)
-            item = ItemId(state.epoch + 1, stage, context.random.randrange(context.plan.group_count))
+            output = context.random.choice(state.assignments[0].era.exchange.topology.delta_outputs)
+            key = ChunkKey(get_output_stream(output), state.epoch + context.random.randrange(2))
             messages: list[Message] = [
                 Poll(0, state.epoch, is_voter=True),
                 BlobRequest(state.epoch),
                 BlobRequest(state.block_hash),
-                Request(item),
-                Offer(item),
+                ChunkRequest(key, ChunkAction.SEND),
+                ChunkLease(key, MAX_LEASE_LENGTH),
+                ChunkStatus(key, True),
             ]
             victim = context.random.choice(state.assignments[0].relays[:FLOOD_VICTIM_COUNT])
             context.send_message([victim], context.random.choice(messages), Priority.BULK)

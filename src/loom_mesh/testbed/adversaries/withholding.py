@@ -4,18 +4,17 @@ from collections.abc import Sequence
 
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.consensus.hotstuff import VOTE_KINDS
+from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     BatchReply,
     BlobReply,
     Contribution,
     Message,
-    Part,
     PollReply,
     Proposal,
-    SignedBody,
 )
-from loom_mesh.testbed.adversaries.behavior import Behavior
+from loom_mesh.testbed.adversaries.behavior import Behavior, find_attested_digest
 
 
 class Withholding(Behavior):
@@ -24,6 +23,7 @@ class Withholding(Behavior):
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
         kind = message.topic.kind if isinstance(message, Contribution | Certificate) else None
+        kind = Kind.ATTEST if find_attested_digest(message) else kind
         return [] if kind in self.withheld_kinds or isinstance(message, self.withheld_types) else [message]
 
 
@@ -43,7 +43,7 @@ class WithholdVotes(Withholding):
 class WithholdData(Withholding):
     """Offers slices but never delivers them, and serves no node that is behind."""
 
-    withheld_types = (Part, SignedBody, BlobReply, BatchReply, PollReply)
+    withheld_types = (Chunk, BlobReply, BatchReply, PollReply)
 
 
 class WithholdBeacon(Withholding):
@@ -64,6 +64,6 @@ class AttestSelectively(Behavior):
     """Supports only the half of the valid updates that the colluders prefer."""
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        if isinstance(message, Contribution | Certificate) and message.topic.kind == Kind.ATTEST:
-            return [message] * self.draw_shared_integer(2, message.digest)
+        if found := find_attested_digest(message):
+            return [message] * self.draw_shared_integer(2, found)
         return [message]

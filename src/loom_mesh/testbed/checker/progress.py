@@ -8,6 +8,7 @@ from msgspec import Struct
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.state import ChainState
 from loom_mesh.testbed.checker.pauses import EpochConditions
 
 MIN_MERGED_SHARE = 0.9
@@ -22,15 +23,16 @@ class ProgressVerdict(Struct, frozen=True):
     failures: list[str]
 
 
-def count_merged_updates(genesis: Genesis, entry: LedgerEntry) -> tuple[float, int]:
+def count_merged_updates(entry: LedgerEntry, state: ChainState) -> tuple[float, int]:
     """Return the updates in a block, each weighted by its share of merged slices, and the group count."""
-    slice_count = sum(decode_mask(item.contributors).bit_count() for item in entry.manifest if item)
-    return slice_count / math.prod(genesis.plan.fan_ins), len(entry.manifest)
+    slice_count = sum(decode_mask(item.contributors).bit_count() for item in entry.manifest)
+    assignment = state.recent[-1].assignment
+    return slice_count / assignment.settings.slice_count, assignment.era.group_count * assignment.has_task
 
 
 def judge_progress(
     genesis: Genesis,
-    entries: Sequence[LedgerEntry],
+    entries: Sequence[tuple[LedgerEntry, ChainState]],
     conditions: dict[int, EpochConditions],
     hostile_nodes: Collection[str],
 ) -> ProgressVerdict:
@@ -42,8 +44,10 @@ def judge_progress(
         or sum(node in hostile_nodes for node in registry) > genesis.config.mesh.max_hostile_fraction * len(registry)
         for offset in range(REPAIR_EPOCHS)
     }
-    counts = [count_merged_updates(genesis, entry) for entry in entries if entry.block.epoch not in disturbed_epochs]
-    share = sum(merged for merged, _ in counts) / sum(total for _, total in counts) if counts else None
+    counts = [
+        count_merged_updates(entry, state) for entry, state in entries if entry.block.epoch not in disturbed_epochs
+    ]
+    share = sum(merged for merged, _ in counts) / sum(total for _, total in counts) if any(map(any, counts)) else None
     failures = list(_check_evictions(conditions))[:1]
     if share is not None and share < MIN_MERGED_SHARE:
         failures.append(f"{share:.1%} of the updates merged in {len(counts)} epochs, expected {MIN_MERGED_SHARE:.0%}")

@@ -19,10 +19,6 @@ class RecordedChain:
     def last_epoch(self) -> int:
         return len(self.entries)
 
-    def list_task_entries(self) -> list[LedgerEntry]:
-        """Omit the blocks of a paused run, and those that settle credit after the final epoch."""
-        return [entry for entry in self.entries if self.states[entry.block.epoch - 1].assignments[0].has_task]
-
 
 def build_chain(history: History) -> RecordedChain:
     rules = ChainRules(history.genesis)

@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 
 from loom_mesh.chain.credit import count_credit_delay_epochs, iterate_credited_updates
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER
+from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.testbed.checker.credit import compute_credit_rates
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
@@ -41,7 +42,8 @@ def build_report(history: History) -> Report:
     chain = build_chain(history)
     violations = find_violations(history, chain)
     pauses, windows = replay_history(history, chain)
-    progress = judge_progress(history.genesis, chain.list_task_entries(), pauses.conditions, history.hostile_nodes)
+    entries = list(zip(chain.entries, chain.states[1:], strict=True))
+    progress = judge_progress(history.genesis, entries, pauses.conditions, history.hostile_nodes)
     learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, chain, windows)
     durations = [round(end - start, 3) for start, end in itertools.pairwise(chain.finalization_times.values())]
     return {
@@ -94,14 +96,14 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     config, times = history.genesis.config, chain.finalization_times
     evaluation = next(reversed(history.select_all(ChainEvaluated)), None)
     losses = evaluation.validation_losses if evaluation else ()
-    update_counts = [sum(bool(item and item.commitment) for item in entry.manifest) for entry in chain.entries]
+    update_counts = [len(list_merged_groups(entry.manifest)) for entry in chain.entries]
+    assignments = (state.recent[-1].assignment for state in chain.states[1:])
+    task_count = sum(assignment.era.group_count for assignment in assignments if assignment.has_task)
     token_count = sum(update_counts) * config.training.get_task_token_count(config.model)
     return {
         "merged_token_count": token_count,
         "merged_tokens_per_second": _compute_ratio(token_count, max(times.values())),
-        "merged_update_share": _compute_ratio(
-            sum(update_counts), len(chain.list_task_entries()) * history.genesis.plan.group_count
-        ),
+        "merged_update_share": _compute_ratio(sum(update_counts), task_count),
         "replayed_update_count": evaluation.replayed_update_count if evaluation else 0,
         "invalid_merged_count": len(evaluation.replay_failures) if evaluation else None,
         "compute_roofline_seconds": history.hosts.task_seconds or (evaluation.task_seconds if evaluation else 0.0),

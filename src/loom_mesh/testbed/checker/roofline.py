@@ -10,7 +10,7 @@ SNAPSHOT_BYTES_PER_PARAMETER = 3.3
 
 def compute_link_roofline(plan: Plan, uplinks: Sequence[float], snapshot_bytes_per_epoch: float) -> float:
     """Return the seconds in which `uplinks`, in bytes per second and each within the cap, supply every node."""
-    received_bytes = plan.exchanged_payload_bytes + CONTROL_BYTES
+    received_bytes = plan.exchange.exchanged_payload_bytes + CONTROL_BYTES
     max_sent_bytes = plan.traffic_cap_bytes - received_bytes
     remaining_bytes, remaining_rate = len(uplinks) * received_bytes + snapshot_bytes_per_epoch, sum(uplinks)
     for rate in sorted(uplinks, reverse=True)[:-1]:

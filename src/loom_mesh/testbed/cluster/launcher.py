@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.network.interface import Address
 from loom_mesh.node.machine_limits import count_usable_cores
 from loom_mesh.testbed.checker.history import (
@@ -113,10 +114,10 @@ class Launcher:
 
     def log_epoch(self, suffix: str = "") -> None:
         state, entry = self.observer.state, self.observer.entries[-1]
-        update_count = sum(bool(item and item.commitment) for item in entry.manifest)
+        update_count = len(list_merged_groups(entry.manifest))
         self.log_event(
             f"epoch {state.epoch:3}/{self._scenario.duration_epochs}  {state.block_hash.hex()[:12]}  "
-            f"updates {update_count}/{len(entry.manifest)}  view {entry.certificate.topic.index}  "
+            f"updates {update_count}/{len(state.recent[-1].commitments)}  view {entry.certificate.topic.index}  "
             f"registered {len(state.registry)}  banned {len(state.banned)}{suffix}"
         )
 

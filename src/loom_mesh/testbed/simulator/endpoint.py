@@ -4,9 +4,11 @@ import functools
 from collections.abc import Callable
 
 from loom_mesh.chain.records import Certificate
+from loom_mesh.exchange.channel import BODY_STREAM, get_attestation_stream
 from loom_mesh.network import wire
+from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
-from loom_mesh.network.messages import Contribution, Message, Part, Submission, decode_message
+from loom_mesh.network.messages import Contribution, Message, Submission, decode_message
 from loom_mesh.network.pacer import OutboundMessage
 
 
@@ -17,8 +19,11 @@ def classify_payload(payload: bytes) -> tuple[str, Message | None]:
     match message:
         case Certificate() | Contribution():
             label += f" {message.topic.kind.name.lower()}"
-        case Part():
-            label += f" stage {message.item.stage}"
+        case Chunk(key) if key.stream >= BODY_STREAM:
+            is_attestation = key.stream % 2 == get_attestation_stream(0) % 2
+            label += " body" if key.stream == BODY_STREAM else " attestation" if is_attestation else " part"
+        case ChunkRequest():
+            label += f" {message.action.name.lower()}"
         case Submission():
             label += f" {type(message.operation).__name__}"
     return label, message

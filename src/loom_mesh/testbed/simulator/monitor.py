@@ -128,7 +128,7 @@ class Monitor:
             self.pauses.record_state(self._scheduler.now, state)
 
     def judge_progress(self) -> ProgressVerdict:
-        entries = [item.entry for item in self.chain.values() if item.state.recent[-1].assignment.has_task]
+        entries = [(item.entry, item.state) for item in self.chain.values()]
         hostile_nodes = {host.name for host in self._hosts if host.adversary}
         return judge_progress(self._rules.genesis, entries, self.pauses.conditions, hostile_nodes)
 
@@ -152,12 +152,12 @@ class Monitor:
 
     def _check_slices(self, parent: ChainState, entry: LedgerEntry, blobs: dict[bytes, bytes]) -> None:
         epoch, disks = entry.block.epoch, [host.disk for host in self._hosts if host.link.is_local]
-        for item in filter(None, entry.manifest):
-            digest = hash_bytes(b"".join(blobs.get(part, b"") for part in item.digests))
+        for item in entry.manifest:
+            digest = hash_bytes(blobs.get(item.digest, b""))
             if not self._learner.is_valid_slice(epoch, digest):
                 self.add_violation("invalid_merge", f"{epoch=} merged the invalid slice {digest.hex()}")
             # A shard extrapolates from its own hosts.
-            local_count = sum(disk.blobs.keys() >= set(item.digests) for disk in disks)
+            local_count = sum(item.digest in disk.blobs for disk in disks)
             holder_count = local_count * len(self._hosts) // len(disks)
             if holder_count <= (len(parent.registry) - 1) // 3:
                 self.add_violation("durability", f"a slice of {epoch=} is stored by {holder_count=} nodes")

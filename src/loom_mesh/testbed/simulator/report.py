@@ -95,7 +95,7 @@ def create_report(mesh: Mesh) -> Report:
     steady_durations = durations[WARM_UP_EPOCHS:] or durations or [mesh.scheduler.now]
     honest_count = sum(host.adversary is None for host in mesh.hosts[: mesh.config.node_count])
     node_epoch_count = max(1, honest_count * len(chain))
-    update_counts = [count_merged_updates(mesh.genesis, item.entry) for item in chain] or [(0, plan.group_count)]
+    update_counts = [count_merged_updates(item.entry, item.state) for item in chain] or [(0, plan.group_count)]
     uplinks = [host.link.uplink_bytes_per_second for host in mesh.hosts[: mesh.config.node_count]]
     snapshot_count = sum(
         name == "started" and time > 0 and not fields["epoch"] for time, _, name, fields in records.events

@@ -1,0 +1,199 @@
+"""The trees along which an era's chunks are pushed. Every node derives the same ones from the assignment.
+
+Each receiver gets the parent that can deliver to it first, so fast nodes receive early and slow ones relay nothing. An
+edge carries one chunk per epoch, and no node gets more edges than the planner has budgeted. A receiver that is left
+without a parent requests the chunk instead, which both ends reserve first.
+"""
+
+import functools
+import heapq
+import itertools
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.links import get_reachability, get_weight
+from loom_mesh.chain.planner import BODY_COPY_COUNT
+from loom_mesh.chain.reachability import can_connect, is_public
+from loom_mesh.chain.state import Era
+
+FORWARDING_DELAY = 0.5  # In transmissions of one chunk at the planned rate, like all times in a tree.
+MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
+ROOT_COUNT = 3
+ATTESTATION_COPY_COUNT = 8
+COLLECTOR_COUNT = 8
+
+
+@dataclass
+class Tree:
+    sources: Sequence[int]
+    arrival_times: dict[int, float]  # Of all its nodes, each after its parent. Sources have time 0.
+    parents: dict[int, int] = field(default_factory=dict)
+    child_counts: Counter[int] = field(default_factory=Counter)
+
+    @functools.cached_property
+    def end_time(self) -> float:
+        return max([1.0, *self.arrival_times.values()])
+
+    def get_arrival_time(self, node_id: int) -> float:
+        return self.arrival_times.get(node_id, self.end_time)
+
+
+class NodeTraffic(NamedTuple):
+    """The parts that one node's scheduled edges carry in one epoch, in bytes at IP level."""
+
+    outbound_bytes: int
+    inbound_bytes: int
+
+
+class TrafficSchedule:
+    """Trees are built on demand, since a node needs few of them."""
+
+    def __init__(self, era: Era, mergers: tuple[int, ...]) -> None:
+        self._era, self._plan, self._topology = era, era.exchange, era.exchange.topology
+        self._role_groups = (*range(era.group_count), *mergers)
+        self._links = dict(zip(itertools.chain(*era.groups), era.links, strict=True))
+        self._nodes = shuffle_nodes(list(self._links), "schedule", era.seed)
+        self._output_trees: dict[int, Tree] = {}
+        self._attestation_trees: dict[int, Tree] = {}
+
+    def get_group(self, role: int) -> int:
+        return self._role_groups[role]
+
+    def list_roles(self, group: int | None) -> list[int]:
+        return [role for role, other in enumerate(self._role_groups) if other == group]
+
+    def list_collectors(self, role: int) -> list[int]:
+        """Return the nodes that aggregate the votes of `role`. They are drawn without weights."""
+        hubs = self._hubs
+        first = role * max(1, len(hubs) // self._topology.role_count)
+        return [hubs[(first + offset) % len(hubs)] for offset in range(min(COLLECTOR_COUNT, len(hubs)))]
+
+    def get_attestation_tree(self, group: int) -> Tree:
+        if group not in self._attestation_trees:
+            self._attestation_trees[group] = self._build_broadcast_tree(self._era.groups[group], ATTESTATION_COPY_COUNT)
+        return self._attestation_trees[group]
+
+    @functools.cached_property
+    def body_tree(self) -> Tree:
+        return self._build_broadcast_tree(self._nodes[::-1], BODY_COPY_COUNT)
+
+    def get_output_tree(self, output: int) -> Tree:
+        if output not in self._output_trees:
+            topology, role = self._topology, self._topology.get_role(output)
+            is_delta = output in topology.delta_outputs
+            outputs = topology.delta_outputs if is_delta else topology.list_outputs(role)
+            sources = [self._list_members(topology.get_role(other)) for other in outputs]
+            if is_delta:
+                # Each tree starts with its own share of the nodes, so that most nodes relay only one part.
+                all_sources = set(itertools.chain(*sources))
+                relays = [node for node in self._nodes if node not in all_sources and self._can_relay(node)]
+                shares = (self._order_receivers(relays[index :: len(outputs)]) for index in range(len(outputs)))
+                others = self._order_receivers(self._nodes)
+                receivers = [share + others for share in shares]
+            else:
+                receivers = [self._order_receivers(self._list_members(topology.get_consumer(item))) for item in outputs]
+            trees = self._build_trees(
+                sources, receivers, self._plan.count_max_uploads(topology.get_stage(role)), is_delta
+            )
+            self._output_trees.update(zip(outputs, trees, strict=True))
+        return self._output_trees[output]
+
+    def count_traffic(self, node_id: int) -> NodeTraffic:
+        topology = self._topology
+        roles = self.list_roles(next((index for index, group in enumerate(self._era.groups) if node_id in group), None))
+        outputs = set(topology.delta_outputs).union(
+            *map(topology.list_outputs, roles), *map(topology.list_inputs, roles[1:])
+        )
+        outbound_bytes = inbound_bytes = 0
+        for output in outputs:
+            tree, part_bytes = self.get_output_tree(output), self.get_part_bytes(output)
+            outbound_bytes += part_bytes * tree.child_counts[node_id]
+            inbound_bytes += part_bytes * (node_id in tree.parents)
+        return NodeTraffic(outbound_bytes, inbound_bytes)
+
+    def get_part_bytes(self, output: int) -> int:
+        return self._plan.part_bytes[self._topology.get_stage(self._topology.get_role(output))]
+
+    @functools.cached_property
+    def _hubs(self) -> list[int]:
+        public_nodes = [node for node in self._nodes if is_public(get_reachability(self._links[node]))]
+        fast_nodes = list(filter(self._can_relay, public_nodes))
+        return fast_nodes if len(fast_nodes) >= COLLECTOR_COUNT else public_nodes or list(self._nodes)
+
+    def _list_members(self, role: int) -> tuple[int, ...]:
+        return self._era.groups[self._role_groups[role]]
+
+    def _can_relay(self, node_id: int) -> bool:
+        reachability = get_reachability(self._links[node_id])
+        return get_weight(self._links[node_id]) >= MIN_RELAY_WEIGHT and can_connect(reachability, reachability)
+
+    def _order_receivers(self, nodes: Sequence[int]) -> list[int]:
+        """Bias the random order `nodes` towards fast ones. A strict order would put false declarations first."""
+        keys = {
+            node: (not self._can_relay(node), position / get_weight(self._links[node]))
+            for position, node in enumerate(nodes, 1)
+        }
+        return sorted(keys, key=keys.__getitem__)
+
+    def _build_broadcast_tree(self, nodes: Sequence[int], max_child_count: int) -> Tree:
+        """The sources are the roots, to which the origin of a chunk sends it."""
+        order = self._order_receivers(nodes)
+        roots = sorted(order, key=lambda node: not is_public(get_reachability(self._links[node])))[:ROOT_COUNT]
+        return self._build_trees([roots], [order], round(max_child_count * self._plan.relay_factor), True)[0]
+
+    def _build_trees(
+        self, sources: Sequence[Sequence[int]], receivers: Sequence[list[int]], max_child_count: int, has_relays: bool
+    ) -> list[Tree]:
+        """Build trees that use the uplinks at the same time. `max_child_count` bounds a node's children in all."""
+        links, trees = self._links, [Tree(nodes, dict.fromkeys(nodes, 0.0)) for nodes in sources]
+        idle_times: dict[int, float] = {}
+        child_counts: Counter[int] = Counter()
+        # By tree and reachability class: each holder, under a lower bound on the time of its next delivery.
+        heaps: list[dict[int, list[tuple[float, int]]]] = [{} for _ in trees]
+
+        def compute_delivery_time(index: int, holder: int) -> float:
+            start_time = max(idle_times.get(holder, 0.0), trees[index].arrival_times[holder] + FORWARDING_DELAY)
+            return start_time + 1 / get_weight(links[holder])
+
+        def add_holder(index: int, holder: int) -> None:
+            heap = heaps[index].setdefault(get_reachability(links[holder]), [])
+            heapq.heappush(heap, (compute_delivery_time(index, holder), holder))
+
+        def attach_receiver(index: int, receiver: int) -> bool:
+            reachability, tree = get_reachability(links[receiver]), trees[index]
+            usable = [heap for other, heap in heaps[index].items() if can_connect(reachability, other)]
+            while heap := min(filter(None, usable), key=lambda heap: heap[0], default=None):
+                time, parent = heapq.heappop(heap)
+                if child_counts[parent] >= max_child_count:
+                    continue
+                if time < compute_delivery_time(index, parent):
+                    add_holder(index, parent)
+                    continue
+                tree.parents[receiver] = parent
+                tree.arrival_times[receiver] = idle_times[parent] = time
+                tree.child_counts[parent] += 1
+                child_counts[parent] += 1
+                for holder in (parent, receiver) if has_relays else (parent,):
+                    add_holder(index, holder)
+                return True
+            return False
+
+        orders = [
+            [(index, node) for node in dict.fromkeys(nodes) if node not in trees[index].arrival_times]
+            for index, nodes in enumerate(receivers)
+        ]
+        pending = list(filter(None, itertools.chain(*itertools.zip_longest(*orders))))
+        for _ in range(2):  # A receiver may be able to connect only to one that comes later.
+            pending = [item for item in pending if not attach_receiver(*item)]
+        end_time = max(idle_times.values(), default=1.0)
+        for index, node in pending:
+            trees[index].arrival_times[node] = end_time
+        return trees
+
+
+@functools.lru_cache(maxsize=4)
+def create_schedule(era: Era, mergers: tuple[int, ...]) -> TrafficSchedule:
+    return TrafficSchedule(era, mergers)

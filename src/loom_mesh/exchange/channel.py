@@ -1,0 +1,179 @@
+"""The chunk streams of the exchange, with what a node learns about them from epoch to epoch.
+
+A stream has one chunk per epoch: the body, a role's attestation or one of its outputs.
+"""
+
+import itertools
+import math
+import random
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from loom_mesh.chain.reachability import can_connect, is_public
+from loom_mesh.chain.records import Record
+from loom_mesh.chain.schedule import Tree
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
+from loom_mesh.network.interface import Peer, Priority, Transport
+from loom_mesh.overlay.chunk_server import ChunkServer
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.resolver import Resolver
+
+BODY_STREAM = FIRST_EXCHANGE_STREAM
+BACKUP_SAMPLE_SIZE = 24
+ORIGIN_CLIENT_COUNT = 12
+REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
+
+Decoded = TypeVar("Decoded")
+
+
+def get_attestation_stream(role: int) -> int:
+    return BODY_STREAM + 1 + 2 * role
+
+
+def get_output_stream(output: int) -> int:
+    return BODY_STREAM + 2 + 2 * output
+
+
+def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
+    try:
+        return msgspec.msgpack.decode(data, type=record_type)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+class Route(NamedTuple):
+    """How one chunk travels."""
+
+    key: ChunkKey
+    tree: Tree
+    max_bytes: int
+    priority: Priority
+
+
+class Channel:
+    def __init__(self, outbox: Outbox, transport: Transport, local: LocalState) -> None:
+        self.outbox, self.local, self._transport = outbox, local, transport
+        account = TrafficAccount.EXCHANGE
+        self.resolver = Resolver(outbox, transport, account, self._get_peer, local.timing)
+        self.server = ChunkServer(outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority)
+        self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
+        self._chunks: dict[ChunkKey, bytes] = {}
+        self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
+        self.deadline_factor = 1.0
+        self.received_payload_bytes = 0
+        self.delta_time = -math.inf  # When the latest delta became ready.
+        self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
+        self.collector_ranks: dict[int, int] = {}  # By role: the collector of its latest attestation.
+        self.attestation_seconds: dict[int, float] = {}  # By role: from this node's vote to that attestation.
+
+    @property
+    def node_id(self) -> int:
+        return -1 if self.local.node_id is None else self.local.node_id
+
+    def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int, priority: Priority) -> Route:
+        self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes, priority)
+        return self._routes[stream]
+
+    def drop_epochs(self, first_epoch: int) -> None:
+        """Keep only what concerns `first_epoch` and later ones."""
+        self._chunks = {key: data for key, data in self._chunks.items() if key.index >= first_epoch}
+        self._routes = {stream: route for stream, route in self._routes.items() if route.key.index >= first_epoch}
+        self.server.expire_leases(first_epoch)
+        self.resolver.expire_subscriptions(first_epoch)
+
+    def estimate_arrival_seconds(self, route: Route, tree_time: float | None = None) -> float:
+        """Return the time from the sources of `route` to `tree_time`, by default that of this node."""
+        tree_time = route.tree.get_arrival_time(self.node_id) if tree_time is None else tree_time
+        timing = self.local.timing
+        return tree_time * max(route.max_bytes / timing.uplink_bytes_per_second, timing.hop_seconds / 2)
+
+    def estimate_overdue_seconds(self, route: Route) -> float:
+        return self.estimate_arrival_seconds(route) + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
+
+    def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
+        self.resolver.expect_chunk(route.key, route.max_bytes, route.tree.parents.get(self.node_id), accept)
+
+    def fetch_chunk(
+        self, route: Route, accept: Callable[[int, bytes], bool], version: bytes = b"", origin: int | None = None
+    ) -> None:
+        """Nodes near the roots also ask the chunk's `origin`, since the roots may be silent."""
+        holders = self._list_holders(route)
+        if origin is not None and self.node_id in itertools.islice(route.tree.arrival_times, ORIGIN_CLIENT_COUNT):
+            holders.insert(0, origin)
+        self.resolver.fetch_chunk(msgspec.structs.replace(route.key, digest=version), route.max_bytes, holders, accept)
+
+    def publish_chunk(self, route: Route, data: bytes, sender: int, version: bytes = b"") -> None:
+        """Serve and push `data`. A later `version` of the chunk is pushed under that name."""
+        versioned_key = msgspec.structs.replace(route.key, digest=version)
+        is_first = route.key not in self._chunks
+        self._chunks[route.key] = self._chunks[versioned_key] = data
+        if sender == self.node_id:
+            self.resolver.cancel_fetch(route.key, is_computed=sender in route.tree.sources)
+        self.server.publish_chunk(route.key if is_first else versioned_key, sender)
+
+    def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record, priority: Priority) -> None:
+        """Send `record` without a lease, as the origin of a chunk does to the roots of its tree."""
+        self.outbox.send_message(
+            receivers, Chunk(key, msgspec.msgpack.encode(record)), TrafficAccount.EXCHANGE, priority
+        )
+
+    def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
+        """Accept a scheduled child, a leader, or any other node while all leases stay below `max_upload_bytes`."""
+        stream, state = lease.key.stream, self.local.state
+        if (route := self._routes.get(stream)) is None:
+            return
+        if lease.length == 1 and any(
+            (item.epoch, item.leader) == (lease.key.index, sender) for item in state.assignments
+        ):
+            self.server.add_lease(sender, lease, -1)
+        elif (
+            route.tree.parents.get(sender) == self.node_id
+            or sender in self.server.list_subscribers(stream, state.epoch + 1)
+            or self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
+        ):
+            self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
+
+    def count_leased_bytes(self) -> int:
+        """Return the bytes that this node pushes per epoch."""
+        epoch = self.local.state.assignments[-1].epoch
+        routes = self._routes.items()
+        return sum(route.max_bytes * len(self.server.list_subscribers(stream, epoch)) for stream, route in routes)
+
+    def list_parents(self) -> list[tuple[int, Route]]:
+        parents = ((self.resolver.get_parent(stream), route) for stream, route in self._routes.items())
+        return [(parent, route) for parent, route in parents if parent is not None]
+
+    def select_peers(self, nodes: list[int], seed: int) -> list[int]:
+        """Return a sample of the `nodes` that this node can reach. Public ones alternate with others, whose first
+        contact costs more, and nodes that have missed a heartbeat come last."""
+        state = self.local.state
+        own = state.accounts[self.node_id].profile.reachability
+        classes: tuple[list[int], list[int]] = [], []
+        for node in random.Random(seed << 32 | self.node_id).sample(nodes, min(len(nodes), 4 * BACKUP_SAMPLE_SIZE)):
+            reachability = state.accounts[node].profile.reachability
+            if node != self.node_id and can_connect(own, reachability):
+                classes[not is_public(reachability)].append(node)
+        peers = [node for pair in itertools.zip_longest(*classes) for node in pair if node is not None]
+        return sorted(peers, key=state.missed_heartbeats.__contains__)[:BACKUP_SAMPLE_SIZE]
+
+    def _list_holders(self, route: Route) -> list[int]:
+        """Nodes that are scheduled earlier come first, so that adopting one delays no subtree."""
+        times, stream = route.tree.arrival_times, route.key.stream
+        own_time, parent = route.tree.get_arrival_time(self.node_id), self.resolver.get_parent(stream)
+        earlier = self.select_peers([node for node, time in times.items() if time <= max(0, own_time - 1)], stream)
+        holders = [*earlier[: BACKUP_SAMPLE_SIZE // 3], *self.select_peers(list(times), stream)]
+        return holders if parent is None else [parent, *holders]
+
+    def _get_peer(self, node_id: int) -> Peer:
+        account = self.local.state.accounts[node_id]
+        return Peer(account.identity.transport_key, account.address)
+
+    def _read_chunk(self, node_id: int, key: ChunkKey) -> bytes | None:
+        return self._chunks.get(key)
+
+    def _get_priority(self, key: ChunkKey) -> Priority:
+        return self._routes[key.stream].priority if key.stream in self._routes else Priority.BULK

@@ -1,0 +1,301 @@
+"""One node's part in turning the sketches of one epoch into its delta.
+
+The members of a role compute the same result, sign it, and push its parts once it is attested. Mergers need no leader
+to agree on their inputs, because an attested part reaches all of them. Each signs the inputs that it holds at its
+deadline, and signs again if more arrive while nothing is attested. If two versions are attested, the block names one.
+"""
+
+import functools
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from loom_mesh.chain.checkpoints import create_commitment
+from loom_mesh.chain.records import Certificate, FalseResult, Forgery, hash_statement
+from loom_mesh.chain.schedule import create_schedule
+from loom_mesh.chain.state import Assignment
+from loom_mesh.exchange.attestation import MAX_VOTES_PER_MEMBER, RoleVoter, VoteCollector, create_topic
+from loom_mesh.exchange.bodies import BodyTransfer
+from loom_mesh.exchange.channel import Channel, Route, decode_chunk, get_output_stream
+from loom_mesh.exchange.inputs import InputSet
+from loom_mesh.exchange.parts import (
+    VERSION_BYTES,
+    Part,
+    RoleResult,
+    Slice,
+    build_result,
+    compute_statement,
+    extract_slice,
+    merge_slices,
+)
+from loom_mesh.learning.interface import Learner, Update
+from loom_mesh.network.chunks import ChunkKey
+from loom_mesh.network.interface import Priority
+from loom_mesh.network.messages import ResultVote
+from loom_mesh.overlay.effects import Effect, JobQueue
+from loom_mesh.overlay.timers import Timers
+
+ABSENT = bytes(VERSION_BYTES)
+TASK_SPREAD = 1.2  # Between the finishing times of groups, in tasks, times the square root of the group size.
+STAGE_WAIT_HOPS = 16  # For a vote timeout and two rounds of queries.
+LEADER_SOURCE_COUNT = 2
+MAX_CATCH_UP_SOURCE_COUNT = 3
+NODES_PER_CATCH_UP_SOURCE = 8
+
+
+@dataclass(frozen=True)
+class DeltaProgress(Effect):
+    """A part of the delta or a body has arrived, or the wait for the delta has ended."""
+
+    epoch: int
+
+
+class EpochExchange:
+    def __init__(self, channel: Channel, learner: Learner, assignment: Assignment) -> None:
+        self._channel, self._learner, self.assignment = channel, learner, assignment
+        self._epoch, self._topology = assignment.epoch, assignment.era.exchange.topology
+        self.schedule = schedule = create_schedule(assignment.era, assignment.mergers)
+        self._timers = Timers(channel.outbox)
+        self.start_time = self.activity_time = channel.outbox.time()
+        self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
+        self.is_delta_ready = False
+        self._routes: dict[int, Route] = {}  # By output.
+        self._slices: dict[int, dict[bytes, Slice]] = {}  # By output and version.
+        self._requested_versions: set[ChunkKey] = set()
+        self._results: dict[tuple[int, bytes], RoleResult] = {}  # By role and digest.
+        self._merged_input_counts: Counter[int] = Counter()
+        self._collectors: dict[int, VoteCollector] = {}
+        self._training_attestations: dict[int, Forgery] = {}
+        group = assignment.find_group(channel.node_id)
+        is_member = group is not None and channel.node_id in assignment.era.groups[group]
+        self._voters = {role: self._create_voter(role) for role in schedule.list_roles(group) if is_member}
+        self._merge_inputs = {
+            role: self._create_input_set(self._topology.list_inputs(role), functools.partial(self._start_merge, role))
+            for role in list(self._voters)[1:]
+        }
+        self._delta_inputs = self._create_input_set(self._topology.delta_outputs, self._handle_delta_due)
+        if assignment.leader == channel.node_id and self._topology.row_count:
+            # The leader gets the delta first, so that its proposal travels while the others still receive.
+            for route in map(self._get_route, self._topology.delta_outputs):
+                for source in channel.select_peers(list(route.tree.sources), self._epoch)[:LEADER_SOURCE_COUNT]:
+                    channel.resolver.lease_chunk(route.key, route.max_bytes, source)
+
+    def close(self) -> None:
+        """Stop all downloads and votes. What this node holds is still served."""
+        self._timers.close()
+        self.bodies.close()
+        for inputs in (self._delta_inputs, *self._merge_inputs.values()):
+            inputs.close()
+        for voter in self._voters.values():
+            voter.close()
+        for key in self._requested_versions:
+            self._channel.resolver.cancel_fetch(key)
+
+    def estimate_transfer_seconds(self) -> float:
+        """Return the time in which the outputs of a stage are attested and delivered, repairs included."""
+        timing, delta_bytes = self._channel.local.timing, self.assignment.era.exchange.delta_inbound_bytes
+        return STAGE_WAIT_HOPS * timing.hop_seconds + timing.estimate_transfer_seconds(delta_bytes)
+
+    def estimate_wait_seconds(self, stage: int) -> float:
+        """Return by how much an output of `stage` may follow the others. It may have waited for its own inputs."""
+        channel, era = self._channel, self.assignment.era
+        spread_seconds = TASK_SPREAD * channel.local.timing.task_seconds / math.sqrt(len(era.links) / era.group_count)
+        return channel.deadline_factor * (spread_seconds + (stage + 1) * self.estimate_transfer_seconds())
+
+    def end_wait(self) -> None:
+        self._delta_inputs.end_wait()
+
+    def submit_update(self, group: int, update: Update) -> None:
+        if group in self._voters:
+            self._submit_result(group, build_result(update.slices, 1 << group, create_commitment(update)))
+
+    def handle_vote(self, sender: int, vote: ResultVote) -> None:
+        channel, role = self._channel, vote.role
+        if role not in self._collectors:
+            if role >= self._topology.role_count or channel.node_id not in self.schedule.list_collectors(role):
+                return
+            self._collectors[role] = VoteCollector(channel, self.assignment, self.schedule, role)
+        if (data := self._collectors[role].handle_vote(sender, vote)) and role in self._voters:
+            self._voters[role].accept_attestation(channel.node_id, data)
+
+    def list_false_results(self) -> list[FalseResult]:
+        return [evidence for collector in self._collectors.values() for evidence in collector.list_false_results()]
+
+    def list_training_attestations(self) -> list[Forgery]:
+        """Return the records that would name the signers if an audit found one of the epoch's updates invalid."""
+        return list(self._training_attestations.values())
+
+    def get_held_versions(self) -> bytes:
+        """Return the `Block.slices` of a block with all parts that this node holds."""
+        outputs = self._topology.delta_outputs
+        versions = b"".join(next(iter(self._slices.get(output, ())), ABSENT) for output in outputs)
+        return versions if any(versions) else b""
+
+    def parse_versions(self, versions: bytes) -> dict[int, bytes] | None:
+        """Return the version of each output that `Block.slices` names, or None if it is malformed."""
+        outputs = self._topology.delta_outputs
+        if len(versions) != VERSION_BYTES * len(outputs) * any(versions):
+            return None
+        named = (versions[start : start + VERSION_BYTES] for start in range(0, len(versions), VERSION_BYTES))
+        return {output: version for output, version in zip(outputs, named, strict=False) if version != ABSENT}
+
+    def list_omitted_outputs(self, named: dict[int, bytes]) -> dict[int, bool]:
+        """Return the parts of the delta that are not `named`, and whether this node holds each."""
+        return {output: output in self._slices for output in self._topology.delta_outputs if output not in named}
+
+    def find_slices(self, named: dict[int, bytes]) -> list[Slice] | None:
+        slices = [item for output, version in named.items() if (item := self._slices.get(output, {}).get(version))]
+        return slices if len(slices) == len(named) else None
+
+    def request_slices(self, named: dict[int, bytes], is_overdue: bool) -> None:
+        """A block names these parts, so they exist unless its leader is hostile."""
+        for output, version in named.items():
+            if output not in self._slices:
+                self._delta_inputs.expect_output(output, -math.inf if is_overdue else self._channel.outbox.time())
+            elif version not in self._slices[output] and not self._timers.is_closed:
+                route = self._get_route(output)
+                self._requested_versions.add(msgspec.structs.replace(route.key, digest=version))
+                self._channel.fetch_chunk(route, functools.partial(self._accept_part, output, version), version)
+
+    def _get_route(self, output: int) -> Route:
+        if output not in self._routes:
+            # A later stage belongs to an older epoch, or is closer to finalizing this one.
+            is_early = self._topology.get_stage(self._topology.get_role(output)) == 0 < self._topology.row_count
+            self._routes[output] = self._channel.add_route(
+                get_output_stream(output),
+                self._epoch,
+                self.schedule.get_output_tree(output),
+                self.schedule.get_part_bytes(output),
+                Priority.PREFETCH if is_early else Priority.BULK,
+            )
+        return self._routes[output]
+
+    def _create_voter(self, role: int) -> RoleVoter:
+        for output in self._topology.list_outputs(role):
+            self._get_route(output)
+        on_vote = functools.partial(self.handle_vote, self._channel.node_id)
+        on_attested = functools.partial(self._handle_attestation, role)
+        return RoleVoter(self._channel, self.assignment, self.schedule, role, on_vote, on_attested)
+
+    def _create_input_set(self, outputs: range, on_due: Callable[[], None]) -> InputSet:
+        channel, routes = self._channel, {output: self._get_route(output) for output in outputs}
+        for output, route in routes.items():
+            channel.expect_chunk(route, functools.partial(self._accept_part, output, None))
+
+        def request_output(output: int) -> None:
+            channel.fetch_chunk(routes[output], functools.partial(self._accept_part, output, None))
+
+        stage = self._topology.get_stage(self._topology.get_role(outputs[0]))
+        return InputSet(channel, routes, functools.partial(self.estimate_wait_seconds, stage), request_output, on_due)
+
+    def _report_progress(self) -> None:
+        self._channel.outbox.emit(DeltaProgress(self._epoch))
+
+    def _handle_delta_due(self) -> None:
+        """A node that is behind must be able to download the deltas faster than the chain grows."""
+        channel, era, now = self._channel, self.assignment.era, self._channel.outbox.time()
+        source_count = min(MAX_CATCH_UP_SOURCE_COUNT, max(1, len(era.links) / NODES_PER_CATCH_UP_SOURCE))
+        seconds = era.exchange.delta_inbound_bytes / source_count / channel.local.plan.uplink_bytes_per_second
+        channel.delta_time = max(now, channel.delta_time + seconds)
+        self._timers.schedule("ready", channel.delta_time - now, self._report_ready_delta)
+
+    def _report_ready_delta(self) -> None:
+        self.is_delta_ready = True
+        slice_count = sum(output in self._slices for output in self._topology.delta_outputs)
+        self._channel.outbox.record_event("delta_ready", epoch=self._epoch, slice_count=slice_count)
+        self._report_progress()
+
+    def _start_merge(self, role: int) -> None:
+        outbox, topology, voter = self._channel.outbox, self._topology, self._voters[role]
+        inputs = [
+            next(iter(self._slices[item].values())) for item in topology.list_inputs(role) if item in self._slices
+        ]
+        if (
+            topology.list_outputs(role)[0] in self._slices
+            or len(inputs) == self._merged_input_counts[role]
+            or (self._timers.is_scheduled(role) and not voter.attestation)
+            or sum(other == role for other, _ in self._results) >= MAX_VOTES_PER_MEMBER
+        ):
+            return
+        self._merged_input_counts[role] = len(inputs)
+        # A second vote before this timeout could get two versions attested.
+        self._timers.schedule(role, voter.get_timeout_seconds(), functools.partial(self._start_merge, role))
+        stage, start_time = topology.get_stage(role), outbox.time()
+
+        def handle_result(result: RoleResult) -> None:
+            seconds = outbox.time() - start_time
+            outbox.record_event("merged", epoch=self._epoch, stage=stage, seconds=seconds, input_count=len(inputs))
+            self._submit_result(role, result)
+
+        is_last_round = stage == topology.round_count
+        job = functools.partial(merge_slices, self._learner, self.assignment.settings, inputs, is_last_round)
+        outbox.submit_job(JobQueue.MERGING, job, handle_result)
+
+    def _submit_result(self, role: int, result: RoleResult) -> None:
+        self.activity_time, digest = self._channel.outbox.time(), hash_statement(result.statement)
+        self._results[role, digest] = result
+        if self._voters[role].attestation:
+            self._publish_result(role)
+        else:
+            self._voters[role].cast_vote(digest)
+
+    def _handle_attestation(self, role: int) -> None:
+        topology, stage = self._topology, self._topology.get_stage(role)
+        self.activity_time = now = self._channel.outbox.time()
+        self._channel.outbox.record_event("attested", epoch=self._epoch, stage=stage)
+        self._publish_result(role)
+        for other, inputs in self._merge_inputs.items():
+            if topology.get_stage(other) == stage + 1:
+                inputs.start_deadline()
+        if stage == topology.round_count:
+            self._delta_inputs.start_deadline()
+        for output in topology.list_outputs(role):
+            if consumer := self._find_input_set(output):
+                consumer.expect_output(output, now)
+
+    def _find_input_set(self, output: int) -> InputSet | None:
+        if output in self._topology.delta_outputs:
+            return self._delta_inputs
+        return self._merge_inputs.get(self._topology.get_consumer(output))
+
+    def _publish_result(self, role: int) -> None:
+        attestation = self._voters[role].attestation
+        if attestation and (result := self._results.get((role, attestation.digest))):
+            outputs = self._topology.list_outputs(role)
+            parts = list(zip(outputs, result.list_parts(attestation.aggregate), strict=True))
+            first = self._channel.node_id % len(parts)  # So that all mergers receive at the same rate.
+            for output, part in parts[first:] + parts[:first]:
+                item = extract_slice(self._topology, output, part)
+                self._add_slice(output, item, msgspec.msgpack.encode(part), self._channel.node_id)
+
+    def _accept_part(self, output: int, expected_version: bytes | None, sender: int, data: bytes) -> bool:
+        part, topology = decode_chunk(data, Part), self._topology
+        if part is None or (statement := compute_statement(topology, output, part)) is None:
+            return False
+        topic = create_topic(self.assignment, self.schedule, topology.get_role(output))
+        attestation = Certificate(topic, hash_statement(statement), part.attestation)
+        if not self._channel.local.verifier.verify_attestation(self.assignment, attestation):
+            return False
+        if topic.index == 0:
+            self._training_attestations[topic.group] = Forgery(statement, attestation)
+        item = extract_slice(topology, output, part)
+        self._channel.received_payload_bytes += len(part.payload)
+        self._add_slice(output, item, data, sender)
+        return expected_version in (None, item.version)
+
+    def _add_slice(self, output: int, item: Slice, data: bytes, sender: int) -> None:
+        versions, version = self._slices.setdefault(output, {}), item.version
+        if version in versions:
+            return
+        versions[version], self.activity_time = item, self._channel.outbox.time()
+        self._channel.publish_chunk(self._get_route(output), data, sender, version)
+        if (inputs := self._find_input_set(output)) is None:
+            return
+        inputs.record_arrival(output)
+        if inputs is self._delta_inputs:
+            self._report_progress()
+        elif inputs.is_due:
+            self._start_merge(self._topology.get_consumer(output))

@@ -1,0 +1,147 @@
+"""The exchange of a registered node: one `EpochExchange` per epoch in the pipeline, on one channel."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import TypeGuard
+
+from loom_mesh.chain.planner import DELTAS_PER_WINDOW
+from loom_mesh.chain.records import Operation
+from loom_mesh.exchange.channel import Channel
+from loom_mesh.exchange.epoch_exchange import EpochExchange
+from loom_mesh.learning.interface import Learner
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, ChunkLease, ChunkRequest
+from loom_mesh.network.interface import Transport
+from loom_mesh.network.messages import ChunkMessage, Message, ResultVote
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+
+RETAINED_EPOCH_COUNT = 2  # Finalized epochs whose chunks are still served, and whose evidence is still submitted.
+MAX_EARLY_MESSAGE_COUNT = 256
+MAX_EARLY_MESSAGES_PER_PEER = 32
+CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and leases.
+MAX_UPLINK_SHARE = 0.7  # Of an epoch. A node accepts no unscheduled lease beyond it.
+DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
+MAX_DEADLINE_FACTOR = 8
+
+
+def is_exchange_message(message: Message) -> TypeGuard[ChunkMessage | ResultVote]:
+    if isinstance(message, ChunkMessage):
+        return message.key.stream >= FIRST_EXCHANGE_STREAM
+    return isinstance(message, ResultVote)
+
+
+class Exchange:
+    def __init__(
+        self,
+        outbox: Outbox,
+        transport: Transport,
+        learner: Learner,
+        local: LocalState,
+        is_training: Callable[[int], bool],
+    ) -> None:
+        """`is_training` tells whether this node is on course to finish the task of an epoch."""
+        self._outbox, self._transport, self._learner, self._is_training = outbox, transport, learner, is_training
+        self._channel = Channel(outbox, transport, local)
+        self._timers = Timers(outbox)
+        self._early_messages: deque[tuple[int, ChunkMessage | ResultVote]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
+        self.epochs: dict[int, EpochExchange] = {}
+
+    @property
+    def payload_bytes(self) -> int:
+        """Sent plus received."""
+        return self._channel.received_payload_bytes + self._channel.server.sent_data_bytes
+
+    def list_neighbors(self) -> list[int]:
+        return [parent for parent, _ in self._channel.list_parents()]
+
+    def list_evidence(self) -> list[Operation]:
+        epoch = self._channel.local.state.epoch
+        return [
+            item for other, exchange in self.epochs.items() if other <= epoch for item in exchange.list_false_results()
+        ]
+
+    def update_local_state(self, local: LocalState) -> None:
+        self._channel.local, self._channel.resolver.timing = local, local.timing
+
+    def handle_finalization(self, local: LocalState) -> None:
+        """End the epochs up to that of `local.state`."""
+        self.update_local_state(local)
+        channel, state = self._channel, local.state
+        self._timers.cancel("idle")
+        for epoch in [epoch for epoch in self.epochs if epoch <= state.epoch]:
+            self.epochs[epoch].close()
+            if epoch <= state.epoch - RETAINED_EPOCH_COUNT:
+                del self.epochs[epoch]
+        channel.drop_epochs(state.epoch + 1 - RETAINED_EPOCH_COUNT)
+        if not state.degraded_epoch_count:  # Other epochs last as long as the deadlines, which would then keep growing.
+            channel.period_seconds = local.timing.epoch_seconds
+        if not state.recent or any(state.recent[-1].commitments):
+            channel.deadline_factor = 1
+            if successor := self.epochs.get(state.epoch + 1):
+                successor.activity_time = self._outbox.time()
+        elif state.recent[-1].assignment.has_task and state.epoch in self.epochs:
+            channel.deadline_factor = min(MAX_DEADLINE_FACTOR, DEADLINE_GROWTH * channel.deadline_factor)
+
+    def open_epochs(self) -> None:
+        """Take part in every epoch that the finalized state assigns, if this node has an account."""
+        channel, state = self._channel, self._channel.local.state
+        if channel.local.node_id is None:
+            return
+        for assignment in state.assignments:
+            if assignment.epoch not in self.epochs:
+                self.epochs[assignment.epoch] = EpochExchange(channel, self._learner, assignment)
+        messages = list(self._early_messages)
+        self._early_messages.clear()
+        for sender, message in messages:
+            self.handle_message(sender, message)
+        self._update_quota()
+        channel.server.start_window()
+        self._timers.schedule("idle", 0, self._check_activity)
+
+    def handle_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
+        channel, last_epoch = self._channel, max(self.epochs, default=-1)
+        epoch = message.epoch if isinstance(message, ResultVote) else message.key.index
+        if epoch > last_epoch:  # The sender has finalized the epoch's base first.
+            if sum(other == sender for other, _ in self._early_messages) < MAX_EARLY_MESSAGES_PER_PEER:
+                self._early_messages.append((sender, message))
+            return
+        match message:
+            case ResultVote():
+                if epoch in self.epochs:
+                    self.epochs[epoch].handle_vote(sender, message)
+            case ChunkRequest():
+                channel.server.handle_request(sender, message)
+            case ChunkLease():
+                link_bytes = MAX_UPLINK_SHARE * self._transport.uplink_bytes_per_second * channel.period_seconds
+                channel.handle_lease(sender, message, min(link_bytes, self._count_max_upload_bytes()))
+            case _:
+                channel.resolver.handle_message(sender, message)
+
+    def _count_max_upload_bytes(self) -> int:
+        return self._channel.local.state.assignments[-1].era.exchange.max_upload_bytes
+
+    def _update_quota(self) -> None:
+        channel, plan = self._channel, self._channel.local.state.assignments[-1].era.exchange
+        outbound_bytes = min(channel.count_leased_bytes(), plan.max_upload_bytes)
+        outbound_bytes += CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count)
+        inbound_bytes = sum(route.max_bytes for _, route in channel.list_parents())
+        self._transport.budget.set_quota(TrafficAccount.EXCHANGE, outbound_bytes, DELTAS_PER_WINDOW * inbound_bytes)
+        channel.server.max_peer_bytes = plan.delta_inbound_bytes
+
+    def _check_activity(self) -> None:
+        """End the wait for the next delta if no group seems to work on it."""
+        channel, epoch, now = self._channel, self._channel.local.state.epoch + 1, self._outbox.time()
+        exchange, timing = self.epochs[epoch], channel.local.timing
+        timeout = exchange.estimate_wait_seconds(exchange.assignment.era.exchange.topology.round_count)
+        if self._is_training(epoch):
+            exchange.activity_time = now
+        if exchange.assignment.has_task:
+            timeout += 2 * max(channel.period_seconds, timing.task_seconds)
+        if now >= exchange.activity_time + timeout:
+            exchange.end_wait()
+        elif not exchange.is_delta_ready:
+            self._timers.schedule(
+                "idle", max(exchange.activity_time + timeout - now, timing.hop_seconds), self._check_activity
+            )
