@@ -44,19 +44,18 @@ from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.sync.compression import compress_blob
 
 WARMUP_EPOCHS = 4  # Until the decoded public keys are cached.
-ADDRESS = ("192.0.2.1", 7000)  # No socket is opened.
 
 
 class SyntheticChain:
     def __init__(self, node_count, account_count):
         self.random, self.admission_key = random.Random(0), NodeKey(hash_values("admission"))
         self.keys = {index: NodeKey(hash_values("node", index)) for index in range(node_count)}
-        members = [create_member(key, f"node{index}", ADDRESS) for index, key in self.keys.items()]
+        members = [create_member(key, f"node{index}", ("192.0.2.1", 7470)) for index, key in self.keys.items()]
         config = RunConfig(model=MODEL_PRESETS["1.3b"])
         self.genesis = create_genesis(config, self.admission_key.public_key, members, b"seed")
         self.rules = ChainRules(self.genesis)
         state, draw = self.rules.create_initial_state(), self.random.randbytes
-        departed = tuple(Account(Identity(draw(96), draw(32), ""), None, 0) for _ in range(account_count - node_count))
+        departed = tuple(Account(Identity(draw(96), draw(32), ""), 0) for _ in range(account_count - node_count))
         self.state = replace(state, accounts=state.accounts + departed, credits=(0,) * (node_count + len(departed)))
 
     def sign_operation(self, operation, sign):
@@ -77,7 +76,6 @@ class SyntheticChain:
             yield self.sign_operation(
                 Join(
                     identity,
-                    ADDRESS,
                     admission,
                     b"",
                     epoch=epoch,
@@ -86,7 +84,7 @@ class SyntheticChain:
                 key.sign_message,
             )
         for node_id in self.random.sample(state.registry, presence_count):
-            yield self.sign_operation(Presence(node_id, epoch, ADDRESS, b""), self.keys[node_id].sign_message)
+            yield self.sign_operation(Presence(node_id, epoch, b""), self.keys[node_id].sign_message)
         for period in (period for period in state.credit_periods if period.claim_epoch == epoch):
             key = derive_update_key(secret := hash_values("period", epoch, period.group))
             attestation = self.aggregate_votes(get_period_topic(period), key, period.attesters, period.threshold)

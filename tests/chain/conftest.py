@@ -65,14 +65,14 @@ class ChainBuilder:
         )
         return Certificate(topic, digest, Aggregate(encode_mask(build_mask(map(committee.index, signers))), signature))
 
-    def create_join(self, name, admission_key=None, address=("127.0.0.1", 2000)):
+    def create_join(self, name, admission_key=None):
         key, run_id = self.create_key(name), self.genesis.run_id
         identity = Identity(key.public_key, key.transport_key, str(name))
         ticket = create_ticket(run_id, admission_key or self.admission_key, identity, 0, run_id)
-        return self.sign_operation(Join(identity, address, ticket.admission, b"", epoch=self.state.epoch), key)
+        return self.sign_operation(Join(identity, ticket.admission, b"", epoch=self.state.epoch), key)
 
     def create_presence(self, node_id, **profile):
-        return self.sign_operation(Presence(node_id, self.state.epoch, ("127.0.0.1", 3000), b"", Profile(**profile)))
+        return self.sign_operation(Presence(node_id, self.state.epoch, b"", Profile(**profile)))
 
     def create_departure(self, *node_ids):
         assignment = self.state.assignments[-1]

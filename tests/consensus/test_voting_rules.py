@@ -15,7 +15,7 @@ from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import hash_manifest
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import BlobReply, BlobRequest, Contribution, Poll, PollReply, Proposal
+from loom_mesh.network.messages import BlobReply, BlobRequest, Contribution, Poll, PollReply, Proposal, decode_message
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 
@@ -37,14 +37,15 @@ class ScriptedMesh(Mesh):
     def restart_node(self):
         self.stop_process(self.host)
         self.start_process(self.host)
-        self.host.process.endpoint.on_datagram_sent = self._handle_sent_message
+        self.host.process.endpoint.send_message = self._handle_sent_message
         # The scripted blocks have no slices, which a node accepts only after it has waited for the delta itself.
         self.monitor.records.events.clear()
         while all(event.name != "delta_ready" for event in self.monitor.records.events):
             assert self.scheduler.now < 1000
             self.scheduler.advance_time(0.1)
 
-    def _handle_sent_message(self, message_type, message, byte_count):
+    def _handle_sent_message(self, peer, payload, priority, **options):
+        message = decode_message(payload)
         if isinstance(message, Poll):
             self._schedule_reply(PollReply(message.nonce, message.latest_epoch, 0))
         elif isinstance(message, BlobRequest):

@@ -9,10 +9,16 @@ from typing import NamedTuple
 
 import pytest
 
+from loom_mesh.chain.reachability import PUBLIC, PeerEntry, PeerTable
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.limits import TransportLimits
+from loom_mesh.testbed.emulation.routing import Addressing, RoutingTable
+from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme
 
+PORT = 7000
 DEFAULT_LIMITS = TransportLimits(
     uplink_bytes_per_second=1925,
     datagram_bytes=700,
@@ -68,34 +74,61 @@ class Packet(NamedTuple):
     data: bytes
 
 
+class ValidatedEndpoint(Endpoint):
+    """Treats every host's address as validated, so that a test sees only the datagrams of its own messages."""
+
+    def send_message(self, peer, *arguments, **options):
+        host, session = self._socket.network.hosts.get(peer.transport_key), self._sessions.open_session(peer[0])
+        if host and not session.path.validated_addresses:
+            session.path.address, session.path.validated_addresses = host.address, (host.address,)
+            self.address_book.hints[host.key] = [host.address]
+            session.path.mtu.confirmed_bytes = math.inf
+        super().send_message(peer, *arguments, **options)
+
+
 class Host:
-    def __init__(self, network, index, limits, run_id):
-        self.network = network
-        self.limits = limits
-        self.run_id = run_id
-        self.address = (f"10.0.{index // 256}.{index % 256}", 7000)
-        self.secret_key = hashlib.sha256(index.to_bytes(4)).digest()
+    """It is also the socket of its endpoint."""
+
+    def __init__(self, network, index, addressing, limits, run_id, endpoint_type):
+        self.network, self.index, self.limits, self.run_id = network, index, limits, run_id
+        self.endpoint_type = endpoint_type
+        self.node_key = NodeKey(hashlib.sha256(index.to_bytes(4)).digest(), LinearScheme())
+        self.key = self.node_key.transport_key
+        self.peer = Peer(self.key)
         self.payloads, self.senders, self.arrival_times = [], [], []
-        self.restart_endpoint()
-        self.key = self.endpoint.transport_key
-        self.peer = Peer(self.key, self.address)
+        self.set_addressing(addressing)
+
+    def set_addressing(self, addressing):
+        self.addressing, self.address = addressing, (addressing.local_hosts[0], PORT)
+        self.network.routes.set_addressing(self.index, addressing)
 
     def restart_endpoint(self, clock_offset_seconds=0):
         network = self.network
-        self.endpoint = Endpoint(
+        self.endpoint = self.endpoint_type(
             network.clock,
-            self.secret_key,
-            self.run_id,
-            lambda data, address: network.route_packet(Packet(network.clock.now, self.address, address, data)),
+            AddressBook(self.node_key, self.run_id, network.founder_addresses, lambda: network.table),
+            self,
             self.record_message,
             lambda prefix: network.registry.get(prefix, ()),
             self.limits,
-            get_wall_time=lambda: network.clock.now + clock_offset_seconds,
+            sequence_time=network.clock.now + clock_offset_seconds,
         )
+
+    def send_datagram(self, data, address):
+        self.network.route_packet(self, PORT, address, data)
+
+    def send_opener(self, address, hop_limit):
+        self.network.routes.route_outbound(self.index, PORT, address, self.network.clock.now)
+
+    def send_from_other_port(self, data, address):
+        self.network.route_packet(self, PORT + 1, address, data)
+
+    def list_local_addresses(self):
+        return [(host, PORT) for host in self.addressing.local_hosts]
 
     def record_message(self, peer, payload):
         self.payloads.append(payload)
-        self.senders.append(peer)
+        self.senders.append(Peer(peer.transport_key))
         self.arrival_times.append(self.network.clock.now)
 
     def get_counter(self, name):
@@ -109,23 +142,44 @@ class Network:
     def __init__(self):
         self.clock = VirtualClock()
         self.advance_time = self.clock.advance_time
-        self.hosts = {}
+        self.routes = RoutingTable(nat_timeout_seconds=30)
+        self.hosts, self.founder_addresses, self.table = {}, {}, PeerTable({})
         self.registry = {}
         self.packets = []
         self.get_delays = lambda packet: [0.05]  # One entry per delivered copy.
 
     def add_host(self, is_registered=True, run_id=b"run", **limit_overrides):
-        host = Host(self, len(self.hosts) + 1, replace(DEFAULT_LIMITS, **limit_overrides), run_id)
-        self.hosts[host.address] = host
-        if is_registered:
+        """Add a public host whose paths need no validation."""
+        reachability = PUBLIC if is_registered else None
+        return self.add_node(reachability, run_id=run_id, endpoint_type=ValidatedEndpoint, limits=limit_overrides)
+
+    def add_node(self, reachability, is_founder=False, run_id=b"run", endpoint_type=Endpoint, limits=(), **fields):
+        """Add a host that the chain lists with `reachability`, unless that is None. `fields` set its `Addressing`."""
+        index = len(self.hosts) + 1
+        addressing = Addressing(f"10.0.{index // 256}.{index % 256}")._replace(**fields)
+        host = Host(self, index, addressing, replace(DEFAULT_LIMITS, **dict(limits)), run_id, endpoint_type)
+        self.hosts[host.key] = host
+        if is_founder:
+            self.founder_addresses[host.key] = host.address
+        if reachability:
             self.registry[host.key[:4]] = [host.key]
+            self.table = PeerTable({**self.table.entries, host.key: PeerEntry(host.node_key.public_key, reachability)})
+        host.restart_endpoint()
         return host
 
-    def route_packet(self, packet):
-        self.packets.append(packet)
-        if host := self.hosts.get(packet.destination):
-            for delay in self.get_delays(packet):
-                self.clock.call_later(delay, lambda: host.endpoint.receive_datagram(packet.data, packet.source))
+    def route_packet(self, sender, port, destination, data):
+        self.packets.append(packet := Packet(self.clock.now, sender.address, destination, data))
+        if (route := self.routes.route_outbound(sender.index, port, destination, self.clock.now)) is None:
+            return
+        receiver, source = list(self.hosts.values())[route[0] - 1], route[1]
+
+        def deliver_packet():
+            local_address = self.routes.route_inbound(receiver.index, source, destination, self.clock.now)
+            if local_address and local_address[1] == PORT:
+                receiver.endpoint.receive_datagram(data, source)
+
+        for delay in self.get_delays(packet):
+            self.clock.call_later(delay, deliver_packet)
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from loom_mesh.network import wire
-from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.interface import Priority
 
 PRODUCTION_LIMITS = {
     "uplink_bytes_per_second": 2_500_000,
@@ -119,16 +119,6 @@ def test_partial_message_of_a_dead_sender_expires(network):
     network.advance_time(300)
     assert 1 <= receiver.get_counter("sent_nack_datagrams") <= 6
     assert receiver.get_counter("partial_messages") == network.clock.count_timers() == 0
-
-
-def test_outbound_only_peer_is_reachable_once_it_has_sent(network):
-    server, client = network.add_host(), network.add_host()
-    server.endpoint.send_message(Peer(client.key, None), b"early", Priority.CONTROL)
-    client.endpoint.send_message(server.peer, b"request", Priority.CONTROL)
-    network.advance_time(1)
-    server.endpoint.send_message(Peer(client.key, None), b"reply", Priority.CONTROL)
-    network.advance_time(1)
-    assert client.payloads == [b"reply"]
 
 
 def test_unregistered_peers_exchange_messages_after_an_introduction(network):

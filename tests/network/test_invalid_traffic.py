@@ -3,11 +3,14 @@
 import random
 
 import pytest
+from msgspec.msgpack import encode
 
+from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.network import wire
 from loom_mesh.network.cipher import derive_ciphers
-from loom_mesh.network.endpoint import AMPLIFICATION_FACTOR
 from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.path_messages import Challenge, Response
+from loom_mesh.network.paths import AMPLIFICATION_FACTOR
 from loom_mesh.network.sessions import MAX_UNSOLICITED_SESSIONS
 from loom_mesh.network.wire import Kind
 
@@ -16,7 +19,7 @@ OTHER_ADDRESS = ("192.0.2.1", 9)
 
 def inject_datagram(sender, receiver, kind, sequence, body, source=None):
     header = wire.encode_header(kind, sender.key, introduce=True)
-    cipher, _ = derive_ciphers(sender.secret_key, receiver.key, sender.run_id)
+    cipher, _ = derive_ciphers(sender.node_key.transport_secret, receiver.key, sender.run_id)
     data = wire.encrypt_datagram(cipher, header, sequence.to_bytes(wire.SEQUENCE_BYTES) + body)
     receiver.endpoint.receive_datagram(data, source or sender.address)
 
@@ -133,7 +136,7 @@ def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered, 
         sender = network.add_host(is_registered)
         inject_datagram(sender, receiver, Kind.SHORT_FRAGMENT, 1, bytes([1, 3]) + bytes(500))
         inject_datagram(sender, receiver, Kind.MESSAGE, 2, bytes(500))
-        inject_datagram(sender, receiver, Kind.CHALLENGE, 3, bytes(8))
+        inject_datagram(sender, receiver, Kind.PATH, 3, encode(Challenge(0, b"")))
     network.advance_time(50)
     assert receiver.endpoint.get_window_bytes() <= max_share * 80_000
     assert is_registered or receiver.get_counter("sessions") == MAX_UNSOLICITED_SESSIONS
@@ -143,14 +146,16 @@ def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered, 
     assert (receiver.payloads[-1], honest.payloads) == (b"vote", [bytes(3000)])
 
 
+@pytest.mark.parametrize("is_registered", [False, True])
 @pytest.mark.parametrize("reply_bytes", [10, 500, 20_000])
-def test_replies_to_an_unvalidated_address_are_bounded(network, reply_bytes):
-    server, client = network.add_host(), network.add_host(is_registered=False)
+def test_replies_to_an_unvalidated_address_are_bounded(network, reply_bytes, is_registered):
+    server, client = network.add_node(PUBLIC, is_founder=True), network.add_host(is_registered)
+    network.founder_addresses[client.key] = OTHER_ADDRESS
     for sequence in range(0, 10, 2):
         inject_datagram(client, server, Kind.MESSAGE, sequence, b"request", source=OTHER_ADDRESS)
         for _ in range(10):
             server.endpoint.send_message(server.senders[-1], bytes(reply_bytes), Priority.CONTROL)
-        inject_datagram(client, server, Kind.RESPONSE, sequence + 1, bytes(8), source=OTHER_ADDRESS)
+        inject_datagram(client, server, Kind.PATH, sequence + 1, encode(Response(0, b"")), source=OTHER_ADDRESS)
     network.advance_time(300)
     assert 0 < server.endpoint.sent_bytes <= AMPLIFICATION_FACTOR * server.endpoint.received_bytes
 

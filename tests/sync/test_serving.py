@@ -1,10 +1,13 @@
 import functools
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
+from loom_mesh.chain.reachability import PeerTable
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
+from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import BatchReply, Poll, Subscription, TicketProof
@@ -25,19 +28,22 @@ def exhaust_unregistered_quota(simulation, host):
     clock, endpoint = host.process.clock, host.process.endpoint
     limits, peer = create_transport_limits(simulation.genesis.plan), Peer(endpoint.transport_key, host.link.address)
 
+    def count_refusals():
+        return [endpoint.get_statistics().get(name) for name in ("over_quota_messages", "unauthenticated_bytes")]
+
     def receive_datagram(data, address):
-        refusal_count = endpoint.get_statistics().get("over_quota_messages", 0)
-        while endpoint.get_statistics().get("over_quota_messages", 0) == refusal_count:
+        refusal_count = count_refusals()
+        while count_refusals() == refusal_count:
             secret, run_id = hash_values("stranger", endpoint.received_bytes), simulation.genesis.run_id
             stranger = Endpoint(
                 clock,
-                secret,
-                run_id,
-                lambda datagram, _: endpoint.receive_datagram(datagram, host.link.address),
+                AddressBook(NodeKey(secret, simulation.rules.scheme), run_id, dict([peer]), lambda: PeerTable({})),
+                SimpleNamespace(send_datagram=lambda datagram, _: endpoint.receive_datagram(datagram, peer.address)),
                 None,
                 lambda prefix: [],
                 limits,
                 create_ciphers=create_null_ciphers,
+                sequence_time=0,
             )
             stranger.send_message(peer, msgspec.msgpack.encode(Subscription()), Priority.CONTROL, introduce=True)
         endpoint.receive_datagram(data, address)

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from loom_mesh.network.interface import NetworkStatus
+
 Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "finished", "banned"]
 
 
@@ -36,3 +38,4 @@ class NodeStatus(Struct, frozen=True):
     credit_refusals: dict[int, str]  # Recent epochs without credit, with the reason.
     pending_audit_count: int
     audit_alarm_epochs: list[int]
+    network: NetworkStatus = NetworkStatus()

@@ -94,7 +94,7 @@ def describe_overview(genesis: Genesis, state: ChainState, recent_entries: list[
             "account_count": len(nodes),
             "registered_count": len(registry),
             "quorum": compute_quorum(len(registry)),
-            "outbound_only_count": sum(state.accounts[node_id].address is None for node_id in registry),
+            "outbound_only_count": len(registry) - len(state.roster.public_nodes),
             "absent_count": len(state.missed_heartbeats),
             "banned_count": len(state.banned),
         },

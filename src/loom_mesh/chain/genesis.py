@@ -66,6 +66,11 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """The hash of checkpoint 0. Every signature of the run is bound to it."""
         return hash_values("genesis", self)
 
+    @functools.cached_property
+    def founder_addresses(self) -> dict[bytes, NodeAddress]:
+        """By transport key."""
+        return {member.identity.transport_key: member.address for member in self.members if member.address}
+
 
 def is_valid_address(address: NodeAddress | None) -> bool:
     if address is None:

@@ -131,7 +131,6 @@ class InvitationProof(Record, frozen=True):
 
 class Join(Record, frozen=True, tag=0):
     identity: Identity
-    address: NodeAddress | None
     admission: OptionalSignature  # Over the identity or the invitation. An expired account needs none.
     signature: Signature  # By the joiner, over all other fields.
     profile: Profile = Profile()
@@ -146,7 +145,6 @@ class Presence(Record, frozen=True, tag=1):
 
     node_id: Index
     epoch: Index
-    address: NodeAddress | None
     signature: Signature
     profile: Profile = Profile()
     nonce: RecoveryNonce = b""

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.admission import verify_admission
 from loom_mesh.chain.assignment import count_required_leaders
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.genesis import Genesis, is_valid_address
+from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import (
     Attendance,
     Certificate,
@@ -96,7 +96,7 @@ class RegistryEditor:
             self.revoke_invitation(invitation.invitation_id, invitation.expiry_epoch)
         node_id = self._allocate_node_id()
         self._accounts[node_id : node_id + 1] = [
-            Account(identity, join.address, state.epoch, join.profile, join.nonce, join.possession_proof)
+            Account(identity, state.epoch, join.profile, join.nonce, join.possession_proof)
         ]
         self._credits[node_id : node_id + 1] = [expired.credit if expired else 0]
         self._registry.add(node_id)
@@ -117,7 +117,6 @@ class RegistryEditor:
         account = self._accounts[node_id]
         self._accounts[node_id] = replace(
             account,
-            address=presence.address,
             presence_epoch=presence.epoch,
             profile=presence.profile,
             nonce=presence.nonce or account.nonce,
@@ -224,7 +223,6 @@ class RegistryEditor:
         return (
             0 <= self._state.epoch - operation.epoch < RECENT_EPOCH_COUNT
             and operation.profile.protocol_version >= self._state.upgrade.protocol_version
-            and is_valid_address(operation.address)
         )
 
     def _is_admitted(self, join: Join) -> bool:

@@ -8,13 +8,12 @@ import msgspec
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.planner import ExchangePlan
-from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.reachability import PeerEntry, PeerTable, is_public
 from loom_mesh.chain.records import (
     Authority,
     Commitment,
     ExpiredAccount,
     Identity,
-    NodeAddress,
     Profile,
     Record,
     Steering,
@@ -36,7 +35,6 @@ Offence = Literal["equivocation", "false_result", "forgery", "removal"]
 
 class Account(Record, frozen=True):
     identity: Identity
-    address: NodeAddress | None
     presence_epoch: int  # Epoch of the last Presence applied; older ones are replays.
     profile: Profile = Profile()
     nonce: bytes = b""  # The latest recovery nonce.
@@ -286,6 +284,16 @@ class ChainState(Record, frozen=True, dict=True):
         public_nodes = (node for node in self.registry if is_public(self.accounts[node].profile.reachability))
         return Roster(self.registry, tuple(public_nodes))
 
+    @functools.cached_property
+    def peer_table(self) -> PeerTable:
+        accounts = map(self.accounts.__getitem__, self.registry)
+        return PeerTable(
+            {
+                item.identity.transport_key: PeerEntry(item.identity.public_key, item.profile.reachability)
+                for item in accounts
+            }
+        )
+
     @property
     def degraded_epoch_count(self) -> int:
         """The number of consecutive latest blocks that lack many updates, up to the length of `recent`."""
@@ -304,8 +312,8 @@ class ChainState(Record, frozen=True, dict=True):
 
     @functools.cached_property
     def reachable_presence_epochs(self) -> list[int]:
-        """Those of the registered nodes with an address, ascending."""
-        return sorted(account.presence_epoch for node in self.registry if (account := self.accounts[node]).address)
+        """Those of the registered public nodes, ascending."""
+        return sorted(self.accounts[node].presence_epoch for node in self.roster.public_nodes)
 
     def find_node_id(self, transport_key: bytes) -> int | None:
         for node_id in self.find_node_ids(transport_key[:KEY_PREFIX_BYTES]):

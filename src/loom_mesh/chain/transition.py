@@ -89,9 +89,7 @@ class ChainRules:
             block_hash=genesis.run_id,
             history_peaks=(genesis.run_id,),
             beacon=hash_values("initial beacon", genesis.seed),
-            accounts=tuple(
-                Account(member.identity, member.address, -1, member.create_profile()) for member in genesis.members
-            ),
+            accounts=tuple(Account(member.identity, -1, member.create_profile()) for member in genesis.members),
             removal_epochs={},
             expired_accounts={index: tuple(bucket) for index, bucket in buckets.items()},
             used_invitations={},

@@ -2,6 +2,8 @@
 
 import argparse
 
+from loom_mesh.api.http_client import fetch_json
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.genesis import Genesis, Member
@@ -13,8 +15,15 @@ from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.node_files import PeerList, TicketFile
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.sources import open_source
+from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.learning.data.urls import is_url
+from loom_mesh.network.address_book import list_recorded_public_addresses
+from loom_mesh.network.addresses import AddressPolicy
+from loom_mesh.network.interface import Address
+from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.network_setup import read_network_state
 
 MAX_TICKET_PEER_COUNT = 64
 
@@ -45,8 +54,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise ValueError(f"{key_path} is missing or is not the admission key of run {genesis.run_id.hex()}")
     members = {path: read_json(path, Member) for path in arguments.members}
     state = _read_latest_state(genesis, arguments.source)
-    relays = [state.accounts[node_id] for node_id in state.assignments[0].relays[:MAX_TICKET_PEER_COUNT]]
-    peers = PeerList(tuple((relay.identity.transport_key, relay.address) for relay in relays if relay.address))
+    peers = list_ticket_peers(genesis, state, arguments.source)
     fields = [("Trusted epoch", f"{state.epoch}, hash {state.block_hash.hex()}"), ("Peers", str(len(peers.entries)))]
     for path, member in members.items():
         ticket = create_ticket(genesis.run_id, key, member.identity, state.epoch, state.block_hash)
@@ -55,6 +63,23 @@ def run_command(arguments: argparse.Namespace) -> int:
         fields.append(("Ticket", f"{ticket_path} (send it to {member.identity.name})"))
     print_fields(fields)
     return 0
+
+
+def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None) -> PeerList:
+    """A data directory knows many public nodes, and a node's API names only that node. The founders follow."""
+    entries: list[tuple[bytes, Address]] = []
+    if location and is_url(location):
+        status = fetch_json(location, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
+        keys = [key for key, entry in state.peer_table.entries.items() if entry.public_key.hex() == status.public_key]
+        entries = [(key, address) for key in keys for address in status.network.public_addresses]
+    elif location:
+        policy = AddressPolicy(genesis.founder_addresses.values())
+        with DataDirectory(parse_path(location)).open_store(read_only=True) as store:
+            records = reversed(read_network_state(store).records.items())
+        entries = [(key, item) for key, record in records for item in list_recorded_public_addresses(record, policy)]
+    recorded_keys = {key for key, _ in entries}
+    entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
+    return PeerList(tuple(entry for entry in entries if entry[0] in state.peer_table.entries)[:MAX_TICKET_PEER_COUNT])
 
 
 def _read_latest_state(genesis: Genesis, location: str | None) -> ChainState:

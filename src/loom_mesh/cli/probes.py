@@ -9,7 +9,9 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.crypto.keys import SECRET_BYTES
+from loom_mesh.chain.reachability import PeerTable
+from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
+from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply, decode_message
@@ -43,15 +45,16 @@ def poll_peers(genesis: Genesis, peers: Sequence[Peer]) -> dict[bytes, int]:
                     endpoint.send_message(peer, payload, Priority.CONTROL, introduce=True)
 
         # A one-time key leaves the sessions of a running node undisturbed.
+        book = AddressBook(NodeKey(secrets.token_bytes(SECRET_BYTES)), genesis.run_id, {}, lambda: PeerTable({}))
+        book.set_hints(peers)
         endpoint = Endpoint(
             runner.get_loop(),
-            secrets.token_bytes(SECRET_BYTES),
-            genesis.run_id,
-            udp.send_datagram,
+            book,
+            udp,
             handle_message,
             lambda prefix: [key for key in keys if key.startswith(prefix)],
             create_transport_limits(genesis.plan),
-            get_wall_time=time.time,
+            sequence_time=time.time(),
         )
         udp.start_receiving(runner.get_loop(), endpoint.receive_datagram)
         runner.run(_repeat_until_set(send_polls, is_complete))

@@ -8,9 +8,15 @@ from loom_mesh.api.http_client import ApiError, fetch_json
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.cli.formatting import format_bytes, format_duration, print_fields
 from loom_mesh.cli.options import add_data_directory_option
+from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.node.data_directory import DataDirectory
 
 TIMEOUT_SECONDS = 10.0
+LEVEL_DESCRIPTIONS = {
+    "public": "public (any peer can connect)",
+    "punchable": "punchable (behind a NAT or firewall; most peers can connect)",
+    "outbound_only": "outbound-only (only public peers can connect)",
+}
 ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.
 
 
@@ -60,6 +66,13 @@ def describe_phase(status: NodeStatus) -> str:
     return f"syncing to epoch {status.sync_target_epoch}{eta}"
 
 
+def describe_reachability(network: NetworkStatus) -> str:
+    if network.ipv4 == "untested":
+        return "no peer has tested this node's reachability yet"
+    levels = {"IPv4": network.ipv4, "IPv6": network.ipv6}
+    return "; ".join(f"{family} {LEVEL_DESCRIPTIONS[level]}" for family, level in levels.items() if level != "none")
+
+
 def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
     registration = f"node {status.node_id}, registered" if status.is_registered else "not registered"
     traffic, cap = status.epoch_traffic_bytes, status.traffic_cap_bytes
@@ -72,6 +85,8 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
         ("Hash", status.finalized_hash),
         ("Votes", f"{status.votes_held} held, {status.votes_needed} needed, {status.registry_size} nodes registered"),
         ("Leader", f"node {status.leader_id} in view {status.view}"),
+        ("Network", describe_reachability(status.network)),
+        *(("Warning", warning) for warning in status.network.warnings),
         ("Stall", status.stall_reason or "none"),
         ("Traffic", f"{format_bytes(traffic)} of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"),
         ("Credited updates", status.credit),

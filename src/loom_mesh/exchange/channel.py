@@ -170,7 +170,7 @@ class Channel:
 
     def _get_peer(self, node_id: int) -> Peer:
         account = self.local.state.accounts[node_id]
-        return Peer(account.identity.transport_key, account.address)
+        return Peer(account.identity.transport_key)
 
     def _read_chunk(self, node_id: int, key: ChunkKey) -> bytes | None:
         return self._chunks.get(key)

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Join, Presence, Topic, Verdict
 from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.state import ChainState
@@ -42,7 +43,6 @@ class NodeContext:
         self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
         self._record_event = record_event
         self.storage_error: str | None = None  # The latest failed write since the last finalization.
-        self.introduce_self: Callable[[Peer], None] = lambda peer: None  # Called while this node has no account.
         self.start_epoch = state.epoch  # The tip when this process started.
         self.catch_up_epoch = -math.inf  # The tip when a node that is slightly behind last fetched a part here.
         self.expected_vote_bytes = 0  # What this node will receive as an aggregator if the next view is needed too.
@@ -87,7 +87,7 @@ class NodeContext:
 
     def get_peer(self, node_id: int) -> Peer:
         account = self.state.accounts[node_id]
-        return Peer(account.identity.transport_key, account.address)
+        return Peer(account.identity.transport_key)
 
     def get_backlog_seconds(self, lowest_priority: Priority) -> float:
         return self.transport.get_queued_bytes(lowest_priority) / self.transport.uplink_bytes_per_second
@@ -109,7 +109,7 @@ class NodeContext:
         return self.get_window_share() + self.expected_vote_bytes / self.plan.traffic_cap_bytes < OPTIONAL_CAP_SHARE
 
     def is_reachable(self, node_id: int | None) -> bool:
-        return node_id is not None and self.state.accounts[node_id].address is not None
+        return node_id is not None and is_public(self.state.accounts[node_id].profile.reachability)
 
     def send_message(
         self, node_ids: Iterable[int], message: Message, priority: Priority = Priority.CONTROL, tag: Hashable = None
@@ -123,8 +123,6 @@ class NodeContext:
     def send_to_peer(
         self, peer: Peer, message: Message, priority: Priority = Priority.CONTROL, tag: Hashable = None
     ) -> None:
-        if self.node_id is None:
-            self.introduce_self(peer)
         self.transport.send_message(
             peer, msgspec.msgpack.encode(message), priority, tag=tag, introduce=self.node_id is None
         )

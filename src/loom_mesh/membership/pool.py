@@ -39,7 +39,7 @@ def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
     return (
         operation.nonce in (b"", account.nonce)
         and operation.node_id not in state.missed_heartbeats
-        and (operation.address, operation.profile) == (account.address, account.profile)
+        and operation.profile == account.profile
     )
 
 

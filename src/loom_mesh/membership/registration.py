@@ -11,7 +11,6 @@ from loom_mesh.chain.records import (
     Identity,
     Join,
     Kind,
-    NodeAddress,
     Presence,
     Profile,
     Topic,
@@ -23,7 +22,6 @@ from loom_mesh.overlay.local_state import LocalState
 
 class Applicant(NamedTuple):
     name: str
-    address: NodeAddress | None
     ticket: Ticket | None
     profile: Profile
 
@@ -40,7 +38,7 @@ def create_registration(
 
     `departure_epoch` is that of the latest Departure that this node signed before it restarted.
     """
-    key, (name, address, ticket, profile) = local.key, applicant
+    key, (name, ticket, profile) = local.key, applicant
     node_id = state.find_node_id(key.transport_key)
     if node_id in state.banned:
         return None
@@ -48,7 +46,7 @@ def create_registration(
         identity = Identity(key.public_key, key.transport_key, name)
         admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
         possession_proof = key.sign_message(build_possession_message(identity))
-        join = Join(identity, address, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
+        join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
         return Registration(local.sign_operation(join), math.inf)
     account, miss_limit = state.accounts[node_id], local.config.eviction_miss_count // 2
     departed = state.find_assignment(departure_epoch)
@@ -56,17 +54,11 @@ def create_registration(
         author_count = len(state.removal_epochs)
     elif state.missed_heartbeats.get(node_id, 0) >= miss_limit:
         author_count = sum(count >= miss_limit for count in state.missed_heartbeats.values())
-    elif (
-        nonce
-        or (account.address, account.profile) != (address, profile)
-        or (departed and account.presence_epoch < departed.base_epoch)
-    ):
+    elif nonce or account.profile != profile or (departed and account.presence_epoch < departed.base_epoch):
         author_count = len(state.registry)
     else:
         return None
-    return Registration(
-        local.sign_operation(Presence(node_id, state.epoch, address, b"", profile, nonce)), author_count
-    )
+    return Registration(local.sign_operation(Presence(node_id, state.epoch, b"", profile, nonce)), author_count)
 
 
 def create_departure(local: LocalState, registry_index: int) -> Departure:

@@ -1,63 +1,66 @@
 """The `Transport` of real sockets and of the simulator: datagrams and time in, datagrams and messages out.
 
-There is no handshake and no acknowledgement. The endpoint does no I/O and draws no random numbers. It is not
+There is no handshake and no acknowledgement. The endpoint does no I/O. It is not
 thread-safe. docs/transport.md gives the rules and their limits.
 """
 
-import hmac
 import math
-from collections import Counter, deque
-from collections.abc import Callable, Hashable, Sequence
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable, Sequence
 
-from loom_mesh.crypto.keys import derive_transport_key
+import msgspec
+
+from loom_mesh.chain.reachability import Reachability
 from loom_mesh.network import wire
-from loom_mesh.network.budget import TrafficBudget
+from loom_mesh.network.address_book import AddressBook
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.cipher import CipherFactory, derive_ciphers
-from loom_mesh.network.interface import Address, Clock, Peer, Priority
+from loom_mesh.network.connectivity import Connectivity
+from loom_mesh.network.interface import Address, Clock, DatagramSocket, NetworkStatus, Peer, Priority
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Admission, Meter
 from loom_mesh.network.pacer import OutboundMessage, Pacer
+from loom_mesh.network.path_messages import Lookup, PathMessage, decode_path_message
+from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
 from loom_mesh.network.repair import RepairBuffer, select_repairs
 from loom_mesh.network.sessions import Session, SessionTable
 from loom_mesh.network.wire import Kind
 
-AMPLIFICATION_FACTOR = 3  # Bytes sent to an unvalidated address per byte received, as in QUIC.
-_MAX_DEFERRED_MESSAGES = 32
+_INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_DUPLICATE_ALLOWANCE = 8
 _RESYNC_INTERVAL_SECONDS = 1.0
 
 
 class Endpoint:
-    """`get_wall_time` starts the sequence clock (see `sessions`); the default is `clock.time`."""
+    """`sequence_time` starts the sequence clock of `sessions`. It is the wall time, or a later stored reading."""
 
     def __init__(
         self,
         clock: Clock,
-        secret_key: bytes,
-        run_id: bytes,
-        send_datagram: Callable[[bytes, Address], object],
+        address_book: AddressBook,
+        socket: DatagramSocket,
         on_message: Callable[[Peer, bytes], object],
         find_transport_keys: Callable[[bytes], Sequence[bytes]],
         limits: TransportLimits,
         *,
         create_ciphers: CipherFactory = derive_ciphers,
-        get_wall_time: Callable[[], float] | None = None,
+        sequence_time: float,
     ) -> None:
-        self.transport_key = derive_transport_key(secret_key)
+        self.address_book, self.transport_key = address_book, address_book.key.transport_key
         self.sent_bytes = 0
         self.received_bytes = 0
         self.uplink_bytes_per_second = limits.uplink_bytes_per_second
         self._clock = clock
-        self._sequence_offset_seconds = (get_wall_time or clock.time)() - clock.time()
-        self._token_key = hmac.digest(secret_key, b"loom-mesh address token" + run_id, "sha256")
-        self._send_datagram = send_datagram
+        self._sequence_offset_seconds = sequence_time - clock.time()
+        self._socket = socket
+        self._introduction = b""
         self._on_message = on_message
         self._on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
         self._limits = limits
         self._counters: Counter[str] = Counter()
         self._sessions = SessionTable(
-            lambda peer_key: create_ciphers(secret_key, peer_key, run_id),
+            lambda peer_key: create_ciphers(address_book.key.transport_secret, peer_key, address_book.run_id),
             find_transport_keys,
             self.get_sequence_time,
         )
@@ -66,7 +69,19 @@ class Endpoint:
         self._pacer = Pacer(clock, limits, self._meter, self._send_fragment)
         self._repair_buffer = RepairBuffer(limits)
         self._reassembler = Reassembler(clock, limits, self._send_nack)
-        self._deferred_messages: deque[OutboundMessage] = deque()  # They wait for the validation of their address.
+        self._paths = PathManager(clock, limits, address_book, self._sessions, self)
+        self._connectivity = Connectivity(self._paths)
+
+    def start(self, advertised_address: Address | None, is_outbound_only: bool) -> None:
+        """Start to test this node's reachability and to publish its address record."""
+        self._connectivity.tester.is_outbound_only = is_outbound_only
+        self.set_advertised_address(advertised_address)
+        self._connectivity.run_maintenance()
+
+    def set_advertised_address(self, address: Address | None) -> None:
+        if address != self._connectivity.tester.advertised_address:
+            self._connectivity.tester.advertised_address = address
+            self._connectivity.tester.request_test()
 
     def send_message(
         self, peer: Peer, payload: bytes, priority: Priority, *, tag: Hashable = None, introduce: bool = False
@@ -75,27 +90,38 @@ class Endpoint:
             raise ValueError(
                 f"payload of {len(payload)} bytes exceeds max_message_bytes={self._limits.max_message_bytes}"
             )
-        find_session = self._sessions.open_session if peer.address else self._sessions.get_session
-        session = find_session(peer.transport_key)
-        if session is None or (address := peer.address or session.source_address) is None:
-            self._counters["unroutable_messages"] += 1
+        if (session := self._sessions.open_session(peer.transport_key)) is None:
             return
-        message = self._create_message(session, address, Kind.MESSAGE, payload, priority, tag, introduce)
-        if session.is_locally_initiated or self._sessions.is_registered(peer.transport_key):
-            self._pacer.queue_message(message)
-        else:
-            self._queue_for_unregistered_peer(message)
+        if peer.address and not session.path.address and not self.address_book.list_public_addresses(peer[0]):
+            self._paths.challenge_addresses(session, filter(self.address_book.policy.is_permitted, [peer.address]))
+        if introduction := self._create_introduction(session):
+            self._paths.submit_message(introduction)
+        self._paths.submit_message(OutboundMessage(session, Kind.MESSAGE, payload, priority, tag, introduce))
+
+    def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
+        self._paths.set_neighbors(transport_keys, tag)
+
+    def set_introduction(self, payload: bytes) -> None:
+        self._introduction = payload
+
+    def get_reachability(self) -> Reachability | None:
+        return record.reachability if (record := self.address_book.own_record) else None
+
+    def get_network_status(self) -> NetworkStatus:
+        return self._connectivity.get_status(self.uplink_bytes_per_second)
+
+    def list_contacts(self) -> list[bytes]:
+        return self.address_book.list_contacts()
 
     def cancel_messages(self, tag: Hashable) -> None:
-        if self._deferred_messages:
-            self._deferred_messages = deque(message for message in self._deferred_messages if message.tag != tag)
+        self._paths.cancel_messages(tag)
         self._pacer.cancel_messages(tag)
 
     def get_queued_bytes(self, lowest_priority: Priority) -> int:
         return self._pacer.get_queued_bytes(lowest_priority)
 
     def count_unsent_bytes(self) -> int:
-        return self._pacer.get_queued_bytes(Priority.BACKGROUND)
+        return self._pacer.get_queued_bytes(Priority.BACKGROUND) + self._paths.waiting_bytes
 
     def get_inbound_progress(self, transport_key: bytes) -> int:
         session = self._sessions.get_session(transport_key)
@@ -143,6 +169,7 @@ class Endpoint:
         return {
             **self._counters,
             "queue_overflow_messages": self._pacer.overflow_count,
+            "unroutable_messages": self._paths.dropped_count,
             "sessions": len(self._sessions),
             "partial_messages": len(self._reassembler),
             "unrequested_partial_bytes": self._reassembler.unrequested_bytes,
@@ -153,12 +180,16 @@ class Endpoint:
         """Drop all queued and partial messages, cancel their timers, and send nothing more."""
         self._pacer.close()
         self._reassembler.close()
+        self._connectivity.close()
 
     def receive_datagram(self, data: bytes, address: Address) -> None:
         byte_count = len(data) + wire.get_ip_header_bytes(address)
         decrypted = self._sessions.decrypt_datagram(data, address[0])
         if decrypted is None:
-            self._counters["unauthenticated_bytes"] += byte_count
+            if self._connectivity.handle_plain_datagram(data, address):
+                self.received_bytes += byte_count
+            else:
+                self._counters["unauthenticated_bytes"] += byte_count
             return
         self.received_bytes += byte_count
         session, is_registered, plaintext = decrypted
@@ -172,13 +203,15 @@ class Endpoint:
         try:
             fragment = wire.decode_fragment(kind, body) if is_fragment else None
             if fragment and (message := self._reassembler.get_message(session, sequence)):
+                if message.is_missing(fragment):
+                    self._paths.record_arrival(session, address, len(data), is_newest=False)
                 payload = self._add_fragment(message, fragment, byte_count)
-            elif not session.accept_sequence(sequence, address):
+            elif not session.accept_sequence(sequence):
                 self._discard_duplicate(session, byte_count, is_fragment)
                 if kind != Kind.RESYNC and not (fragment and fragment.fragment_index):
                     self._send_resync(session, address)
             else:
-                session.reflection_credit_bytes = AMPLIFICATION_FACTOR * byte_count
+                self._paths.record_arrival(session, address, len(data), sequence == session.highest_sequence)
                 if fragment:
                     payload = self._receive_first_fragment(session, is_registered, sequence, fragment, byte_count)
                 elif kind == Kind.MESSAGE:
@@ -187,6 +220,7 @@ class Endpoint:
                     self._receive_maintenance(session, is_registered, kind, body, address, byte_count)
         except wire.MalformedDatagramError:
             self._counters["malformed_bytes"] += byte_count
+        self._paths.release_messages(session)
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
             self._on_message(Peer(session.transport_key, address), payload)
 
@@ -197,7 +231,7 @@ class Endpoint:
         if admission is Admission.REFUSED:
             self._counters["over_quota_messages"] += 1
             if not is_registered:
-                self._on_over_quota_message(Peer(session.transport_key, session.source_address), payload)
+                self._on_over_quota_message(Peer(session.transport_key, session.path.address), payload)
             return None
         self._meter.charge_received(admission, byte_count)
         return payload
@@ -247,47 +281,48 @@ class Endpoint:
         elif kind == Kind.ABORT:
             if partial_message := self._reassembler.get_message(session, wire.decode_sequence(body)):
                 self._reassembler.discard_message(partial_message)
-        elif kind == Kind.CHALLENGE and is_within_quota:
-            self._send_maintenance(session, address, Kind.RESPONSE, body[: wire.TOKEN_BYTES])
-        elif kind == Kind.RESPONSE and hmac.compare_digest(body, self._compute_token(session, address)):
-            session.validated_address = address
-            for message in list(self._deferred_messages):
-                if message.session is session and message.address == address:
-                    self._deferred_messages.remove(message)
-                    self._queue_for_unregistered_peer(message)
+        elif kind == Kind.PATH and is_within_quota:
+            self._connectivity.handle_message(session, is_registered, address, decode_path_message(body))
 
-    def _queue_for_unregistered_peer(self, message: OutboundMessage) -> None:
-        """Anyone can create a key and forge a source address, so a large reply waits for proof of the address."""
-        session, byte_count = message.session, message.get_wire_bytes()
-        if self._try_spend_reflection_credit(message, reserved_bytes=message.overhead_bytes + wire.TOKEN_BYTES):
-            unregistered_allowance = self._meter.get_window().unregistered
-            if message.priority != Priority.BACKGROUND and (
-                message.fragment_count > 1 or not unregistered_allowance.try_spend(byte_count)
-            ):
-                message.priority = Priority.BACKGROUND
-            self._pacer.queue_message(message)
-            return
-        deferred = self._deferred_messages
-        deferred.append(message)
-        while (
-            len(deferred) > _MAX_DEFERRED_MESSAGES
-            or sum(len(other.payload) for other in deferred) > self._limits.buffer_bytes
-        ):
-            deferred.popleft()
-        self._send_maintenance(session, message.address, Kind.CHALLENGE, self._compute_token(session, message.address))
+    # PathSender
 
-    def _try_spend_reflection_credit(self, message: OutboundMessage, reserved_bytes: int = 0) -> bool:
+    def queue_message(self, message: OutboundMessage) -> None:
         session = message.session
-        if message.address == session.validated_address:
-            return True
-        if message.get_wire_bytes() + reserved_bytes > session.reflection_credit_bytes or message.fragment_count > 1:
-            return False
-        session.reflection_credit_bytes -= message.get_wire_bytes()
-        return True
+        is_known = session.is_locally_initiated or self._sessions.is_registered(session.transport_key)
+        if not is_known and message.priority != Priority.BACKGROUND:
+            allowance = self._meter.get_window().unregistered
+            if message.fragment_count > 1 or not allowance.try_spend(message.get_wire_bytes()):
+                message.priority = Priority.BACKGROUND
+        self._pacer.queue_message(message)
 
-    def _compute_token(self, session: Session, address: Address) -> bytes:
-        subject = session.transport_key + f"{address[0]} {address[1]}".encode()
-        return hmac.digest(self._token_key, subject, "sha256")[: wire.TOKEN_BYTES]
+    def send_path_message(
+        self, session: Session, address: Address, message: PathMessage, max_bytes: float = math.inf
+    ) -> int:
+        if isinstance(message, Lookup) and (introduction := self._create_introduction(session)):
+            self._paths.submit_message(introduction)
+        return self._send_maintenance(session, address, Kind.PATH, msgspec.msgpack.encode(message), max_bytes=max_bytes)
+
+    def send_datagram(self, data: bytes, address: Address) -> None:
+        if self._try_charge_plain_datagram(data, address):
+            self._socket.send_datagram(data, address)
+
+    def send_opener(self, address: Address, hop_limit: int) -> None:
+        if self._try_charge_plain_datagram(b"", address):
+            self._socket.send_opener(address, hop_limit)
+
+    def send_from_other_port(self, data: bytes, address: Address) -> None:
+        if self._try_charge_plain_datagram(data, address):
+            self._socket.send_from_other_port(data, address)
+
+    def list_local_addresses(self) -> list[Address]:
+        return self._socket.list_local_addresses()
+
+    def _try_charge_plain_datagram(self, data: bytes, address: Address) -> bool:
+        """These datagrams have no header and are too small to need pacing."""
+        byte_count = len(data) + wire.get_ip_header_bytes(address)
+        is_charged = self.budget.try_spend(TrafficAccount.TRANSPORT, byte_count)
+        self.sent_bytes += is_charged * byte_count
+        return is_charged
 
     def _send_resync(self, session: Session, address: Address) -> None:
         now = self._clock.time()
@@ -297,7 +332,7 @@ class Endpoint:
             self._send_maintenance(session, address, Kind.RESYNC, body)
 
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
-        if address := message.session.source_address:
+        if address := message.session.path.address:
             nack = wire.decode_nack(body)
             allowance = message.session.duplicate_allowance + nack.tail_count + len(nack.lost_indices)
             message.session.duplicate_allowance = min(allowance, _MAX_DUPLICATE_ALLOWANCE)
@@ -305,34 +340,36 @@ class Endpoint:
             self._send_maintenance(message.session, address, Kind.NACK, body, is_requested)
 
     def _send_maintenance(
-        self, session: Session, address: Address, kind: Kind, body: bytes, is_requested: bool = False
-    ) -> None:
-        message = self._create_message(session, address, kind, body, Priority.CONTROL, None, False)
-        if not is_requested:
-            may_address_peer = (
-                kind is Kind.RESYNC  # It is about as small as the datagram that it answers.
-                or session.is_locally_initiated
-                or self._sessions.is_registered(session.transport_key)
-                or self._try_spend_reflection_credit(message)
-            )
-            if not may_address_peer or not self._meter.get_window().maintenance.try_spend(message.get_wire_bytes()):
-                return
-        self._counters[f"sent_{kind.name.lower()}_datagrams"] += 1
-        self._pacer.queue_message(message)
-
-    def _create_message(
         self,
         session: Session,
         address: Address,
         kind: Kind,
-        payload: bytes,
-        priority: Priority,
-        tag: Hashable,
-        introduce: bool,
-    ) -> OutboundMessage:
-        count = wire.count_fragments(len(payload), self._limits.datagram_bytes, introduce)
-        overhead_bytes = wire.get_ip_header_bytes(address) + wire.compute_overhead_bytes(count, introduce)
-        return OutboundMessage(session, address, kind, payload, priority, tag, introduce, count, overhead_bytes)
+        body: bytes,
+        is_requested: bool = False,
+        max_bytes: float = math.inf,
+    ) -> int:
+        """Return the IP bytes that were queued."""
+        introduce = kind is Kind.PATH and not self._sessions.is_registered(self.transport_key)
+        message = OutboundMessage(session, kind, body, Priority.CONTROL, None, introduce)
+        message.set_route(address, self._limits.datagram_bytes)
+        if message.get_wire_bytes() > max_bytes:
+            return 0
+        if not is_requested and not self.budget.try_spend(TrafficAccount.TRANSPORT, message.get_wire_bytes()):
+            return 0
+        self._counters[f"sent_{kind.name.lower()}_datagrams"] += 1
+        self._pacer.queue_message(message)
+        return message.get_wire_bytes()
+
+    def _create_introduction(self, session: Session) -> OutboundMessage | None:
+        now = self._clock.time()
+        if (
+            not self._introduction
+            or now < session.next_introduction_time
+            or self._sessions.is_registered(self.transport_key)
+        ):
+            return None
+        session.next_introduction_time = now + _INTRODUCTION_INTERVAL_SECONDS
+        return OutboundMessage(session, Kind.MESSAGE, self._introduction, Priority.CONTROL, None, introduce=True)
 
     def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
         if index == 0 and not is_repair:
@@ -346,5 +383,9 @@ class Endpoint:
         header = wire.encode_header(kind, self.transport_key, message.introduce)
         plaintext = message.sequence.to_bytes(wire.SEQUENCE_BYTES) + body
         data = wire.encrypt_datagram(message.session.send_cipher, header, plaintext)
+        path = message.session.path
+        if message.kind is Kind.MESSAGE and path.address and path.address in path.validated_addresses:
+            message.address = path.address  # The peer may have moved while the message was queued.
         self.sent_bytes += len(data) + wire.get_ip_header_bytes(message.address)
-        self._send_datagram(data, message.address)
+        self._socket.send_datagram(data, message.address)
+        self._paths.record_departure(message, len(data))

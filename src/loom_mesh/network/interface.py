@@ -1,12 +1,16 @@
 """What protocol code sees of time and of the network. The asyncio runtime and the simulator both supply these."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from enum import IntEnum
-from typing import NamedTuple, Protocol, TypeAlias
+from typing import Literal, NamedTuple, Protocol, TypeAlias
 
+from msgspec import Struct
+
+from loom_mesh.chain.reachability import Reachability
 from loom_mesh.network.budget import TrafficBudget
 
 Address: TypeAlias = tuple[str, int]  # IPv4 or IPv6 literal, and UDP port.
+LevelName: TypeAlias = Literal["none", "outbound_only", "punchable", "public", "untested"]  # By reachability level.
 
 
 class Timer(Protocol):
@@ -38,7 +42,7 @@ class DatagramSocket(Protocol):
 
 class Peer(NamedTuple):
     transport_key: bytes  # X25519 public key.
-    address: Address | None = None  # By default the address that the peer last sent from, if any.
+    address: Address | None = None  # A hint, for a peer that is not registered.
 
 
 class Priority(IntEnum):
@@ -50,6 +54,14 @@ class Priority(IntEnum):
     BULK = 3
     PREFETCH = 4
     BACKGROUND = 5
+
+
+class NetworkStatus(Struct, frozen=True):
+    ipv4: LevelName = "untested"
+    ipv6: LevelName = "untested"
+    public_addresses: tuple[Address, ...] = ()  # Only those at which peers have reached this node unasked.
+    uplink_bytes_per_second: int = 0
+    warnings: tuple[str, ...] = ()
 
 
 class Transport(Protocol):
@@ -64,6 +76,20 @@ class Transport(Protocol):
         self, peer: Peer, payload: bytes, priority: Priority, *, tag: Hashable = None, introduce: bool = False
     ) -> None:
         """Queue a message. `introduce` adds the sender's whole key, for a receiver that may not know it."""
+
+    def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
+        """Connect to these peers ahead of need, and keep the paths open for 80 s. It replaces the last set of `tag`."""
+
+    def set_introduction(self, payload: bytes) -> None:
+        """While this node has no account, send this message first to each peer, so that it counts as registered."""
+
+    def get_reachability(self) -> Reachability | None:
+        """Return the class that peers have verified, or None if none has answered yet."""
+
+    def get_network_status(self) -> NetworkStatus: ...
+
+    def list_contacts(self) -> list[bytes]:
+        """Return the transport keys of the peers that have a known public address, whatever the chain state says."""
 
     def cancel_messages(self, tag: Hashable) -> None:
         """Drop the unsent fragments of all messages queued with `tag`."""

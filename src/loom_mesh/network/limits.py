@@ -24,7 +24,6 @@ class TransportLimits:
     background_share: float = 0.25  # ...or once it has itself sent this much.
     unregistered_share: float = 0.08  # All unregistered peers together, apart from requested and BACKGROUND bytes.
     unrequested_share: float = 0.5  # Unrequested bytes beyond this are delivered but not metered.
-    maintenance_share: float = 0.04  # The transport's own replies to datagrams that this node did not request.
 
     def __post_init__(self) -> None:
         for name in ("uplink_bytes_per_second", "max_message_bytes", "window_limit_bytes", "window_seconds"):

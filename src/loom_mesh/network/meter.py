@@ -44,7 +44,6 @@ class Window:
         self.unregistered = create_allowance(limits.unregistered_share)
         self.unrequested = create_allowance(limits.unrequested_share)
         self.finalization = create_allowance(limits.finalization_share)
-        self.maintenance = create_allowance(limits.maintenance_share)
 
 
 class Meter:

@@ -13,7 +13,7 @@ from loom_mesh.network.interface import Address, Clock, Priority, Timer
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Meter
 from loom_mesh.network.sessions import Session
-from loom_mesh.network.wire import Kind
+from loom_mesh.network.wire import Kind, compute_overhead_bytes, count_fragments, get_ip_header_bytes
 
 TIMER_SLACK_SECONDS = 0.025  # A timer may fire this late without loss of throughput. Windows ticks every 15.6 ms.
 _MIN_TIMER_SECONDS = 0.002  # Fast links send several datagrams per wake-up.
@@ -23,14 +23,14 @@ _MAX_QUEUED_MESSAGES = 16_384
 @dataclass(slots=True, eq=False)
 class OutboundMessage:
     session: Session
-    address: Address
     kind: Kind
     payload: bytes
     priority: Priority
     tag: Hashable
     introduce: bool
-    fragment_count: int
-    overhead_bytes: int  # Per datagram, at IP level.
+    address: Address = ("", 0)
+    fragment_count: int = 1
+    overhead_bytes: int = 0  # Per datagram, at IP level.
     sequence: int | None = None  # Allocated when the first fragment leaves, so that numbers rise in that order.
     next_index: int = 0
     repair_indices: tuple[int, ...] = ()
@@ -38,6 +38,11 @@ class OutboundMessage:
     rate_controller: RateController | None = None  # Created at the first loss.
     last_send_time: float = 0.0
     queued_bytes: int = 0  # Zero if and only if the message is in no queue.
+
+    def set_route(self, address: Address, datagram_bytes: int) -> None:
+        self.address = address
+        self.fragment_count = count_fragments(len(self.payload), datagram_bytes, self.introduce)
+        self.overhead_bytes = get_ip_header_bytes(address) + compute_overhead_bytes(self.fragment_count, self.introduce)
 
     def get_wire_bytes(self) -> int:
         return len(self.payload) + self.fragment_count * self.overhead_bytes

@@ -6,8 +6,9 @@ follow the sender's sequence clock: a session starts at its reading, and never l
 reading. If the stored reading is lost and the wall clock was set back, the receiver's RESYNC moves the sender ahead.
 """
 
+import math
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from cryptography.exceptions import InvalidTag
@@ -15,7 +16,8 @@ from cryptography.exceptions import InvalidTag
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network import wire
 from loom_mesh.network.cipher import TAG_BYTES, Cipher
-from loom_mesh.network.interface import Address
+from loom_mesh.network.interface import Address, Timer
+from loom_mesh.network.path_mtu import PathMtu
 
 MAX_KNOWN_SESSIONS = 16_384
 MAX_UNSOLICITED_SESSIONS = 256
@@ -33,6 +35,30 @@ def _subtract_sequences(left: int, right: int) -> int:
     return (left - right + _SEQUENCE_MODULUS // 2) % _SEQUENCE_MODULUS - _SEQUENCE_MODULUS // 2
 
 
+@dataclass(slots=True)
+class Path:
+    """What `PathManager` knows about the way to one peer."""
+
+    address: Address | None = None  # The source of the datagram with the highest sequence number, or a public address.
+    validated_addresses: tuple[Address, ...] = ()  # The latest few that have answered a challenge.
+    credit_bytes: int = 0  # What may be sent to an address that is not validated.
+    receive_time: float = -math.inf
+    send_time: float = -math.inf
+
+    unanswered_count: int = 0  # Messages since the latest arrival...
+    unanswered_time: float = 0.0  # ...and when the first of them was sent.
+    unanswered_window_index: int = 0
+    attempt_count: int = 0  # Connection attempts since the latest arrival.
+    next_attempt_time: float = -math.inf
+    next_challenge_time: float = -math.inf
+    retry_timer: Timer | None = None
+    asked_keys: tuple[bytes, ...] = ()  # Directory nodes that were asked for this peer.
+    pending_lookups: dict[bytes, bytes] = field(default_factory=dict)  # Keys that this peer was asked for, by prefix.
+
+    mtu: PathMtu = field(default_factory=PathMtu)
+    next_mtu_probe_time: float = -math.inf
+
+
 @dataclass(slots=True, eq=False)
 class Session:
     transport_key: bytes
@@ -44,10 +70,9 @@ class Session:
     highest_sequence: int = 0
     received_mask: int = 0  # Bit i: `highest_sequence - i` was received.
     next_resync_time: float = float("-inf")
-
-    source_address: Address | None = None  # Of the datagram with the highest sequence number.
-    validated_address: Address | None = None
-    reflection_credit_bytes: int = 0  # What may be sent to an address that is not validated.
+    next_introduction_time: float = -math.inf
+    resync_count: int = 0  # RESYNC datagrams that named a number which this process had not used.
+    path: Path = field(default_factory=Path)
 
     window_index: int = -1
     quota_used_bytes: int = 0  # In window `window_index`.
@@ -73,15 +98,15 @@ class Session:
         """Skip past the peer's replay window, so that another process with this key gets a RESYNC in turn."""
         distance = _subtract_sequences(used_sequence, self.next_count + self.sequence_offset)
         if distance >= 0:
+            self.resync_count += 1
             self.sequence_offset += distance + 2 * _REPLAY_WINDOW
 
-    def accept_sequence(self, sequence: int, address: Address) -> bool:
+    def accept_sequence(self, sequence: int) -> bool:
         """Record a message's sequence number. Return False if it was seen before or is too old to tell."""
         distance = _subtract_sequences(sequence, self.highest_sequence) if self.received_mask else _REPLAY_WINDOW
         if distance > 0:
             self.received_mask = (self.received_mask << min(distance, _REPLAY_WINDOW) | 1) & _REPLAY_MASK
             self.highest_sequence = sequence
-            self.source_address = address
             return True
         if -distance >= _REPLAY_WINDOW or self.received_mask >> -distance & 1:
             return False
@@ -111,6 +136,9 @@ class SessionTable:
     def __len__(self) -> int:
         return len(self._known) + len(self._unsolicited)
 
+    def __iter__(self) -> Iterator[Session]:
+        return iter([*self._known.values(), *self._unsolicited.values()])
+
     def is_registered(self, transport_key: bytes) -> bool:
         return transport_key in self._find_transport_keys(transport_key[:KEY_PREFIX_BYTES])
 
@@ -128,6 +156,14 @@ class SessionTable:
         if session is None and (session := self._create_session(transport_key)):
             session.is_locally_initiated = True
             self._insert_session(session, is_known=True)
+        return session
+
+    def accept_session(self, transport_key: bytes, introducer: str) -> Session | None:
+        """Return the session with a peer that a third node has introduced, within the limits on introductions."""
+        session, is_registered = self.get_session(transport_key), self.is_registered(transport_key)
+        may_create = session is None and (is_registered or self._try_count_introduction(introducer))
+        if may_create and (session := self._create_session(transport_key)):
+            self._insert_session(session, is_known=is_registered)
         return session
 
     def decrypt_datagram(self, data: bytes, source_host: str) -> tuple[Session, bool, bytes] | None:

@@ -19,7 +19,6 @@ INTRODUCE_FLAG = 0x08
 KIND_MASK = 0x07
 KEY_BYTES = 32
 SEQUENCE_BYTES = 5
-TOKEN_BYTES = 8
 IPV4_UDP_HEADER_BYTES = 28
 IPV6_UDP_HEADER_BYTES = 48
 MAX_NACK_RANGES = 32  # Fits the smallest permitted datagram.
@@ -34,8 +33,7 @@ class Kind(IntEnum):
     NACK = 3  # Sequence number, missing tail length (1 byte), ranges of start (3 bytes) and length (1 byte).
     ABORT = 4  # Sequence number of a message that can no longer be repaired.
     RESYNC = 5  # The highest sequence number received; answers a datagram that looked like a replay.
-    CHALLENGE = 6  # An address validation token.
-    RESPONSE = 7  # The same token.
+    PATH = 6  # One of `path_messages`.
 
 
 _FRAGMENT_HEADER_BYTES: dict[int, int] = {Kind.SHORT_FRAGMENT: 2, Kind.LONG_FRAGMENT: 6}

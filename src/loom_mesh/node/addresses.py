@@ -1,11 +1,17 @@
 """Derives the addresses that a node listens on and advertises from its options and the genesis."""
 
+import asyncio
+import contextlib
 import ipaddress
+from collections.abc import Callable
 
 from loom_mesh.chain.genesis import is_valid_address
+from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Peer
-from loom_mesh.network.udp import format_address, resolve_address
+from loom_mesh.network.udp import UdpSocket, format_address, resolve_address
 from loom_mesh.node.options import NodeOptions
+
+RESOLVE_INTERVAL_SECONDS = 60.0
 
 
 def select_listen_address(options: NodeOptions, genesis_address: Address | None) -> Address:
@@ -16,6 +22,14 @@ def select_listen_address(options: NodeOptions, genesis_address: Address | None)
         return "", 0
     host, port = resolve_address(address)
     return host if ipaddress.ip_address(host).is_loopback else "", port
+
+
+def bind_socket(create_socket: Callable[[Address], UdpSocket], address: Address, previous_port: int) -> UdpSocket:
+    """Port 0 selects `previous_port` if that is free, so that the node's address record stays true."""
+    if previous_port and not address[1]:
+        with contextlib.suppress(OSError):
+            return create_socket((address[0], previous_port))
+    return create_socket(address)
 
 
 def select_advertised_address(
@@ -35,3 +49,17 @@ def select_advertised_address(
 
 def resolve_peer(peer: Peer) -> Peer:
     return Peer(peer.transport_key, peer.address and resolve_address(peer.address))
+
+
+async def follow_host_names(options: NodeOptions, endpoint: Endpoint) -> None:
+    """Resolve the names in `options` again and again. A name that fails to resolve keeps its latest address."""
+    peers: dict[Peer, Peer] = {}
+    while True:
+        for peer in options.bootstrap_peers:
+            with contextlib.suppress(OSError):
+                peers[peer] = await asyncio.to_thread(resolve_peer, peer)
+        endpoint.address_book.set_hints(peers.values())
+        if options.advertised_address:
+            with contextlib.suppress(OSError):
+                endpoint.set_advertised_address(await asyncio.to_thread(resolve_address, options.advertised_address))
+        await asyncio.sleep(RESOLVE_INTERVAL_SECONDS)

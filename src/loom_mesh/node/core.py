@@ -100,12 +100,10 @@ class NodeCore:
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
         self._sessions: dict[int, EpochSession] = {}
         profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
-        if (
-            context.node_id is not None
-            and (account := self.tip.state.accounts[context.node_id]).address == settings.advertised_address
-        ):
-            profile = Profile(account.profile.reachability, account.profile.uplink_bytes_per_second)
-        applicant = Applicant(settings.name, settings.advertised_address, settings.ticket, profile)
+        if context.node_id is not None:
+            profile = self.tip.state.accounts[context.node_id].profile
+            profile = Profile(profile.reachability, profile.uplink_bytes_per_second)
+        applicant = Applicant(settings.name, settings.ticket, profile)
         membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
         self.membership = Membership(self.outbox, context.local, applicant, membership_log)
         self._trainer = Trainer(
@@ -197,8 +195,6 @@ class NodeCore:
         for receiver in effect.receivers:
             if receiver != context.node_id and transport.budget.try_spend(effect.account, byte_count):
                 peer = context.get_peer(receiver) if isinstance(receiver, int) else receiver
-                if is_unknown:
-                    context.introduce_self(peer)
                 transport.send_message(peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown)
 
     def _route_message(self, peer: Peer, payload: bytes) -> None:
@@ -499,6 +495,8 @@ class NodeCore:
         self._submit_registration(self.tip.state)
 
     def _submit_registration(self, state: ChainState) -> None:
+        if reachability := self.context.transport.get_reachability():
+            self.membership.update_profile(reachability=reachability)
         is_voter = self._is_voter() and self._votes.has_log()
         if is_voter or self.tip.state.epoch >= state.epoch or not self.context.timing.has_long_epochs:
             self.membership.submit_registration(state, self._votes.get_recovery_nonce(self.context.random) or b"")

@@ -27,9 +27,10 @@ class JobRunner(Protocol):
 class NodeSettings:
     key: NodeKey
     name: str
-    advertised_address: Address | None  # None for an outbound-only node.
+    advertised_address: Address | None  # Peers test it.
     ticket: Ticket | None = None
     bootstrap_peers: tuple[Peer, ...] = ()
+    is_outbound_only: bool = False  # The node never registers as public.
 
 
 @dataclass(frozen=True)

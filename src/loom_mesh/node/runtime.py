@@ -19,7 +19,13 @@ from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Priority
 from loom_mesh.network.udp import UdpSocket, format_address
-from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
+from loom_mesh.node.addresses import (
+    bind_socket,
+    follow_host_names,
+    resolve_peer,
+    select_advertised_address,
+    select_listen_address,
+)
 from loom_mesh.node.clock import SuspendAwareClock
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
@@ -29,6 +35,7 @@ from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesi
 from loom_mesh.node.jobs import ThreadJobRunner
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
@@ -102,7 +109,9 @@ class _NodeProcess:
             runner = cleanup.enter_context(asyncio.Runner(loop_factory=asyncio.SelectorEventLoop))
             loop = runner.get_loop()
             loop.set_exception_handler(self._handle_exception)
-            udp_socket = components.create_socket(select_listen_address(options, genesis_address))
+            network_state = read_network_state(self._store)
+            listen_address = select_listen_address(options, genesis_address)
+            udp_socket = bind_socket(components.create_socket, listen_address, network_state.port)
             cleanup.callback(udp_socket.close)
             settings = NodeSettings(
                 key,
@@ -110,6 +119,7 @@ class _NodeProcess:
                 select_advertised_address(options, genesis_address, udp_socket.local_address),
                 ticket,
                 tuple(map(resolve_peer, options.bootstrap_peers)),
+                options.outbound_only,
             )
             learner = components.learner or create_learner(
                 rules.genesis,
@@ -122,13 +132,12 @@ class _NodeProcess:
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
             self._endpoint = Endpoint(
                 loop,
-                key.transport_secret,
-                rules.genesis.run_id,
-                udp_socket.send_datagram,
+                create_address_book(settings, rules.genesis, network_state, lambda: self._core.ledger.state.peer_table),
+                udp_socket,
                 lambda peer, payload: self._core.handle_message(peer, payload),
                 lambda prefix: self._core.find_transport_keys(prefix),
                 create_transport_limits(rules.genesis.plan, options.uplink_bytes_per_second),
-                get_wall_time=components.get_wall_time,
+                sequence_time=max(components.get_wall_time(), network_state.sequence_time),
             )
             cleanup.callback(self._endpoint.close)
             jobs = ThreadJobRunner(loop, options.cpu_share)
@@ -136,16 +145,16 @@ class _NodeProcess:
             clock = SuspendAwareClock(loop)
             environment = Environment(rules, learner, self._store, clock, self._endpoint, jobs, self._record_event)
             self._core = components.create_core(settings, environment)
-            runner.run(self._serve_peers(settings, learner, udp_socket))
+            runner.run(self._serve_peers(settings, environment, udp_socket))
             runner.close()  # This runs due callbacks once more, so it must precede the closing of what they use.
         if self._failure is not None:
             raise self._failure
 
-    async def _serve_peers(self, settings: NodeSettings, learner: Learner, udp_socket: UdpSocket) -> None:
+    async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:
             api_url = None
             if self._options.api_address is not None:
-                server = serve_api(self._core, learner, self._options.api_address)
+                server = serve_api(self._core, environment.learner, self._options.api_address)
                 api_url = f"http://{format_address(await cleanup.enter_async_context(server))}"
             identity = settings.key.public_key.hex(), self._core.archive.rules.genesis.run_id.hex()
             info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url, *identity)
@@ -155,6 +164,8 @@ class _NodeProcess:
             addresses = {"listen_address": info.listen_address, "advertised_address": advertised_address}
             self._record_event("started", {"name": settings.name, "pid": info.pid, "api_url": api_url, **addresses})
             udp_socket.start_receiving(asyncio.get_running_loop(), self._endpoint.receive_datagram)
+            start_endpoint(self._endpoint, settings, environment, udp_socket.local_address[1])
+            cleanup.callback(asyncio.create_task(follow_host_names(self._options, self._endpoint)).cancel)
             self._core.start()
             self._components.on_started(self._core)
             await self._stop_requested.wait()

@@ -81,6 +81,7 @@ class StatusReporter:
             payload_bytes=payload_bytes,
             credit=0 if node_id is None else state.credits[node_id],
             credit_refusals={epoch: reason for epoch, reason in refusals.items() if reason},
+            network=context.transport.get_network_status(),
             pending_audit_count=len(state.audits.pending),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
         )

@@ -1,25 +1,27 @@
 """Lets a node without an account prove that it holds a ticket. Peers then treat its key like a registered one."""
 
+import msgspec
+
 from loom_mesh.chain.admission import Ticket, verify_admission
 from loom_mesh.chain.records import Identity
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import TicketProof, decode_message
-from loom_mesh.sync.batches import get_round_seconds, insert_bounded
+from loom_mesh.sync.batches import insert_bounded
 
 MAX_PEER_COUNT = 1024
 MAX_VERIFICATIONS_PER_SECOND = 50  # Each takes about 2 ms of the event loop.
-REPEAT_ROUNDS = 16  # The proof may have been lost, or its receiver restarted.
 
 
 class TicketExchange:
     def __init__(self, context: NodeContext, ticket: Ticket | None) -> None:
-        self._context, self._ticket = context, ticket
+        self._context = context
         self._holders: dict[bytes, bytes] = {}  # Transport keys by prefix.
-        self._repeat_times: dict[bytes, float] = {}
         self._verification_second = self._verification_count = 0
-        context.introduce_self = self._present_ticket
+        if ticket:
+            proof = TicketProof(ticket.public_key, ticket.admission, ticket.invitation)
+            context.transport.set_introduction(msgspec.msgpack.encode(proof))
         # Keys cost nothing, so anyone can use up the quota that unknown keys share.
         context.transport.set_over_quota_handler(self._handle_over_quota_message)
 
@@ -45,12 +47,3 @@ class TicketExchange:
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:
         if isinstance(message := decode_message(payload), TicketProof):
             self.handle_proof(peer, message)
-
-    def _present_ticket(self, peer: Peer) -> None:
-        context, now = self._context, self._context.clock.time()
-        if self._ticket and self._repeat_times.get(peer.transport_key, now) <= now:
-            repeat_time = now + REPEAT_ROUNDS * get_round_seconds(context)
-            insert_bounded(self._repeat_times, peer.transport_key, repeat_time, MAX_PEER_COUNT)
-            context.send_to_peer(
-                peer, TicketProof(self._ticket.public_key, self._ticket.admission, self._ticket.invitation)
-            )

@@ -25,7 +25,7 @@ REPAIR_TIMEOUT_ROUNDS = 16  # Without a part for this long, the scan moves on.
 
 
 def _list_reachable_nodes(state: ChainState) -> list[int]:
-    return [node_id for node_id in state.registry if state.accounts[node_id].address]
+    return list(state.roster.public_nodes)
 
 
 def list_replica_nodes(state: ChainState, entry: LedgerEntry) -> tuple[int, ...]:

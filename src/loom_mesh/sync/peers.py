@@ -13,12 +13,16 @@ MAX_RESPONSIVE_PEERS = 32
 
 class PeerSelector:
     def __init__(self, own_key: bytes, bootstrap_peers: Sequence[Peer], generator: random.Random) -> None:
-        self._own_key, self._bootstrap_peers, self._random = own_key, bootstrap_peers, generator
+        self._own_key, self._bootstrap_peers, self._random = (
+            own_key,
+            [Peer(key) for key, _ in bootstrap_peers],
+            generator,
+        )
         self._responsive: dict[bytes, Peer] = {}
 
     def record_response(self, peer: Peer) -> None:
         """Remember a peer that answered a poll."""
-        insert_bounded(self._responsive, peer.transport_key, peer, MAX_RESPONSIVE_PEERS)
+        insert_bounded(self._responsive, peer.transport_key, Peer(peer.transport_key), MAX_RESPONSIVE_PEERS)
 
     def select_peers(self, state: ChainState, is_state_current: bool, count: int) -> list[Peer]:
         """The relays of an old state may all have left, so a node that is behind also asks peers known otherwise."""
@@ -28,6 +32,6 @@ class PeerSelector:
         others = [] if is_state_current else [*self._bootstrap_peers, *self._responsive.values()]
         node_ids = self._random.sample(relays, min(count + 1 + len(others), len(relays)))
         accounts = map(state.accounts.__getitem__, node_ids)
-        registered = [Peer(account.identity.transport_key, account.address) for account in accounts]
+        registered = [Peer(account.identity.transport_key) for account in accounts]
         candidates = [peer for peer in dict.fromkeys([*registered, *others]) if peer.transport_key != self._own_key]
         return self._random.sample(candidates, min(count, len(candidates)))

@@ -140,5 +140,4 @@ class FillBlockBodies(OperationSender):
     """Submits a valid but needless operation in every epoch, to displace those of honest nodes."""
 
     def create_operations(self, node_id: int) -> Iterator[Operation]:
-        address = self.core.settings.advertised_address
-        yield self.context.sign_operation(Presence(node_id, self.context.state.epoch, address, b""))
+        yield self.context.sign_operation(Presence(node_id, self.context.state.epoch, b""))

@@ -39,6 +39,9 @@ class Population(HostTable):
     def parse_slot(self, name: str) -> int:
         return int(name.removeprefix("node").partition("-")[0])
 
+    def parse_generation(self, name: str) -> int:
+        return int(name.partition("-")[2] or 0)
+
     def get_port(self, generation: int) -> int:
         return DEFAULT_PORT + generation
 

@@ -13,7 +13,7 @@ import psutil
 
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.state import ChainState
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import Address, Peer
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.options import NodeOptions
@@ -81,16 +81,15 @@ class Supervisor:
         node.finalized_epoch = -1
         node.start_epoch = max(state.epoch, *self._network.progress.epochs)  # On a new machine, `state` is the genesis.
         self._create_directory(node, state)
-        accounts = [state.accounts[node_id] for node_id in state.registry] if state.epoch else []
-        peers = [Peer(account.identity.transport_key, account.address) for account in accounts if account.address]
+        identities = [state.accounts[node_id].identity for node_id in state.roster.public_nodes if state.epoch]
+        peers = [Peer(identity.transport_key, self._get_advertised_address(identity.name)) for identity in identities]
         port, profile = population.get_port(node.generation), population.profiles[slot]
-        address = profile.get_advertised_address(self._network.state.get_addressing(slot), port)
+        address = self._get_advertised_address(node.name)
         options = NodeOptions(
             data_directory=self.get_directory(node).path,
             name=node.name,
             listen_address=("", port),
             advertised_address=address,
-            outbound_only=address is None,
             bootstrap_peers=tuple(generator.sample(peers, min(len(peers), BOOTSTRAP_PEER_COUNT))),
             api_address=(LOOPBACK_HOST, 0),
             uplink_bits_per_second=8 * profile.link.uplink_bytes_per_second,
@@ -100,6 +99,11 @@ class Supervisor:
         self._history.append_observation(started)
         self._network.state.ports[slot] = port
         node.process = fork_process(lambda: self._image.run_node(slot, options))
+
+    def _get_advertised_address(self, name: str) -> Address | None:
+        population = self._population
+        slot, port = population.parse_slot(name), population.get_port(population.parse_generation(name))
+        return population.profiles[slot].get_advertised_address(self._network.state.get_addressing(slot), port)
 
     def _create_directory(self, node: Node, state: ChainState) -> None:
         population, directory = self._population, self.get_directory(node)

@@ -8,8 +8,10 @@ from loom_mesh.exchange.channel import BODY_STREAM, get_attestation_stream
 from loom_mesh.network import wire
 from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.network.interface import Address
 from loom_mesh.network.messages import Contribution, Message, Submission, decode_message
 from loom_mesh.network.pacer import OutboundMessage
+from loom_mesh.network.path_messages import decode_path_message
 
 
 @functools.lru_cache(maxsize=2**14)
@@ -32,10 +34,17 @@ def classify_payload(payload: bytes) -> tuple[str, Message | None]:
 class ObservedEndpoint(Endpoint):
     on_datagram_sent: Callable[[str, Message | None, int], None]  # Receives the type, the message and the IP bytes.
 
+    def _try_charge_plain_datagram(self, data: bytes, address: Address) -> bool:
+        if is_charged := super()._try_charge_plain_datagram(data, address):
+            self.on_datagram_sent("transport plain", None, len(data) + wire.get_ip_header_bytes(address))
+        return is_charged
+
     def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
         previous_bytes = self.sent_bytes
         super()._send_fragment(message, index, is_repair)
         if message.kind is wire.Kind.MESSAGE:
             self.on_datagram_sent(*classify_payload(message.payload), self.sent_bytes - previous_bytes)
         else:
-            self.on_datagram_sent(f"transport {message.kind.name.lower()}", None, self.sent_bytes - previous_bytes)
+            is_path = message.kind is wire.Kind.PATH
+            name = type(decode_path_message(message.payload)).__name__ if is_path else message.kind.name.lower()
+            self.on_datagram_sent(f"transport {name}", None, self.sent_bytes - previous_bytes)

@@ -18,6 +18,7 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.testbed.adversaries.catalog import create_hostile_core, is_flooding
@@ -32,7 +33,7 @@ from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, TimedScheme, create_null_ciphers
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.monitor import Monitor
-from loom_mesh.testbed.simulator.network import PORT, Link, VirtualNetwork
+from loom_mesh.testbed.simulator.network import PORT, Link, VirtualNetwork, VirtualSocket
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
 from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
@@ -135,16 +136,16 @@ class Mesh:
             self.monitor.record_inbound_message(host, payload)
             core.handle_message(peer, payload)
 
+        network_state = read_network_state(host.disk)
         endpoint = ObservedEndpoint(
             clock,
-            host.settings.key.transport_secret,
-            self.genesis.run_id,
-            functools.partial(self.network.send_datagram, host.link),
+            create_address_book(host.settings, self.genesis, network_state, lambda: core.ledger.state.peer_table),
+            VirtualSocket(self.network, host.link),
             handle_message,
             lambda prefix: core.find_transport_keys(prefix),
             create_transport_limits(self._plan, host.link.uplink_bytes_per_second),
             create_ciphers=create_null_ciphers,
-            get_wall_time=lambda: self.scheduler.now,
+            sequence_time=max(self.scheduler.now, network_state.sequence_time),
         )
         endpoint.on_datagram_sent = functools.partial(self.monitor.record_datagram, host)
         jobs = VirtualJobRunner(clock, self.learner, host)
@@ -158,6 +159,7 @@ class Mesh:
         host.process = Process(clock, endpoint, jobs, core)
         host.link.receiver = clock, endpoint.receive_datagram
         self.monitor.record_start(host, core.tip.state.epoch)
+        clock.call_later(0, functools.partial(start_endpoint, endpoint, host.settings, environment))
         clock.call_later(0, core.start)
 
     def stop_process(self, host: Host) -> None:

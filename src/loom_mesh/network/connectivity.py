@@ -1,0 +1,91 @@
+"""Runs the components that let protocol code address peers by key: paths, the directory and the reachability test."""
+
+from typing import get_args
+
+from loom_mesh.chain.reachability import split_levels
+from loom_mesh.network.address_book import list_recorded_public_addresses
+from loom_mesh.network.addresses import pack_address
+from loom_mesh.network.directory import Directory
+from loom_mesh.network.interface import Address, LevelName, NetworkStatus, Timer
+from loom_mesh.network.path_messages import (
+    AddressRecord,
+    Challenge,
+    Connect,
+    DialRequest,
+    Lookup,
+    LookupReply,
+    PathMessage,
+    RecordStored,
+    Response,
+)
+from loom_mesh.network.paths import PathManager
+from loom_mesh.network.reachability_tester import ReachabilityTester
+from loom_mesh.network.sessions import Session
+
+_MAINTENANCE_INTERVAL_SECONDS = 1.0
+
+
+class Connectivity:
+    def __init__(self, paths: PathManager) -> None:
+        self.tester = ReachabilityTester(paths)
+        self._paths, self._directory = paths, Directory(paths)
+        self._timer: Timer | None = None
+
+    def run_maintenance(self) -> None:
+        """It repeats until `close`."""
+        self._timer = self._paths.clock.call_later(_MAINTENANCE_INTERVAL_SECONDS, self.run_maintenance)
+        self.tester.continue_test()
+        self._directory.publish_record()
+        self._paths.maintain_neighbors()
+
+    def close(self) -> None:
+        self._paths.close()
+        if self._timer:
+            self._timer.cancel()
+
+    def get_status(self, uplink_bytes_per_second: float) -> NetworkStatus:
+        book, advertised_address = self._paths.book, self.tester.advertised_address
+        record, warnings = book.own_record, []
+        levels = split_levels(record.reachability) if record else (-1, -1)
+        ipv4, ipv6 = (get_args(LevelName)[levels[book.policy.get_family((host, 0))]] for host in ("0.0.0.0", "::"))
+        public_addresses = list_recorded_public_addresses(record, book.policy) if record else []
+        # A clock that was set back causes one RESYNC from each peer. Only a second process causes more.
+        witness_count = sum(session.resync_count > 1 for session in self._paths.sessions)
+        if witness_count >= (2 if len(book.get_peer_table().public_node_keys) > 2 else 1):
+            warnings.append("peers see this node's key in use by another process; stop one of the two")
+        if record and advertised_address and advertised_address not in public_addresses:
+            warnings.append(
+                f"no peer reached the advertised address; check the forwarding of UDP port {advertised_address[1]}"
+            )
+        if limit_bytes := self._paths.mtu.get_limit(self._paths.clock.time()):
+            warnings.append(f"this link drops large datagrams, so peers send at most {limit_bytes} bytes in one")
+        return NetworkStatus(ipv4, ipv6, tuple(public_addresses), round(uplink_bytes_per_second), tuple(warnings))
+
+    def handle_plain_datagram(self, data: bytes, source: Address) -> bool:
+        """Return whether a datagram without authentication is an expected dial-back or keepalive."""
+        return self.tester.handle_dial(data, source) if data else source in self._directory.publisher_addresses
+
+    def handle_message(self, session: Session, is_registered: bool, source: Address, message: PathMessage) -> None:
+        paths = self._paths
+        match message:
+            case Challenge():
+                paths.handle_challenge(session, source, message)
+                self.tester.record_observation(session, source, message)
+            case Response():
+                paths.handle_response(session, source, message)
+                self.tester.record_observation(session, source, message)
+            case DialRequest():
+                # The Response goes last: if it alone fitted the budget, it would suggest a closed port.
+                self.tester.handle_dial_request(source, message)
+                if message.local_port is not None:
+                    paths.send_reply(session, source, Response(message.token, pack_address(source)))
+            case AddressRecord():
+                self._directory.handle_record(session, source, message)
+            case RecordStored():
+                self._directory.handle_record_stored(session, message)
+            case Lookup() if is_registered:
+                self._directory.handle_lookup(session, source, message)
+            case LookupReply():
+                paths.handle_lookup_reply(session, message)
+            case Connect():
+                paths.handle_connect(session, message)

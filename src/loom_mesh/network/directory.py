@@ -1,0 +1,120 @@
+"""The directory of address records: each node publishes its record to a few public nodes, which answer lookups."""
+
+import itertools
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from loom_mesh.chain.reachability import is_public
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.network.interface import Address
+from loom_mesh.network.path_messages import AddressRecord, Connect, Lookup, LookupReply, NodeAddresses, RecordStored
+from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, PathManager
+from loom_mesh.network.sessions import Session
+
+REPUBLISH_SECONDS = 300.0  # A directory node that restarts loses the records of nodes that are not public.
+_MAX_PUBLISHER_COUNT = 128
+
+
+@dataclass(slots=True)
+class _Publication:
+    number: int
+    next_time: float = -math.inf
+    unanswered_count: int = 0
+    keepalive_time: float = -math.inf
+    keepalive_window_index: int = -1
+
+
+class Directory:
+    def __init__(self, paths: PathManager) -> None:
+        self._paths, self._book = paths, paths.book
+        self._publications: dict[bytes, _Publication] = {}  # By the key of the directory node.
+        self.publisher_addresses: deque[Address] = deque(maxlen=_MAX_PUBLISHER_COUNT)  # Sources of keepalives.
+
+    def publish_record(self) -> None:
+        """Send this node's record where it is missing, and keep the NAT open for the directory nodes that hold it."""
+        paths, record, own_key = self._paths, self._book.own_record, self._book.key.transport_key
+        if record is None or own_key not in self._book.get_peer_table().entries:
+            return
+        keys = itertools.filterfalse(paths.is_silent, self._book.iterate_directory_keys(own_key))
+        current = {key: value for key, value in self._publications.items() if value.number == record.number}
+        self._publications = {
+            key: current.get(key) or _Publication(record.number) for key in itertools.islice(keys, DIRECTORY_NODE_COUNT)
+        }
+        for key, publication in self._publications.items():
+            if session := paths.sessions.open_session(key):
+                self._maintain_publication(session, publication, record)
+
+    def handle_record(self, session: Session, address: Address, record: AddressRecord) -> None:
+        """The session authenticates the sender's own record. Those who fetch it verify the signature."""
+        key = session.transport_key
+        if key in self._book.get_peer_table().entries and key[:KEY_PREFIX_BYTES] == record.prefix:
+            self._book.add_record(key, record)
+            self.publisher_addresses.append(address)
+            if stored := self._book.records.get(key):
+                self._paths.send_reply(
+                    session, address, RecordStored(stored.number, None if stored == record else stored)
+                )
+
+    def handle_record_stored(self, session: Session, stored: RecordStored) -> None:
+        book, publication = self._book, self._publications.get(session.transport_key)
+        if publication is None or book.own_record is None:
+            return
+        if stored.number >= publication.number:
+            # A node that has lost its disk learns here which numbers it has used.
+            is_outranked = (
+                stored.record and stored.record.number >= book.own_record.number and stored.record != book.own_record
+            )
+            if (
+                is_outranked
+                and stored.record
+                and publication.unanswered_count
+                and book.find_signer(stored.record) == book.key.transport_key
+            ):
+                book.sign_own_record(stored.record.number + 1, book.own_record.reachability, book.own_record.addresses)
+            publication.next_time, publication.unanswered_count = self._paths.clock.time() + REPUBLISH_SECONDS, 0
+        elif not publication.unanswered_count:
+            publication.next_time -= REPUBLISH_SECONDS - KEEPALIVE_SECONDS
+            publication.unanswered_count = 1
+
+    def handle_lookup(self, session: Session, address: Address, lookup: Lookup) -> None:
+        paths, table, requester_key = self._paths, self._book.get_peer_table(), session.transport_key
+        for key in table.find_keys(lookup.prefix):
+            record, target = self._book.records.get(key), paths.sessions.get_session(key)
+            if record and lookup.number is not None and record.number > lookup.number:
+                paths.send_reply(session, address, LookupReply(lookup.prefix, record))
+                continue
+            if target and target.path.address and (record or paths.is_active(target)):
+                if lookup.addresses != NodeAddresses():
+                    short_key = requester_key[:KEY_PREFIX_BYTES] if requester_key in table.entries else requester_key
+                    paths.sender.send_path_message(target, target.path.address, Connect(short_key, lookup.addresses))
+                if record is None:
+                    paths.send_reply(target, target.path.address, RecordStored(0))
+            if record is None and (referral := self._find_referral(key, requester_key)):
+                paths.send_reply(session, address, LookupReply(lookup.prefix, referral))
+
+    def _find_referral(self, transport_key: bytes, requester_key: bytes) -> AddressRecord | None:
+        """Return the record of the first known directory node of `transport_key`, unless this node is one itself."""
+        ring = self._book.iterate_directory_keys(transport_key)
+        nearer_keys = list(itertools.takewhile(self._book.key.transport_key.__ne__, ring))
+        if len(nearer_keys) < DIRECTORY_NODE_COUNT:
+            return None
+        keys = (key for key in nearer_keys if key != requester_key and not self._paths.is_silent(key))
+        return next(filter(None, map(self._book.records.get, keys)), None)
+
+    def _maintain_publication(self, session: Session, publication: _Publication, record: AddressRecord) -> None:
+        paths, now = self._paths, self._paths.clock.time()
+        if now >= publication.next_time:
+            if publication.unanswered_count > 1:
+                paths.attempt_connection(session)
+            publication.next_time = now + paths.timeout_seconds * 1.5 ** min(publication.unanswered_count, 10)
+            publication.unanswered_count += 1
+            paths.send_request(session, record)
+        elif session.path.address and (record.addresses.local or not is_public(record.reachability)):
+            # One keepalive per epoch reopens a rebooted router within an epoch.
+            window_index = paths.sender.get_window_index()
+            is_new_epoch = window_index != publication.keepalive_window_index
+            idle_seconds = now - max(publication.keepalive_time, session.path.send_time)
+            if idle_seconds >= (paths.timeout_seconds if is_new_epoch else KEEPALIVE_SECONDS):
+                publication.keepalive_time, publication.keepalive_window_index = now, window_index
+                paths.sender.send_datagram(b"", session.path.address)

@@ -1,0 +1,366 @@
+"""Finds, validates and keeps the address at which each peer receives, and holds its messages until then.
+
+An address is usable if it is public, or if the peer has recently sent from it. Otherwise this node sends openers, which
+create mappings in its own NAT, and asks a directory node to have the peer send first. That order matters: a Linux
+router that sees the peer's datagram before its own host's gives the mapping another port.
+"""
+
+import functools
+import hmac
+import itertools
+import math
+from collections import deque
+from collections.abc import Hashable, Iterable
+from typing import Protocol
+
+from loom_mesh.chain.reachability import PUBLIC, is_public
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.network.address_book import AddressBook
+from loom_mesh.network.addresses import pack_address
+from loom_mesh.network.interface import Address, Clock, DatagramSocket
+from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.pacer import OutboundMessage
+from loom_mesh.network.path_messages import (
+    TOKEN_BYTES,
+    Challenge,
+    Connect,
+    Lookup,
+    LookupReply,
+    NodeAddresses,
+    PathMessage,
+    Response,
+)
+from loom_mesh.network.path_mtu import PathMtu
+from loom_mesh.network.sessions import Session, SessionTable
+from loom_mesh.network.wire import IPV6_UDP_HEADER_BYTES, get_ip_header_bytes
+
+AMPLIFICATION_FACTOR = 3  # Bytes sent to an unvalidated address per byte received from it, as in QUIC.
+FIRST_CONTACT_BYTES = 640  # Sent once, without validation, to the public address of a peer that has never sent.
+DIRECTORY_NODE_COUNT = 4
+KEEPALIVE_SECONDS = 22.0
+MAPPING_SECONDS = 28.0  # Few routers drop an idle UDP mapping in less than 30 s.
+MAX_WAIT_SECONDS = 15.0
+_MAX_CREDIT_BYTES = 4096
+_CHALLENGE_BYTES = 96  # Messages leave this much credit, so that their address can still be validated.
+_NEIGHBOR_SECONDS = 80.0  # By then, keepalives have cost as much as a new connection.
+_SILENT_COUNT = 3  # Of unanswered messages before an attempt, and of unanswered attempts before a peer is avoided.
+_AVOIDANCE_SECONDS = 60.0
+_MAX_PENDING_LOOKUPS = 32
+
+
+class PathSender(DatagramSocket, Protocol):
+    """The endpoint, as its connectivity components use it. It drops what the traffic budget refuses."""
+
+    def send_path_message(
+        self, session: Session, address: Address, message: PathMessage, max_bytes: float = math.inf
+    ) -> int:
+        """Return the IP bytes that were queued: none if they would exceed `max_bytes`."""
+
+    def queue_message(self, message: OutboundMessage) -> None: ...
+
+    def get_window_index(self) -> int: ...
+
+    def get_sequence_time(self) -> float: ...
+
+
+class PathManager:
+    def __init__(
+        self, clock: Clock, limits: TransportLimits, book: AddressBook, sessions: SessionTable, sender: PathSender
+    ) -> None:
+        self.clock, self.book, self.sessions, self.sender = clock, book, sessions, sender
+        self.timeout_seconds = 0.6 + 2 * limits.datagram_bytes / limits.uplink_bytes_per_second
+        self.mtu = PathMtu()
+        self.waiting_bytes = self.dropped_count = 0
+        self._limits = limits
+        self._token_key = hmac.digest(book.key.transport_secret, b"token %f" % sender.get_sequence_time(), "sha256")
+        self._waiting: dict[Session, deque[tuple[float, OutboundMessage]]] = {}  # With expiry times.
+        self._neighbors: dict[Hashable, tuple[float, list[bytes]]] = {}  # By tag, an expiry time and transport keys.
+        self._blocked_session: Session | None = None  # The latest peer whose large datagrams did not arrive.
+
+    def submit_message(self, message: OutboundMessage) -> None:
+        session = message.session
+        if self._try_release_message(message):
+            self._count_unanswered_message(session)
+            return
+        self._waiting.setdefault(session, deque()).append((self.clock.time() + MAX_WAIT_SECONDS, message))
+        self.waiting_bytes += len(message.payload) + 1
+        while self.waiting_bytes > self._limits.buffer_bytes:
+            self.dropped_count += len(self._take_waiting_messages(next(iter(self._waiting))))
+        self._request_path(session)
+
+    def cancel_messages(self, tag: Hashable) -> None:
+        for messages in self._waiting.values():
+            for entry in [entry for entry in messages if entry[1].tag == tag]:
+                messages.remove(entry)
+                self.waiting_bytes -= len(entry[1].payload) + 1
+
+    def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable) -> None:
+        keys = [key for key in transport_keys if key != self.book.key.transport_key]
+        self._neighbors[tag] = self.clock.time() + _NEIGHBOR_SECONDS, keys
+        self.maintain_neighbors()
+
+    def maintain_neighbors(self) -> None:
+        now = self.clock.time()
+        self._neighbors = {tag: entry for tag, entry in self._neighbors.items() if now < entry[0]}
+        keys = dict.fromkeys(key for _, keys in self._neighbors.values() for key in keys)
+        for session in filter(None, map(self.sessions.open_session, keys)):
+            if now - min(session.path.send_time, session.path.receive_time) >= KEEPALIVE_SECONDS:
+                address = self.find_address(session)
+                is_own_public = address and self.book.get_own_level(address) == PUBLIC
+                if not (address and is_own_public and self.book.is_public_address(session.transport_key, address)):
+                    self.attempt_connection(session)
+
+    def reset_paths(self) -> None:
+        """Call when this node's address has changed: the NATs of its peers admit only the previous one."""
+        for session in self.sessions:
+            path = session.path
+            path.receive_time, path.attempt_count, path.next_attempt_time = -math.inf, 0, -math.inf
+
+    def close(self) -> None:
+        for session in list(self._waiting):
+            self._take_waiting_messages(session)
+
+    def find_address(self, session: Session) -> Address | None:
+        """Return the address at which a peer should now receive, if one is known."""
+        path, key = session.path, session.transport_key
+        if self.is_active(session):
+            return path.address
+        if path.address is None:
+            addresses = self.book.list_public_addresses(key)
+            if not addresses or len(set(map(self.book.policy.get_family, addresses))) < len(addresses):
+                return None
+            path.address, path.credit_bytes = addresses[0], FIRST_CONTACT_BYTES
+        return path.address if self.book.is_public_address(key, path.address) else None
+
+    def is_active(self, session: Session) -> bool:
+        return self.clock.time() - session.path.receive_time < MAPPING_SECONDS
+
+    def is_silent(self, transport_key: bytes) -> bool:
+        session = self.sessions.get_session(transport_key)
+        return (
+            session is not None
+            and session.path.attempt_count >= _SILENT_COUNT
+            and self.clock.time() < session.path.next_attempt_time + _AVOIDANCE_SECONDS
+        )
+
+    def send_request(self, session: Session, message: PathMessage) -> None:
+        """Send to a public node at once, or look for its address. The caller retries, so nothing waits here."""
+        if address := self.find_address(session):
+            self.sender.send_path_message(session, address, message)
+            self._count_unanswered_message(session)
+        else:
+            self.attempt_connection(session)
+
+    def send_reply(self, session: Session, address: Address, message: PathMessage) -> bool:
+        """Send to the source of a datagram, within the credit unless it is validated."""
+        path = session.path
+        if address in path.validated_addresses:
+            return self.sender.send_path_message(session, address, message) > 0
+        byte_count = self.sender.send_path_message(session, address, message, path.credit_bytes)
+        path.credit_bytes -= byte_count
+        return byte_count > 0
+
+    def attempt_connection(self, session: Session) -> None:
+        """Challenge the known addresses, and from the second attempt on ask a directory node too. Attempts back off."""
+        path, now = session.path, self.clock.time()
+        if now < path.next_attempt_time:
+            return
+        backoff_factor = 1.5 ** min(max(0, path.attempt_count - 2), 16)
+        path.next_attempt_time = now + min(backoff_factor * self.timeout_seconds, MAPPING_SECONDS)
+        path.attempt_count += 1
+        addresses = self.book.list_public_addresses(session.transport_key)
+        is_active = self.is_active(session)
+        if path.address and is_active:
+            self._challenge_source(session, path.address)
+            # Otherwise one request with a forged source would cause a series of challenges to a recorded address.
+            is_validated = path.address in path.validated_addresses
+            addresses = [
+                other for other in addresses if other != path.address and is_validated and path.attempt_count > 1
+            ]
+        self.challenge_addresses(session, addresses)
+        if path.attempt_count > 1 or not (is_active or addresses):
+            self._send_lookup(session, self._select_directory_key(session))
+
+    def record_arrival(self, session: Session, address: Address, udp_bytes: int, is_newest: bool) -> None:
+        """Call for each authenticated datagram that is no replay. Only the newest one can change the address."""
+        path, previous_address = session.path, session.path.address
+        if address != previous_address:
+            if not is_newest:
+                return
+            path.address, path.credit_bytes, path.next_challenge_time = address, 0, -math.inf
+        byte_count = udp_bytes + get_ip_header_bytes(address)
+        path.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
+        self.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
+        path.credit_bytes = min(path.credit_bytes + AMPLIFICATION_FACTOR * byte_count, _MAX_CREDIT_BYTES)
+        has_moved = address != previous_address and self.is_active(session)
+        path.receive_time, path.unanswered_count = self.clock.time(), 0
+        if path.attempt_count:
+            path.attempt_count, path.asked_keys = 0, ()
+            path.next_attempt_time = min(path.next_attempt_time, path.receive_time + self.timeout_seconds)
+        if has_moved and address not in path.validated_addresses:
+            self._challenge_source(session, address)  # It also tells the peer of its new address.
+
+    def record_departure(self, message: OutboundMessage, udp_bytes: int) -> None:
+        session, path, now = message.session, message.session.path, self.clock.time()
+        path.send_time = now
+        if (
+            probed_bytes := path.mtu.record_sent(udp_bytes + IPV6_UDP_HEADER_BYTES)
+        ) and now >= path.next_mtu_probe_time:
+            path.next_mtu_probe_time = now + self.timeout_seconds
+            self.send_reply(session, message.address, self._create_challenge(session, message.address, probed_bytes))
+
+    def release_messages(self, session: Session) -> None:
+        if session not in self._waiting:
+            return
+        blocked_messages: deque[tuple[float, OutboundMessage]] = deque()
+        for expiry_time, message in self._take_waiting_messages(session):
+            if expiry_time <= self.clock.time():
+                self.dropped_count += 1
+            elif not self._try_release_message(message):
+                blocked_messages.append((expiry_time, message))
+                self.waiting_bytes += len(message.payload) + 1
+        if blocked_messages:
+            self._waiting[session] = blocked_messages
+            self._request_path(session)
+
+    def handle_challenge(self, session: Session, address: Address, challenge: Challenge) -> None:
+        mtu, now = session.path.mtu, self.clock.time()
+        if challenge.probed_bytes > mtu.largest_received_bytes:
+            mtu.set_limit(mtu.largest_received_bytes, now)
+            if challenge.probed_bytes > self.mtu.largest_received_bytes and self._blocked_session not in (
+                None,
+                session,
+            ):
+                self.mtu.set_limit(self.mtu.largest_received_bytes, now)  # The cause is probably this node's link.
+            self._blocked_session = session
+        limit_bytes = mtu.get_limit(now) or self.mtu.get_limit(now)
+        response = Response(challenge.token, pack_address(address), mtu.largest_received_bytes, limit_bytes)
+        self.send_reply(session, address, response)
+
+    def handle_response(self, session: Session, address: Address, response: Response) -> None:
+        path = session.path
+        if response.token == self._compute_token(session, address):
+            path.validated_addresses = tuple(dict.fromkeys((address, *path.validated_addresses)))[:3]
+            path.mtu.confirmed_bytes = response.largest_received_bytes
+            if response.max_datagram_bytes and not path.mtu.get_limit(self.clock.time()):
+                path.mtu.set_limit(response.max_datagram_bytes, self.clock.time())
+
+    def handle_connect(self, session: Session, connect: Connect) -> None:
+        table = self.book.get_peer_table()
+        if table.is_public_node(session.transport_key):
+            for key in table.find_keys(connect.key) or [connect.key]:
+                if requester := self.sessions.accept_session(key, session.transport_key.hex()):
+                    self.challenge_addresses(requester, self.book.list_usable_addresses(connect.addresses))
+
+    def handle_lookup_reply(self, session: Session, reply: LookupReply) -> None:
+        """Verify at most one signature for each Lookup that this node sent."""
+        target_key = session.path.pending_lookups.pop(reply.prefix, None)
+        target = self.sessions.get_session(target_key) if target_key else None
+        if target is None or (signer_key := self.book.find_signer(reply.record)) is None:
+            return
+        if not self.book.add_record(signer_key, reply.record) or not target.path.attempt_count:
+            return
+        if signer_key != target_key:
+            self._send_lookup(target, signer_key)
+        elif not is_public(reply.record.reachability):
+            self._send_lookup(target, session.transport_key)
+        elif target.path.address is None and self.find_address(target):
+            target.path.attempt_count, target.path.next_attempt_time = 0, -math.inf
+            self.release_messages(target)
+        else:
+            self.challenge_addresses(target, self.book.list_public_addresses(signer_key))
+
+    def _try_release_message(self, message: OutboundMessage) -> bool:
+        path, now = message.session.path, self.clock.time()
+        if (address := self.find_address(message.session)) is None:
+            return False
+        max_bytes = self._limits.datagram_bytes
+        message.set_route(address, min(max_bytes, path.mtu.get_limit(now) or self.mtu.get_limit(now) or max_bytes))
+        if address not in path.validated_addresses:
+            if message.fragment_count > 1 or message.get_wire_bytes() + _CHALLENGE_BYTES > path.credit_bytes:
+                return False
+            path.credit_bytes -= message.get_wire_bytes()
+        self.sender.queue_message(message)
+        return True
+
+    def _take_waiting_messages(self, session: Session) -> deque[tuple[float, OutboundMessage]]:
+        if session.path.retry_timer:
+            session.path.retry_timer.cancel()
+            session.path.retry_timer = None
+        messages = self._waiting.pop(session)
+        self.waiting_bytes -= sum(len(message.payload) + 1 for _, message in messages)
+        return messages
+
+    def _request_path(self, session: Session) -> None:
+        path = session.path
+        if path.address and self.is_active(session):
+            self._challenge_source(session, path.address)
+        self.attempt_connection(session)
+        if path.retry_timer is None:
+            delay_seconds = min(path.next_attempt_time - self.clock.time(), MAX_WAIT_SECONDS) + 0.001
+            path.retry_timer = self.clock.call_later(delay_seconds, functools.partial(self.release_messages, session))
+
+    def _count_unanswered_message(self, session: Session) -> None:
+        """Test a path after several messages, sent over a whole epoch or `KEEPALIVE_SECONDS`, have had no answer."""
+        path, now, window_index = session.path, self.clock.time(), self.sender.get_window_index()
+        if not path.unanswered_count:
+            path.unanswered_time, path.unanswered_window_index = now, window_index
+        path.unanswered_count += 1
+        timeout_seconds = self.timeout_seconds if window_index > path.unanswered_window_index + 1 else KEEPALIVE_SECONDS
+        if path.unanswered_count >= _SILENT_COUNT and now >= path.unanswered_time + timeout_seconds:
+            self.attempt_connection(session)
+
+    def _select_directory_key(self, session: Session) -> bytes | None:
+        """Return the next directory node to ask for a peer. Requesters start at different ones, to spread the load."""
+        path, own_key = session.path, self.book.key.transport_key
+        ring = self.book.iterate_directory_keys(session.transport_key)
+        known_keys, all_keys = itertools.tee(key for key in ring if key != own_key and self._has_address(key))
+        keys = list(itertools.islice(itertools.filterfalse(self.is_silent, known_keys), DIRECTORY_NODE_COUNT))
+        keys = keys or list(itertools.islice(all_keys, DIRECTORY_NODE_COUNT))
+        if set(keys) <= set(path.asked_keys):
+            path.asked_keys = ()
+        keys = [key for key in keys if key not in path.asked_keys]
+        return keys[own_key[-1] % len(keys)] if keys else None
+
+    def _has_address(self, transport_key: bytes) -> bool:
+        session = self.sessions.get_session(transport_key)
+        return bool((session and self.is_active(session)) or self.book.list_public_addresses(transport_key))
+
+    def _send_lookup(self, session: Session, directory_key: bytes | None) -> None:
+        key, path, own_record = session.transport_key, session.path, self.book.own_record
+        entry = self.book.get_peer_table().entries.get(key)
+        if entry is None or directory_key is None or (directory := self.sessions.open_session(directory_key)) is None:
+            return
+        path.asked_keys = (*path.asked_keys, directory_key)[-2 * DIRECTORY_NODE_COUNT :]
+        if (record := self.book.records.get(key)) and not self.is_active(session):
+            for address in self.book.list_usable_addresses(record.addresses):
+                if self.book.get_own_level(address) != PUBLIC and not self.book.is_public_address(key, address):
+                    # Later attempts pass more routers, in case the provider has a NAT too.
+                    self.sender.send_opener(address, 2 ** min(max(1, path.attempt_count - 1), 5))
+        needs_record = is_public(entry.reachability) or not (own_record and is_public(own_record.reachability))
+        number, prefix = self.book.get_record_number(key) if needs_record else None, key[:KEY_PREFIX_BYTES]
+        pending_lookups = directory.path.pending_lookups
+        pending_lookups[prefix] = key
+        if len(pending_lookups) > _MAX_PENDING_LOOKUPS:
+            del pending_lookups[next(iter(pending_lookups))]
+        self.send_request(directory, Lookup(prefix, number, own_record.addresses if own_record else NodeAddresses()))
+
+    def _challenge_source(self, session: Session, address: Address) -> None:
+        path, now = session.path, self.clock.time()
+        if now >= path.next_challenge_time and self.send_reply(
+            session, address, self._create_challenge(session, address)
+        ):
+            path.next_challenge_time = now + self.timeout_seconds
+
+    def challenge_addresses(self, session: Session, addresses: Iterable[Address]) -> None:
+        for address in addresses:
+            self.sender.send_path_message(session, address, self._create_challenge(session, address))
+            if address == session.path.address:
+                session.path.next_challenge_time = self.clock.time() + self.timeout_seconds
+
+    def _create_challenge(self, session: Session, address: Address, probed_bytes: int = 0) -> Challenge:
+        return Challenge(self._compute_token(session, address), pack_address(address), probed_bytes)
+
+    def _compute_token(self, session: Session, address: Address) -> int:
+        digest = hmac.digest(self._token_key, session.transport_key + pack_address(address), "sha256")
+        return int.from_bytes(digest[:TOKEN_BYTES])

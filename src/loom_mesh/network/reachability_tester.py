@@ -1,0 +1,211 @@
+"""Determines how this node is reached in each address family, from what peers observe. It also helps others to.
+
+A helper reports the source address that it sees, and sends a dial-back datagram from another port to each address at
+which this node may be public. If one arrives, the node is public. Otherwise it is punchable if two helpers saw the same
+address.
+"""
+
+import itertools
+import math
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.network.addresses import Scope, get_scope, pack_address, unpack_address
+from loom_mesh.network.interface import Address
+from loom_mesh.network.path_messages import TOKEN_BYTES, Challenge, DialRequest, NodeAddresses, Response
+from loom_mesh.network.paths import PathManager
+from loom_mesh.network.sessions import Session
+
+RETEST_SECONDS = 600.0
+_MAX_RETRY_SECONDS = 30.0
+_DIAL_MARKER = b"\0"  # No version of the datagram format starts with it.
+_HELPERS_PER_ROUND = 2  # In each address family.
+_MAX_ROUND_COUNT = 4
+_MIN_RELAY_CANDIDATES = 32  # With fewer public nodes, this node has sent to nearly all that are alive.
+
+
+@dataclass
+class _Test:
+    token: int
+    round_count: int = 0
+    helper_addresses: set[Address] = field(default_factory=set)
+    observations: tuple[dict[Address, Address], ...] = field(default_factory=lambda: ({}, {}))  # By family and helper.
+    dialed_addresses: set[Address] = field(default_factory=set)
+
+
+def _encode_dial(token: int, address: Address) -> bytes:
+    return _DIAL_MARKER + token.to_bytes(TOKEN_BYTES) + pack_address(address)
+
+
+class ReachabilityTester:
+    def __init__(self, paths: PathManager) -> None:
+        self.advertised_address: Address | None = None
+        self.is_outbound_only = False  # Set by a volunteer who wants none of a public node's roles.
+        self._paths, self._book = paths, paths.book
+        self._random = random.Random(paths.book.key.transport_secret + b"%f" % paths.sender.get_sequence_time())
+        self._test: _Test | None = None
+        self._next_time = -math.inf
+        self._failure_count = 0
+        self._local_addresses: list[Address] = []
+        self._known_addresses: set[Address] = set()  # What peers may see without a change of the network.
+        self._reporter_keys: set[bytes] = set()  # These peers have caused a test that found no change.
+
+    def continue_test(self) -> None:
+        if self._paths.clock.time() < self._next_time:
+            return
+        if self._test is None:
+            self._test = _Test(self._random.getrandbits(8 * TOKEN_BYTES))
+            self._local_addresses = self._paths.sender.list_local_addresses()
+        if self._test.round_count == _MAX_ROUND_COUNT or self._is_conclusive(self._test):
+            self._finish_test(self._test)
+        else:
+            self._start_round(self._test)
+
+    def request_test(self) -> None:
+        if self._test is None:
+            self._next_time = -math.inf
+
+    def record_observation(self, session: Session, source: Address, message: Challenge | Response) -> None:
+        """A peer has named the address to which it sent. An unexpected one starts a test, once for each member."""
+        address, key = unpack_address(message.destination), session.transport_key
+        if address is None or not self._book.policy.is_permitted(address):
+            return
+        if self._test:
+            if message.token == self._test.token and source in self._test.helper_addresses:
+                self._test.observations[self._book.policy.get_family(address)][source] = address
+        elif address not in self._known_addresses and key not in self._reporter_keys:
+            is_known_host = any(address[0] == host for host, _ in self._known_addresses)
+            is_unexpected = not is_known_host or self._book.get_own_level(address) == PUNCHABLE
+            if is_unexpected and key in self._book.get_peer_table().entries:
+                self._reporter_keys.add(key)
+                self.request_test()
+                self.continue_test()
+
+    def handle_dial(self, data: bytes, source: Address) -> bool:
+        """Return whether `data` is a dial-back datagram of the current test."""
+        test, address = self._test, unpack_address(data[1 + TOKEN_BYTES : 32])
+        if test is None or address is None or data != _encode_dial(test.token, address):
+            return False
+        is_solicited = source in test.helper_addresses or any(
+            source == item.path.address for item in self._paths.sessions
+        )
+        if not is_solicited and not self.is_outbound_only and len(test.dialed_addresses) < 64:
+            test.dialed_addresses.add(address)
+        return True
+
+    def handle_dial_request(self, source: Address, request: DialRequest) -> None:
+        paths, table = self._paths, self._book.get_peer_table()
+        packed_addresses = request.addresses
+        if request.local_port is not None:
+            source_addresses = map(pack_address, (source, (source[0], request.local_port)))
+            packed_addresses = tuple(dict.fromkeys((*source_addresses, *packed_addresses[:3])))
+        for key in filter(table.is_public_node, table.find_keys(request.relay_prefix)):
+            if (relay := paths.sessions.open_session(key)) and paths.find_address(relay):
+                paths.send_request(relay, DialRequest(request.token, packed_addresses))
+                return
+        for address in self._book.policy.unpack_permitted(packed_addresses):
+            paths.sender.send_from_other_port(_encode_dial(request.token, address), address)
+
+    def _list_claimed_addresses(self) -> list[Address]:
+        addresses = dict.fromkeys([self.advertised_address, *self._local_addresses])
+        return [address for address in addresses if address and self._book.policy.is_permitted(address)]
+
+    def _start_round(self, test: _Test) -> None:
+        paths = self._paths
+        test.round_count += 1
+        self._next_time = paths.clock.time() + paths.timeout_seconds
+        # Some NATs admit any port of a host that they have sent to, so the dial-back should come from another host.
+        public_keys = self._book.get_peer_table().public_node_keys
+        relay_keys = self._random.sample(public_keys, 8) if len(public_keys) >= _MIN_RELAY_CANDIDATES else []
+        relay_keys = [
+            key for key in relay_keys if key != self._book.key.transport_key and not paths.sessions.get_session(key)
+        ]
+        addresses = tuple(map(pack_address, self._list_claimed_addresses()))
+        if len(self._book.list_contacts()) < min(len(public_keys), _HELPERS_PER_ROUND * _MAX_ROUND_COUNT):
+            key = self._random.choice(public_keys)
+            is_unknown = key != self._book.key.transport_key and not self._book.list_public_addresses(key)
+            if is_unknown and (unknown_session := paths.sessions.open_session(key)):
+                paths.attempt_connection(unknown_session)  # It can help in the next round.
+        for family in (0, 1):
+            for session, address in self._select_helpers(test, family):
+                test.helper_addresses.add(address)
+                local_port = self._local_addresses[0][1] if self._local_addresses else 0
+                relay_prefix = relay_keys.pop()[:KEY_PREFIX_BYTES] if relay_keys else b""
+                paths.sender.send_path_message(
+                    session, address, DialRequest(test.token, addresses, local_port, relay_prefix)
+                )
+
+    def _select_helpers(self, test: _Test, family: int) -> list[tuple[Session, Address]]:
+        """Prefer public nodes that have not been asked. If none has answered, ask any peer that has recently sent."""
+        paths, book, table = self._paths, self._book, self._book.get_peer_table()
+        keys = book.list_contacts()
+        self._random.shuffle(keys)
+        keys.sort(key=lambda key: not table.is_public_node(key))
+        if book.key.transport_key not in table.entries:
+            keys[:0] = book.hints  # A newcomer's chain state may list only nodes that have left.
+        candidates = ((key, address) for key in keys for address in book.list_public_addresses(key, family))
+        helpers = list(dict.fromkeys(itertools.islice(candidates, _HELPERS_PER_ROUND * _MAX_ROUND_COUNT)))
+        if test.round_count > 2 and not any(test.observations):
+            helpers[:0] = [
+                (session.transport_key, address)
+                for session in filter(paths.is_active, paths.sessions)
+                if (address := session.path.address) and book.policy.get_family(address) == family
+                if session.transport_key in table.entries
+            ]
+        helpers.sort(key=lambda helper: helper[1] in test.helper_addresses)
+        selected = ((paths.sessions.open_session(key), address) for key, address in helpers[:_HELPERS_PER_ROUND])
+        return [(session, address) for session, address in selected if session]
+
+    def _is_conclusive(self, test: _Test) -> bool:
+        """A result that is worse than expected needs every round, because helpers may lie and datagrams get lost."""
+        level = self._classify_family(test, 0)[0]
+        is_expected_public = self.advertised_address or self._book.get_peer_table().is_public_node(
+            self._book.key.transport_key
+        )
+        return level == PUBLIC or (level == PUNCHABLE and len(test.observations[0]) > 1 and not is_expected_public)
+
+    def _classify_family(self, test: _Test, family: int) -> tuple[int, Address | None]:
+        """Return the reachability level, and the address that peers should send to."""
+        candidates = [item for item in self._list_claimed_addresses() if self._book.policy.get_family(item) == family]
+        observations, local_ports = test.observations[family], [port for _, port in self._local_addresses]
+        observed, count = Counter(observations.values()).most_common(1)[0] if observations else (None, 0)
+        if observed and count >= min(2, len(observations)):
+            candidates += [*((observed[0], port) for port in local_ports), observed]
+        if address := next((item for item in candidates if item in test.dialed_addresses), None):
+            return PUBLIC, address
+        if observed is None:
+            return 0, None
+        is_stable = count > 1 or (len(observations) == 1 and observed[1] in local_ports)
+        return PUNCHABLE if is_stable else OUTBOUND_ONLY, observed
+
+    def _finish_test(self, test: _Test) -> None:
+        paths, previous = self._paths, self._book.own_record
+        (primary_level, primary), (secondary_level, secondary) = (self._classify_family(test, item) for item in (0, 1))
+        self._test = None
+        if not (reachability := combine_levels(primary_level, secondary_level)):
+            self._failure_count += 1  # No helper answered, which says nothing about this node's class.
+            self._next_time = paths.clock.time() + min(
+                paths.timeout_seconds * 2 ** min(self._failure_count, 16), _MAX_RETRY_SECONDS
+            )
+            return
+        interval_seconds = RETEST_SECONDS * self._random.uniform(0.5, 1)
+        if primary_level < PUBLIC and len(test.observations[0]) < _HELPERS_PER_ROUND:
+            self._failure_count += 1
+            interval_seconds = min(interval_seconds, paths.timeout_seconds * 2 ** min(self._failure_count, 16))
+        else:
+            self._failure_count = 0
+        self._next_time = paths.clock.time() + interval_seconds
+        observed = (address for observations in test.observations for address in observations.values())
+        self._known_addresses = {*self._local_addresses, *observed, *filter(None, (primary, secondary))}
+        private = (item for item in self._local_addresses if get_scope(item[0]) is Scope.PRIVATE)
+        local = next((item for item in private if not self._book.policy.get_family(item) and item != primary), None)
+        addresses = NodeAddresses(*map(pack_address, (primary, local, secondary)))
+        if previous and (previous.reachability, previous.addresses) == (reachability, addresses):
+            return
+        self._reporter_keys.clear()
+        self._book.sign_own_record(int(paths.sender.get_sequence_time()), reachability, addresses)
+        if previous and previous.addresses.primary != addresses.primary:
+            paths.reset_paths()

@@ -1,0 +1,66 @@
+"""Creates a node's endpoint, and stores what its next process needs: the sequence clock and public nodes' records."""
+
+import contextlib
+import functools
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.reachability import PeerTable, is_public
+from loom_mesh.network.address_book import AddressBook
+from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.network.path_messages import AddressRecord
+from loom_mesh.network.sessions import MAX_SEQUENCE_LEAD_SECONDS
+from loom_mesh.node.environment import Environment, NodeSettings
+from loom_mesh.overlay.effects import JobQueue
+from loom_mesh.storage.interface import StorageError, Store
+
+SAVE_INTERVAL_SECONDS = 15.0
+_RESERVED_SECONDS = MAX_SEQUENCE_LEAD_SECONDS + 2 * SAVE_INTERVAL_SECONDS  # A write may take one interval.
+_RECORD_KEY = "network"
+
+
+class NetworkState(msgspec.Struct, frozen=True):
+    sequence_time: float = 0.0  # No sequence number that this node has used belongs to this time or a later one.
+    records: dict[bytes, AddressRecord] = {}  # By transport key. They include this node's own, if it is public.
+    port: int = 0
+    version: Literal[1] = 1
+
+
+def read_network_state(store: Store) -> NetworkState:
+    data = store.read_record(_RECORD_KEY)
+    return msgspec.msgpack.decode(data, type=NetworkState) if data else NetworkState()
+
+
+def create_address_book(
+    settings: NodeSettings, genesis: Genesis, state: NetworkState, get_peer_table: Callable[[], PeerTable]
+) -> AddressBook:
+    book = AddressBook(settings.key, genesis.run_id, genesis.founder_addresses, get_peer_table)
+    book.records.update((key, record) for key, record in state.records.items() if key != settings.key.transport_key)
+    book.set_hints(settings.bootstrap_peers)
+    return book
+
+
+def start_endpoint(endpoint: Endpoint, settings: NodeSettings, environment: Environment, port: int = 0) -> None:
+    """Call before anything is sent."""
+
+    def encode_state() -> bytes:
+        book = endpoint.address_book
+        records = {**book.records, settings.key.transport_key: book.own_record}
+        public_records = {key: record for key, record in records.items() if record and is_public(record.reachability)}
+        sequence_time = endpoint.get_sequence_time() + _RESERVED_SECONDS
+        return msgspec.msgpack.encode(NetworkState(sequence_time, public_records, port))
+
+    def write_state(data: bytes) -> None:
+        with contextlib.suppress(StorageError):  # Then the wall clock alone keeps sequence numbers rising.
+            environment.store.write_batch({_RECORD_KEY: data})
+
+    def save_periodically() -> None:
+        environment.jobs.submit_job(JobQueue.STORAGE, functools.partial(write_state, encode_state()), lambda _: None)
+        environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
+
+    write_state(encode_state())
+    environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
+    endpoint.start(settings.advertised_address, settings.is_outbound_only)
