@@ -2,7 +2,7 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 
-.PHONY: demo test
+.PHONY: demo test test-extras
 
 demo: $(VENV)/.runtime-installed
 	$(BIN)/loom demo
@@ -25,3 +25,19 @@ $(VENV)/.runtime-installed: pyproject.toml | $(BIN)/pip
 $(VENV)/.test-installed: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install --quiet --no-compile --editable '.[dev,data,reference]'
 	@touch $@ $(VENV)/.runtime-installed
+
+# The test environment resolves other releases than a user's installation does, so each extra is also tested alone.
+EXTRAS ?= data cuda
+TESTS_data := tests/learning/data/test_prepare.py
+TESTS_cuda := tests/exact/test_cuda_backend.py
+IMPORTS_data := pyarrow, tokenizers
+IMPORTS_cuda := torch, triton
+
+test-extras: $(EXTRAS:%=test-extra-%)
+
+test-extra-%:
+	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
+	$(PYTHON) -m venv "$$directory" && \
+	"$$directory/bin/pip" install --quiet --no-compile '.[$*]' pytest && \
+	"$$directory/bin/python" -c 'import $(IMPORTS_$*)' && \
+	"$$directory/bin/pytest" --quiet --confcutdir $(dir $(TESTS_$*)) $(TESTS_$*)

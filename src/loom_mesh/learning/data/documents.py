@@ -1,5 +1,6 @@
 """Reading documents from source files, JSON and Parquet."""
 
+import codecs
 import gzip
 import io
 import json
@@ -9,6 +10,8 @@ import zlib
 from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import IO, Any
+
+import msgspec
 
 from loom_mesh.learning.data.config import DataError
 from loom_mesh.learning.data.optional_dependency import import_data_dependency
@@ -24,6 +27,9 @@ PARQUET_SUFFIX = ".parquet"
 DEFAULT_TEXT_FIELDS = ("content", "text", "code")
 MAX_RECORD_LENGTH = 2**28
 _READ_LENGTH = 2**20
+_PROGRESS_RECORD_COUNT = 256
+# Unlike faster and streaming parsers, it accepts NaN, lone surrogates and huge integers, which other fields often hold.
+_LENIENT_DECODER = json.JSONDecoder(parse_int=lambda digits: 0)
 _NOT_WHITESPACE = re.compile(r"\S")
 
 
@@ -52,15 +58,26 @@ def _read_source_file(path: Path) -> Iterator[tuple[str | None, int]]:
     yield text, len(content)
 
 
-class _JsonReader:
-    """Reads consecutive JSON values, or the elements of top-level arrays, in bounded memory.
+class _JsonLinesReader:
+    def __init__(self, stream: IO[bytes]) -> None:
+        self._stream, self.line_number = stream, 0
 
-    Unlike streaming parsers, the standard library accepts NaN and lone surrogates, which other fields often hold.
-    """
+    def __iter__(self) -> Iterator[Any]:
+        for line in self._stream:
+            self.line_number += 1
+            try:
+                yield msgspec.json.decode(line)
+            except ValueError:
+                if text := line.decode("utf-8-sig", "surrogateescape").strip():
+                    yield _LENIENT_DECODER.decode(text)
 
-    def __init__(self, stream: IO[str]) -> None:
-        self._stream, self._buffer, self._offset = stream, "", 0
-        self._decoder = json.JSONDecoder(parse_int=lambda digits: 0)  # int() refuses more than 4,300 digits.
+
+class _JsonArrayReader:
+    """Reads the elements of an array in bounded memory."""
+
+    def __init__(self, stream: IO[bytes]) -> None:
+        self._stream = io.TextIOWrapper(stream, encoding="utf-8-sig", errors="surrogateescape")
+        self._buffer, self._offset = "", 0
         self.line_number = 1
 
     def _advance_to(self, offset: int) -> None:
@@ -90,7 +107,7 @@ class _JsonReader:
         self._peek_character()
         while True:
             try:
-                value, end_offset = self._decoder.raw_decode(self._buffer, self._offset)
+                value, end_offset = _LENIENT_DECODER.raw_decode(self._buffer, self._offset)
             except json.JSONDecodeError as error:
                 if "\n" in self._buffer[error.pos :] or not self._extend_buffer():  # No token spans lines.
                     raise ValueError(error.msg) from None
@@ -101,8 +118,8 @@ class _JsonReader:
     def __iter__(self) -> Iterator[Any]:
         while self._peek_character():
             if not self._skip_character("["):
-                yield self._read_value()
-            elif not self._skip_character("]"):
+                raise ValueError("Extra data after the array")
+            if not self._skip_character("]"):
                 yield self._read_value()
                 while self._skip_character(","):
                     yield self._read_value()
@@ -123,20 +140,24 @@ def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None,
 
 
 def _read_json_records(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
-    with path.open("rb") as file:
+    with path.open("rb", buffering=0) as file:
         stream: Any = file
         if has_suffix(path.name, [".gz"]):
             stream = gzip.GzipFile(fileobj=file)
         elif has_suffix(path.name, [".zst", ".zstd"]):
             stream = zstd.ZstdFile(file, options={zstd.DecompressionParameter.window_log_max: 31})
-        reader = _JsonReader(io.TextIOWrapper(stream, encoding="utf-8-sig", errors="surrogateescape"))
+        stream = io.BufferedReader(stream, _READ_LENGTH)
         try:
-            for record in reader:
+            is_array = stream.peek().removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"[")
+            reader = _JsonArrayReader(stream) if is_array else _JsonLinesReader(stream)
+            for record_index, record in enumerate(reader):
                 origin = f"{path}, line {reader.line_number}"
                 if not isinstance(record, dict):
                     raise ValueError(f"found {type(record).__name__}")
                 text_field = _select_text_field(record, text_field, origin)
-                yield _validate_text(record[text_field], text_field, origin), file.tell()
+                if record_index % _PROGRESS_RECORD_COUNT == 0:
+                    file_offset = file.tell()
+                yield _validate_text(record[text_field], text_field, origin), file_offset
         except DataError:
             raise
         except (ValueError, RecursionError) as error:
