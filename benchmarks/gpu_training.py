@@ -2,6 +2,7 @@
 
 import argparse
 import statistics
+import sys
 import time
 
 import numpy as np
@@ -54,6 +55,9 @@ def main():
     parser.add_argument("--step-count", type=int, default=3)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--profile", action="store_true", help="print the first variant's time per kernel")
+    parser.add_argument(
+        "--min-share", type=float, default=0, help="fail if the first variant is slower than this share of the fastest"
+    )
     arguments = parser.parse_args()
     config, random = MODEL_PRESETS[arguments.model], np.random.default_rng(0)
     torch.manual_seed(0)
@@ -81,6 +85,10 @@ def main():
             )
         if arguments.profile:
             print_profile(steps[arguments.variants[0]], batches[0])
+        median_rates = [statistics.median(rate for rate, _ in runs) for runs in results.values()]
+        print(f"{arguments.variants[0]} reaches {median_rates[0] / max(median_rates):.0%} of the fastest variant")
+        if median_rates[0] < arguments.min_share * max(median_rates):
+            sys.exit(1)
 
 
 if __name__ == "__main__":

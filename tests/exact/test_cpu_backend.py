@@ -4,10 +4,8 @@ import numpy as np
 import pytest
 
 from loom_mesh.exact.backends import select_backend
-from loom_mesh.exact.chain_products import bind_factors
-from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, AdamWCoefficients
+from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH
 from loom_mesh.exact.rotary import build_rotary_tables
-from loom_mesh.migration.learner.matrix_functions import orthogonalize_matrices
 
 
 def generate_matrix(seed, row_count, column_count, scale=1.0):
@@ -78,36 +76,6 @@ def test_invalid_products_are_refused(device, dtype, length, bits, message):
         select_backend(device).multiply_matrices(np.ones((2, length), dtype), np.ones((4096, 2), dtype), bits, bits)
 
 
-@pytest.mark.parametrize("right_first", [False, True])
-@pytest.mark.parametrize("lengths", [(96, 64, 32, 160), (64, 21, 38, 32), (33, 64, 5, 70), (1, 1, 1, 1), (0, 3, 3, 3)])
-def test_chain_products(lengths, right_first):
-    left, middle, right = (generate_matrix(index, *lengths[index : index + 2]) for index in range(3))
-    addend = generate_matrix(3, lengths[0], lengths[3])
-
-    def compute_results(backend):
-        for order in "CF":
-            factors = [np.asarray(matrix, order=order) for matrix in (left, middle, right)]
-            multiply_factors = bind_factors(backend, factors[0], factors[2], right_first=right_first)
-            target = addend.copy(order)
-            multiply_factors(factors[1], target)
-            yield from (target, multiply_factors(factors[1], None))
-
-    assert_backends_agree(compute_results)
-
-
-def test_chain_product_refuses_a_middle_factor_of_the_wrong_shape():
-    matrix = generate_matrix(0, 32, 32)
-    with pytest.raises(ValueError, match=r"shape=\(64, 32\); expected \(32, 32\)"):
-        bind_factors(select_backend("cpu"), matrix, matrix, right_first=True)(generate_matrix(1, 64, 32), None)
-
-
-@pytest.mark.parametrize("shape", [(3, 38, 21), (2, 64, 160), (2, 96, 96), (1, 1, 1)])
-def test_fused_newton_schulz_iterations(shape):
-    stack = generate_matrix(0, shape[0] * shape[1], shape[2]).reshape(shape)
-    views = [stack, stack.mT, stack[0], stack[0].T, stack[:, ::2], stack * 0]
-    assert_backends_agree(lambda backend: [orthogonalize_matrices(backend, view, 4, 1, 8) for view in views])
-
-
 @pytest.mark.parametrize("gradient_bits", [8, 15, 22])
 @pytest.mark.parametrize(("token_count", "input_width", "output_width"), [(64, 96, 160), (320, 32, 64), (7, 32, 50)])
 def test_linear(token_count, input_width, output_width, gradient_bits):
@@ -122,7 +90,9 @@ def test_linear(token_count, input_width, output_width, gradient_bits):
     assert_backends_agree(compute_results)
 
 
-@pytest.mark.parametrize(("token_count", "width", "hidden_width"), [(32, 32, 32), (160, 96, 224), (96, 288, 64)])
+@pytest.mark.parametrize(
+    ("token_count", "width", "hidden_width"), [(32, 32, 32), (160, 96, 224), (96, 288, 64), (35, 20, 50)]
+)
 def test_fused_feed_forward_matches_its_three_operations(token_count, width, hidden_width):
     inputs, residual, gradient = (generate_matrix(seed, token_count, width) for seed in range(3))
     gate_up, down = generate_matrix(3, 2 * hidden_width, width, 0.02), generate_matrix(4, width, hidden_width)
@@ -133,21 +103,8 @@ def test_fused_feed_forward_matches_its_three_operations(token_count, width, hid
     hidden_gradient, down_gradient = down_backward(gradient)
     expected_results = expected_outputs, *gate_up_backward(swiglu_backward(hidden_gradient)), down_gradient
 
-    outputs, backpropagate = select_backend("cpu").apply_feed_forward(inputs, gate_up, down, residual, hidden_width)
+    outputs, backpropagate = select_backend("cpu").apply_feed_forward(inputs, gate_up, down, residual)
     for actual, expected in zip((outputs, *backpropagate(gradient)), expected_results, strict=True):
-        np.testing.assert_array_equal(actual, expected, strict=True)
-
-
-@pytest.mark.parametrize(("unit_count", "computed_count"), [(1, 32), (64, 64), (70, 96)])
-def test_fused_feed_forward_skips_the_weight_gradients_of_frozen_units(unit_count, computed_count):
-    inputs, gradient = generate_matrix(0, 64, 32), generate_matrix(1, 64, 32)
-    arguments = inputs, generate_matrix(2, 2 * 160, 32, 0.02), generate_matrix(3, 32, 160), inputs
-    results, expected_results = (
-        select_backend("cpu").apply_feed_forward(*arguments, count)[1](gradient) for count in (unit_count, 160)
-    )
-    expected_results[1].reshape(2, 160, 32)[:, computed_count:] = 0
-    expected_results[2][:, computed_count:] = 0
-    for actual, expected in zip(results, expected_results, strict=True):
         np.testing.assert_array_equal(actual, expected, strict=True)
 
 
@@ -181,10 +138,5 @@ def test_row_operations(shape, is_constant):
         outputs, backpropagate = backend.apply_embedding(inputs, tokens)
         yield from (outputs, backpropagate(gradient))
         yield from backend.compute_cross_entropy(inputs.copy(), targets, 1 / 3)
-        weight, mean, variance = map(backend.upload_array, (inputs, gradient, abs(inputs)))
-        backend.update_adamw(
-            weight, gradient, mean, variance, AdamWCoefficients(0.9, 0.1, 0.95, 0.05, 1e-8, 0.01, 0.99)
-        )
-        yield from (weight, mean, variance)
 
     assert_backends_agree(compute_results)

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from loom_mesh.exact.backends import count_cuda_devices, select_backend
-from loom_mesh.exact.formulas import AdamWCoefficients
 from loom_mesh.exact.rotary import build_rotary_tables
 from loom_mesh.learning.model import Decoder, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.optimizer import AdamW
 from loom_mesh.learning.self_test import KNOWN_ANSWERS, compute_digest
 
 requires_gpu = pytest.mark.skipif(not count_cuda_devices(), reason="no NVIDIA GPU")
@@ -144,12 +144,10 @@ def test_cross_entropy_with_a_large_vocabulary(backend):
 
 def test_adamw_keeps_subnormal_variances(backend):
     def compute_results(device, weight, gradient):
-        mean, variance = device.create_zeros(weight.shape), device.create_zeros(weight.shape)
+        optimizer = AdamW(device, {"weight": weight}, epsilon=1e-30)
         for _ in range(2):
-            device.update_adamw(
-                weight, gradient, mean, variance, AdamWCoefficients(0.9, 0.1, 0.95, 0.05, 1e-30, 0.01, 0.99)
-            )
-        return weight, mean, variance
+            optimizer.begin_step(0.01)("weight", gradient)
+        return [weight]
 
     gradient = generate_values(1, 5000) * np.logspace(-42, 0, 5000, dtype=np.float32)
     assert_matches_reference(backend, compute_results, generate_values(0, 5000), gradient)

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from loom_mesh.exact.backends import select_backend
-from loom_mesh.exact.formulas import AdamWCoefficients
 from loom_mesh.exact.rotary import build_rotary_tables
 from loom_mesh.learning.model import Decoder, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
@@ -63,10 +62,6 @@ def test_operations(backend, special_value, shape):
         ):
             yield from (outputs, backward(device.upload_array(np.resize(arrays[2], outputs.shape))))
         yield from device.compute_cross_entropy(device.upload_array(arrays[0]), tokens, 0.3)
-        device.update_adamw(
-            weight, gradient, inputs, abs(inputs), AdamWCoefficients(0.9, 0.1, 0.9, 0.1, 1e-8, 1.0, 1.0)
-        )
-        yield weight
 
     assert_matches_reference(backend, compute_results)
 

@@ -163,9 +163,15 @@ def test_self_test_passes(device):
 
 def test_self_test_detects_one_wrong_bit():
     class FaultyBackend(NumpyBackend):
-        def update_adamw(self, weight, *arguments):
-            super().update_adamw(weight, *arguments)
-            weight.flat[0] = np.nextafter(weight.flat[0], np.float32(np.inf))
+        def apply_embedding(self, table, tokens):
+            outputs, backward = super().apply_embedding(table, tokens)
+
+            def backpropagate(gradient):
+                result = backward(gradient)
+                result.view(np.int32)[0, 0] ^= 1
+                return result
+
+            return outputs, backpropagate
 
     with pytest.raises(SelfTestError, match="'aligned training' failed on backend 'numpy'"):
         run_self_test(FaultyBackend())

@@ -4,7 +4,7 @@ They use only correctly rounded float32 operations, in a fixed order. The NumPy 
 CPU backend compiles the same source for SIMD vectors. In both, a Python float is rounded to float32 before use.
 """
 
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 
@@ -22,16 +22,6 @@ EXP_LIMIT = 30.0
 LOG2_E = 1.4426950408889634
 EXP2_COEFFICIENTS = (0.00957010, 0.05591786, 0.24024745, 0.69312181, 0.99999926)
 NORM_EPSILON = 1e-5
-
-
-class AdamWCoefficients(NamedTuple):
-    mean_decay: float
-    mean_gain: float
-    variance_decay: float
-    variance_gain: float
-    epsilon: float
-    step_size: float  # Includes the bias correction.
-    weight_scale: float  # 1 - learning_rate * weight_decay
 
 
 # Primitives: the CPU backend replaces these five with SIMD instructions.
@@ -107,13 +97,3 @@ def compute_swiglu_gradients(gradient: Values, gate: Values, up: Values) -> tupl
 
 def rotate_pair(first: Values, second: Values, cosine: Values, sine: Values) -> tuple[Values, Values]:
     return first * cosine - second * sine, second * cosine + first * sine
-
-
-def compute_adamw_step(
-    weight: Values, gradient: Values, mean: Values, variance: Values, coefficients: AdamWCoefficients
-) -> tuple[Values, Values, Values]:
-    """Return the next weight, mean and variance."""
-    mean = mean * coefficients.mean_decay + gradient * coefficients.mean_gain
-    variance = variance * coefficients.variance_decay + gradient * gradient * coefficients.variance_gain
-    direction = mean / (compute_sqrt(variance) + coefficients.epsilon)
-    return weight * coefficients.weight_scale - direction * coefficients.step_size, mean, variance

@@ -8,13 +8,13 @@ backpropagates through it; that function may be called once, and the arguments m
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS
 
 FloatArray: TypeAlias = NDArray[np.float32]
 IntegerArray: TypeAlias = NDArray[np.int64]
@@ -27,8 +27,6 @@ LinearBackward: TypeAlias = Callable[[Tensor], tuple[Tensor, Tensor]]
 NormBackward: TypeAlias = Callable[[Tensor, Tensor | None], tuple[Tensor, Tensor]]
 # (output gradient) -> (input gradient, gate_up gradient, down gradient)
 FeedForwardBackward: TypeAlias = Callable[[Tensor], tuple[Tensor, Tensor, Tensor]]
-# (middle factor, target or None) -> the product, or the target after the product was added to it in place
-ChainProduct: TypeAlias = Callable[[Tensor, Tensor | None], Tensor]
 
 
 class Backend(Protocol):
@@ -78,31 +76,10 @@ class Backend(Protocol):
         `logits` may be overwritten.
         """
 
-    def update_adamw(
-        self, weight: Tensor, gradient: Tensor, mean: Tensor, variance: Tensor, coefficients: AdamWCoefficients
-    ) -> None:
-        """Update `weight`, `mean` and `variance` in place."""
 
-
-class FusedOperations(ABC):
-    """Optional shortcuts with the bits of a sequence of `Backend` operations. None means an unsupported argument."""
-
+class FusedFeedForward(ABC):
     @abstractmethod
     def apply_feed_forward(
-        self, inputs: Tensor, gate_up: Tensor, down: Tensor, residual: Tensor, unit_count: int
-    ) -> tuple[Tensor, FeedForwardBackward] | None:
-        """Apply the linear layer `gate_up`, SwiGLU, and the linear layer `down` with `residual`.
-
-        Weight gradients may be zero after the first `unit_count` hidden units.
-        """
-
-    @abstractmethod
-    def bind_factors(self, left: Tensor, right: Tensor, right_first: bool) -> ChainProduct | None:
-        """See `chain_products.bind_factors`."""
-
-    @abstractmethod
-    def iterate_newton_schulz(self, values: Tensor, schedule: Sequence[tuple[float, float, float]]) -> Tensor | None:
-        """For each (a, b, c), replace `X` with `X @ (G @ G * c + G * b) + X * a`, where `G = X.mT @ X`, at 8 bits.
-
-        `values` is a matrix or a stack of matrices with no more columns than rows.
-        """
+        self, inputs: Tensor, gate_up: Tensor, down: Tensor, residual: Tensor
+    ) -> tuple[Tensor, FeedForwardBackward]:
+        """Apply the linear layer `gate_up`, SwiGLU, and the linear layer `down` with `residual`, all at 8 bits."""

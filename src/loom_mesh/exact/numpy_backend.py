@@ -3,7 +3,7 @@
 import numpy as np
 
 from loom_mesh.exact import formulas, numpy_attention, reductions
-from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, SOFTMAX_LIMIT, SUM_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, SOFTMAX_LIMIT, SUM_BITS
 from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward
 from loom_mesh.exact.reductions import quantize_axis, sum_axis
 
@@ -89,13 +89,3 @@ class NumpyBackend:
         target_probabilities = gradient[rows, targets]
         gradient[rows, targets] -= 1.0
         return target_probabilities, gradient * np.float32(scale)
-
-    def update_adamw(
-        self,
-        weight: FloatArray,
-        gradient: FloatArray,
-        mean: FloatArray,
-        variance: FloatArray,
-        coefficients: AdamWCoefficients,
-    ) -> None:
-        weight[:], mean[:], variance[:] = formulas.compute_adamw_step(weight, gradient, mean, variance, coefficients)

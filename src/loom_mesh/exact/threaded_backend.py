@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from loom_mesh.exact.cpu.backend import CpuBackend
+from loom_mesh.exact.cpu.backend import UnfusedCpuBackend
 from loom_mesh.exact.formulas import OPERAND_BITS
 from loom_mesh.exact.interface import Backward, FloatArray
 from loom_mesh.exact.numpy_backend import NumpyBackend
@@ -42,10 +42,10 @@ class _CallerPool(threading.local):
         self.executor = ThreadPoolExecutor(thread_count, "exact")
 
 
-class ThreadedBackend(CpuBackend):
+class ThreadedBackend(UnfusedCpuBackend):
     def __init__(self, thread_count: int) -> None:
         super().__init__()
-        self._serial, self._thread_count = CpuBackend(), thread_count
+        self._serial, self._thread_count = UnfusedCpuBackend(), thread_count
         self._pool = _CallerPool(thread_count)
 
     def _assemble_blocks(
@@ -70,11 +70,6 @@ class ThreadedBackend(CpuBackend):
         return self._assemble_blocks(shape, blocks, lambda block: multiply_blocks(left[block[0]], right[:, block[1]]))
 
     apply_linear = NumpyBackend.apply_linear  # Unlike the single-threaded kernel, it calls `multiply_matrices`.
-
-    def _decline_fusion(self, *arguments: Any, **options: Any) -> None:
-        """The fused kernels run on one thread, so callers must use the separate operations."""
-
-    apply_feed_forward = bind_factors = iterate_newton_schulz = _decline_fusion
 
     def apply_attention(
         self, projections: FloatArray, tables: FloatArray, head_count: int

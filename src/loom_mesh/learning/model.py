@@ -6,7 +6,7 @@ from typing import TypeAlias
 import numpy as np
 
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS
-from loom_mesh.exact.interface import Backend, Backward, FloatArray, FusedOperations, IntegerArray, Tensor
+from loom_mesh.exact.interface import Backend, Backward, FloatArray, FusedFeedForward, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.exact.rotary import build_rotary_tables
 from loom_mesh.learning.model_config import ModelConfig, check_weight_shapes
@@ -85,18 +85,14 @@ class Decoder:
         *,
         micro_batch_size: int | None = None,
         observe_linear: LinearObserver | None = None,
-        trained_unit_count: int | None = None,
     ) -> float:
         """Pass each gradient to `consume_gradient` as soon as it is complete, and return the loss.
 
         The consumer may update that weight in place, so the gradients need not coexist in memory. With a
         `micro_batch_size`, that many sequences run at a time and their gradients are added in order. This takes one
-        accumulator per weight and changes the bits, so replicas must use the same value. With a
-        `trained_unit_count`, the gradients of `gate_up` and `down` are defined only for that many leading hidden units.
+        accumulator per weight and changes the bits, so replicas must use the same value.
         """
         self._validate_inputs(weights, tokens)
-        if trained_unit_count is not None and not 1 <= trained_unit_count <= self.config.hidden_width:
-            raise ValueError(f"{trained_unit_count=} must be between 1 and hidden_width={self.config.hidden_width}")
         micro_batch_size = len(tokens) if micro_batch_size is None else min(micro_batch_size, len(tokens))
         max_size = MAX_REDUCTION_LENGTH // self.config.sequence_length
         if not 1 <= micro_batch_size <= max_size:
@@ -113,9 +109,7 @@ class Decoder:
             else:
                 consume_gradient(name, gradient)
 
-        graph = _Graph(
-            self, weights, accumulate_gradient, observe_linear, not self.recompute_activations, trained_unit_count
-        )
+        graph = _Graph(self, weights, accumulate_gradient, observe_linear, not self.recompute_activations)
         for batch in batches:
             batch_probabilities, backpropagate = graph.apply_model(batch, 1.0 / tokens[:, 1:].size)
             probabilities.append(batch_probabilities)
@@ -153,7 +147,6 @@ class _Graph:
         consume_gradient: GradientConsumer,
         observe_linear: LinearObserver | None,
         keep_activations: bool,
-        trained_unit_count: int | None = None,
     ) -> None:
         self._config, self._backend, self._rotary_tables = decoder.config, decoder.backend, decoder.rotary_tables
         self._weights = weights
@@ -161,7 +154,6 @@ class _Graph:
         self._tied_gradients: list[Tensor] = []
         self._observe_linear = observe_linear
         self._keep_activations = keep_activations
-        self._trained_unit_count = trained_unit_count or decoder.config.hidden_width
 
     def _consume_gradient(self, name: str, gradient: Tensor) -> None:
         if name == "head" and self._config.tie_embeddings:
@@ -237,17 +229,12 @@ class _Graph:
         return outputs, backpropagate
 
     def _apply_feed_forward(self, inputs: Tensor, names: tuple[str, str], residual: Tensor) -> tuple[Tensor, Backward]:
-        fused = None
-        if (
-            isinstance(self._backend, FusedOperations)
-            and not self._observe_linear
-            and self._config.input_bits == OPERAND_BITS
-        ):
-            gate_up, down = self._weights[names[0]], self._weights[names[1]]
-            fused = self._backend.apply_feed_forward(inputs, gate_up, down, residual, self._trained_unit_count)
-        if fused is None:
-            return self._apply_branch(inputs, names, self._backend.apply_swiglu, residual)
-        outputs, backward = fused
+        backend, can_fuse = self._backend, not self._observe_linear and self._config.input_bits == OPERAND_BITS
+        if not (can_fuse and isinstance(backend, FusedFeedForward)):
+            return self._apply_branch(inputs, names, backend.apply_swiglu, residual)
+        outputs, backward = backend.apply_feed_forward(
+            inputs, self._weights[names[0]], self._weights[names[1]], residual
+        )
 
         def backpropagate(gradient: Tensor) -> Tensor:
             input_gradient, gate_up_gradient, down_gradient = backward(gradient)

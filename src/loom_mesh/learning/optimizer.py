@@ -1,10 +1,20 @@
-"""AdamW in exact arithmetic."""
+"""AdamW in exact arithmetic, for the self-test and the comparisons with PyTorch. The mesh does not train with it."""
 
 import math
 
-from loom_mesh.exact.formulas import AdamWCoefficients
+from loom_mesh.exact.elementwise import map_elements
+from loom_mesh.exact.formulas import Values, compute_sqrt
 from loom_mesh.exact.interface import Backend, Tensor
 from loom_mesh.learning.model import GradientConsumer, Weights
+
+
+def _compute_step(
+    weight: Values, gradient: Values, mean: Values, variance: Values, *coefficients: Values
+) -> tuple[Values, Values, Values]:
+    mean_decay, mean_gain, variance_decay, variance_gain, epsilon, step_size, weight_scale = coefficients
+    mean = mean * mean_decay + gradient * mean_gain
+    variance = variance * variance_decay + gradient * gradient * variance_gain
+    return weight * weight_scale - mean / (compute_sqrt(variance) + epsilon) * step_size, mean, variance
 
 
 class AdamW:
@@ -42,22 +52,17 @@ class AdamW:
         self._beta1_power *= self._beta1
         self._beta2_power *= self._beta2
         correction = math.sqrt(1.0 - self._beta2_power)
-        vector_coefficients = AdamWCoefficients(
-            mean_decay=self._beta1,
-            mean_gain=1.0 - self._beta1,
-            variance_decay=self._beta2,
-            variance_gain=1.0 - self._beta2,
-            epsilon=self._epsilon * correction,
-            step_size=learning_rate * correction / (1.0 - self._beta1_power),
-            weight_scale=1.0,
-        )
-        matrix_coefficients = vector_coefficients._replace(weight_scale=1.0 - learning_rate * self._weight_decay)
+        step_size = learning_rate * correction / (1.0 - self._beta1_power)
+        gains = self._beta1, 1.0 - self._beta1, self._beta2, 1.0 - self._beta2
 
         def update_weight(name: str, gradient: Tensor) -> None:
             weight = self._weights[name]
             if gradient.shape != weight.shape:
                 raise ValueError(f"the gradient of {name!r} has shape={gradient.shape}; expected {weight.shape}")
-            coefficients = matrix_coefficients if weight.ndim > 1 else vector_coefficients
-            self._backend.update_adamw(weight, gradient, self._means[name], self._variances[name], coefficients)
+            scale = 1.0 - learning_rate * self._weight_decay if weight.ndim > 1 else 1.0
+            tensors = weight, gradient, self._means[name], self._variances[name]
+            weight, gradient, mean, variance = (tensor.reshape(-1, tensor.shape[-1]) for tensor in tensors)
+            operands = weight, gradient, mean, variance, *gains, self._epsilon * correction, step_size, scale
+            map_elements(self._backend, _compute_step, operands, weight, mean, variance)
 
         return update_weight

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from loom_mesh.exact.formulas import clip_values
+from loom_mesh.exact.elementwise import map_elements, measure_rms, round_to_codes
+from loom_mesh.exact.formulas import Values, clip_values
 from loom_mesh.exact.interface import Backend, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.learning.model import Decoder, initialize_weights
@@ -56,6 +57,18 @@ def _compute_special_values(backend: Backend) -> Iterator[Tensor]:
     yield backend.multiply_matrices(hidden, hidden.T)
 
 
+def _divide_to_codes(values: Values, divisors: Values) -> tuple[Values, Values]:
+    return round_to_codes(values / divisors, 32767.0), round_to_codes(values * 200.0, 127.0)
+
+
+def _convert_to_integers(backend: Backend) -> Iterator[Tensor]:
+    """Yield results of the generated kernels: integer storage, broadcasts and both reductions."""
+    values = backend.upload_array(generate_uniform(0, "values", (3, 1100)))
+    divisors = backend.upload_array(np.array([[1e-4], [0.0], [np.nan]], np.float32))
+    for codes in map_elements(backend, _divide_to_codes, (values, divisors), "int16", "int8"):
+        yield codes * backend.upload_array(np.array([measure_rms(backend, codes)], np.float32))
+
+
 _ALIGNED_MODEL = ModelConfig(width=64, hidden_width=128, layer_count=1, head_count=2)
 # Two attention blocks, the wide logit gradient, and no axis that is a multiple of a vector length.
 _UNALIGNED_MODEL = ModelConfig(
@@ -66,6 +79,7 @@ KNOWN_ANSWERS = (
     KnownAnswer("aligned training", partial(_train_model, _ALIGNED_MODEL), "ca6e856e452fd7ae"),
     KnownAnswer("unaligned training", partial(_train_model, _UNALIGNED_MODEL), "98689e804a097e3e"),
     KnownAnswer("subnormal numbers and overflow", _compute_special_values, "768469648a22a4bc"),
+    KnownAnswer("integer storage", _convert_to_integers, "7f2e6d26a3270094"),
 )
 
 

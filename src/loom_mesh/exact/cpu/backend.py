@@ -1,30 +1,24 @@
 """The fast CPU backend. It pads every axis with zeros to a multiple of 32, and truncates the results."""
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 
-from loom_mesh.exact.cpu import attention, feed_forward, linear, newton_schulz, row_kernels
-from loom_mesh.exact.cpu.matrix import AXIS_MULTIPLE
+from loom_mesh.exact.cpu import attention, feed_forward, linear, row_kernels
 from loom_mesh.exact.cpu.memory import EMPTY_MATRIX, allocate_row, configure_allocator
 from loom_mesh.exact.cpu.padding import pad_axes, resize_array, resize_blocks
 from loom_mesh.exact.cpu.products import (
-    create_operand,
-    multiply_chain,
     multiply_stacks,
     pad_length,
 )
-from loom_mesh.exact.cpu.quantize import LEFT, RIGHT
 from loom_mesh.exact.cpu.softmax import STATISTIC_COUNT, SUMS
 from loom_mesh.exact.cpu.words import INSTRUCTION_SET
-from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, NORM_EPSILON, OPERAND_BITS, SUM_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, NORM_EPSILON, OPERAND_BITS, SUM_BITS
 from loom_mesh.exact.interface import (
     Backward,
-    ChainProduct,
     FeedForwardBackward,
     FloatArray,
-    FusedOperations,
+    FusedFeedForward,
     IntegerArray,
     LinearBackward,
     NormBackward,
@@ -39,7 +33,7 @@ def _ensure_unit_stride(values: FloatArray) -> FloatArray:
     return values if values.itemsize in values.strides[-2:] and values.flags.aligned else values.copy()
 
 
-class CpuBackend(NumpyBackend, FusedOperations):
+class UnfusedCpuBackend(NumpyBackend):
     name = "cpu"
     instruction_set = INSTRUCTION_SET.name
 
@@ -77,42 +71,6 @@ class CpuBackend(NumpyBackend, FusedOperations):
             shape
         )
 
-    def bind_factors(self, left: FloatArray, right: FloatArray, right_first: bool) -> ChainProduct | None:
-        shape, middle_shape = (len(left), right.shape[1]), (left.shape[1], len(right))
-        if not all(0 < length <= MAX_REDUCTION_LENGTH for length in shape + middle_shape):
-            return None
-        left_operand = create_operand(_ensure_unit_stride(left), LEFT, OPERAND_BITS)
-        right_operand = create_operand(_ensure_unit_stride(right), RIGHT, OPERAND_BITS)
-        padded_shape = pad_length(shape[0]), pad_length(shape[1])
-
-        def multiply_factors(middle: FloatArray, target: FloatArray | None) -> Tensor:
-            if middle.shape != middle_shape:
-                raise ValueError(f"the middle factor has shape={middle.shape}; expected {middle_shape}")
-            factors = left_operand, _ensure_unit_stride(middle), right_operand
-            if target is not None and target.shape == shape == padded_shape and target.flags.c_contiguous:
-                multiply_chain(*factors, right_first, target, target)
-                return target
-            padded = allocate_row(math.prod(padded_shape)).reshape(padded_shape)
-            multiply_chain(*factors, right_first, padded, EMPTY_MATRIX)
-            product = padded[: shape[0], : shape[1]]
-            return product if target is None else np.add(target, product, out=target)
-
-        return multiply_factors
-
-    def iterate_newton_schulz(
-        self, values: FloatArray, schedule: Sequence[tuple[float, float, float]]
-    ) -> Tensor | None:
-        if not values.size or not values.shape[-1] <= values.shape[-2] <= MAX_REDUCTION_LENGTH:
-            return None
-        is_transposed = values.strides[-2] < values.strides[-1]
-        stack = np.ascontiguousarray(values.mT if is_transposed else values)
-        coefficients = np.array(schedule, np.float32).reshape(-1, 3)
-        rows = stack.reshape(-1, stack.shape[-1])
-        result = newton_schulz.iterate_newton_schulz(rows, stack.shape[-2], is_transposed, coefficients).reshape(
-            stack.shape
-        )
-        return result.mT if is_transposed else result
-
     def apply_linear(
         self,
         inputs: FloatArray,
@@ -132,26 +90,6 @@ class CpuBackend(NumpyBackend, FusedOperations):
             return resize_array(input_gradient, input_shape), resize_array(weight_gradient, weight_shape)
 
         return resize_array(outputs, (len(inputs), len(weight))), backpropagate
-
-    def apply_feed_forward(
-        self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray, unit_count: int
-    ) -> tuple[FloatArray, FeedForwardBackward] | None:
-        input_shape, (width, hidden_width) = inputs.shape, down.shape
-        shape, padded_shape = (2, hidden_width, width), (2, pad_length(hidden_width), pad_length(width))
-        outputs, saved = feed_forward.compute_feed_forward(
-            pad_axes(inputs), resize_blocks(gate_up, shape, padded_shape, 2), pad_axes(down), pad_axes(residual)
-        )
-
-        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
-            results = feed_forward.backpropagate_feed_forward(*saved, pad_length(unit_count), pad_axes(gradient))
-            gate_up_gradient = resize_blocks(results[1], padded_shape, shape, 2)
-            return (
-                resize_array(results[0], input_shape),
-                gate_up_gradient,
-                resize_array(results[2], (width, hidden_width)),
-            )
-
-        return resize_array(outputs, input_shape), backpropagate
 
     def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
         shape = table.shape
@@ -230,19 +168,24 @@ class CpuBackend(NumpyBackend, FusedOperations):
         )
         return probabilities[0, : len(logits)], resize_array(gradient, logits.shape)
 
-    def update_adamw(
-        self,
-        weight: FloatArray,
-        gradient: FloatArray,
-        mean: FloatArray,
-        variance: FloatArray,
-        coefficients: AdamWCoefficients,
-    ) -> None:
-        arrays = (weight, gradient, mean, variance)
-        if weight.size % AXIS_MULTIPLE or not all(
-            array.flags.c_contiguous and array.shape == weight.shape for array in arrays
-        ):
-            super().update_adamw(*arrays, coefficients)
-            return
-        weight, gradient, mean, variance = (array.reshape(1, -1) for array in arrays)
-        row_kernels.update_adamw(weight, gradient, mean, variance, tuple(coefficients))
+
+class CpuBackend(UnfusedCpuBackend, FusedFeedForward):
+    def apply_feed_forward(
+        self, inputs: FloatArray, gate_up: FloatArray, down: FloatArray, residual: FloatArray
+    ) -> tuple[FloatArray, FeedForwardBackward]:
+        input_shape, (width, hidden_width) = inputs.shape, down.shape
+        shape, padded_shape = (2, hidden_width, width), (2, pad_length(hidden_width), pad_length(width))
+        outputs, saved = feed_forward.compute_feed_forward(
+            pad_axes(inputs), resize_blocks(gate_up, shape, padded_shape, 2), pad_axes(down), pad_axes(residual)
+        )
+
+        def backpropagate(gradient: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
+            results = feed_forward.backpropagate_feed_forward(*saved, pad_axes(gradient))
+            gate_up_gradient = resize_blocks(results[1], padded_shape, shape, 2)
+            return (
+                resize_array(results[0], input_shape),
+                gate_up_gradient,
+                resize_array(results[2], (width, hidden_width)),
+            )
+
+        return resize_array(outputs, input_shape), backpropagate

@@ -4,8 +4,8 @@ Of those, the forward pass saves only the largest magnitude of each unit. The ba
 projections, which it replaces in place with their gradient.
 """
 
-from loom_mesh.exact.cpu.compiler import INPUT, INTEGER, OUTPUT, compile_inline, compile_kernel
-from loom_mesh.exact.cpu.linear import create_operands
+from loom_mesh.exact.cpu.compiler import INPUT, OUTPUT, compile_inline, compile_kernel
+from loom_mesh.exact.cpu.linear import compute_product, create_operands
 from loom_mesh.exact.cpu.matmul import multiply_operands
 from loom_mesh.exact.cpu.matrix import (
     AXIS_MULTIPLE,
@@ -13,12 +13,10 @@ from loom_mesh.exact.cpu.matrix import (
     read_vector,
     stream_vector,
     view_array,
-    view_block,
     view_rows,
     write_vector,
 )
 from loom_mesh.exact.cpu.memory import allocate_matrix, keep_alive
-from loom_mesh.exact.cpu.products import clear_margins
 from loom_mesh.exact.cpu.quads import QUAD_SIZE
 from loom_mesh.exact.cpu.quantize import (
     LEFT,
@@ -114,27 +112,26 @@ def compute_feed_forward(
     return outputs, (input_columns, gate_up_columns, down_columns, magnitudes, projections)
 
 
-@compile_kernel(INPUT, INPUT, INPUT, INPUT, OUTPUT, INTEGER, INPUT)
+@compile_kernel(INPUT, INPUT, INPUT, INPUT, OUTPUT, INPUT)
 def backpropagate_feed_forward(
     input_columns: FloatArray,
     gate_up_columns: FloatArray,
     down_columns: FloatArray,
     magnitudes: FloatArray,
     projections: FloatArray,
-    unit_count: int,
     gradient: FloatArray,
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return the gradients of the inputs, `gate_up` and `down`. The latter two cover `unit_count` hidden units."""
+    """Return the gradients of the inputs, `gate_up` and `down`."""
     (token_count, width), hidden_width = gradient.shape, projections.shape[1] // 2
     gradient_rows, gradient_columns = create_operands(gradient, LEFT, LEFT, OPERAND_BITS)
     block_length, input_gradient = _select_block_length(width), allocate_matrix(token_count, width)
-    columns = allocate_operand(2 * hidden_width, token_count), allocate_operand(unit_count, token_count)
+    columns = allocate_operand(2 * hidden_width, token_count), allocate_operand(hidden_width, token_count)
     buffers = allocate_matrix(block_length, hidden_width), allocate_operand(block_length, 2 * hidden_width)
     projection_columns, hidden_columns = view_array(columns[0]), view_array(columns[1])
     hidden, projection_rows = view_array(buffers[0]), view_array(buffers[1])
     absent = view_rows(hidden, 0, 0)
     clear_magnitudes(projection_columns)
-    store_column_steps(view_slices(view_array(magnitudes), 0, unit_count), hidden_columns, OPERAND_BITS)
+    store_column_steps(view_array(magnitudes), hidden_columns, OPERAND_BITS)
     for start in range(0, token_count, block_length):
         count = min(block_length, token_count - start)
         left = view_slices(view_array(gradient_rows), start, count)
@@ -143,25 +140,14 @@ def backpropagate_feed_forward(
             band = view_rows(view_array(projections), start + row, QUAD_SIZE)
             _backpropagate_swiglu(band, view_rows(hidden, row, QUAD_SIZE))
             quantize_rows(band, projection_rows, row, LEFT, OPERAND_BITS, projection_columns)
-        quantize_columns(view_block(hidden, 0, 0, count, unit_count), hidden_columns, start, RIGHT, OPERAND_BITS)
+        quantize_columns(view_rows(hidden, 0, count), hidden_columns, start, RIGHT, OPERAND_BITS)
         store_corrections(projection_rows, 2 * hidden_width)
         product = view_rows(view_array(input_gradient), start, count)
         multiply_operands(projection_rows, view_array(gate_up_columns), 0, 2 * hidden_width, product, absent)
     keep_alive((buffers, gradient_rows))
     # The step of a column depends on all tokens, so this operand needs a second pass.
     store_column_steps(projection_columns, projection_columns, OPERAND_BITS)
-    gate_up_gradient, down_gradient = allocate_matrix(2 * hidden_width, width), allocate_matrix(width, hidden_width)
-    for start in (0, hidden_width):
-        left = view_slices(projection_columns, start, unit_count)
-        quantize_columns(
-            view_block(view_array(projections), 0, start, token_count, unit_count), left, 0, LEFT, OPERAND_BITS
-        )
-        store_corrections(left, token_count)
-        product = view_rows(view_array(gate_up_gradient), start, hidden_width)
-        multiply_operands(left, view_array(input_columns), 0, token_count, view_rows(product, 0, unit_count), absent)
-        clear_margins(product, unit_count, width)
-    product = view_block(view_array(down_gradient), 0, 0, width, unit_count)
-    multiply_operands(view_array(gradient_columns), hidden_columns, 0, token_count, product, absent)
-    clear_margins(view_array(down_gradient), width, unit_count)
-    keep_alive((columns, gradient_columns))
-    return input_gradient, gate_up_gradient, down_gradient
+    quantize_columns(view_array(projections), projection_columns, 0, LEFT, OPERAND_BITS)
+    store_corrections(projection_columns, token_count)
+    gate_up_gradient = compute_product(columns[0], input_columns, 2 * hidden_width, gradient[:0])
+    return input_gradient, gate_up_gradient, compute_product(gradient_columns, columns[1], width, gradient[:0])

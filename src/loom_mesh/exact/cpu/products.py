@@ -2,9 +2,7 @@
 
 from loom_mesh.exact.cpu.compiler import (
     BOOLEAN,
-    INPUT,
     INTEGER,
-    OUTPUT,
     STRIDED_INPUT,
     STRIDED_STACK,
     compile_inline,
@@ -24,7 +22,6 @@ from loom_mesh.exact.cpu.quantize import (
     quantize_matrix,
 )
 from loom_mesh.exact.cpu.simd import LANE_COUNT, fill_vector, get_pointer, prevent_inlining
-from loom_mesh.exact.formulas import OPERAND_BITS
 from loom_mesh.exact.interface import FloatArray
 
 
@@ -34,7 +31,7 @@ def pad_length(length: int) -> int:
 
 
 @compile_subroutine
-def copy_block(source: Matrix, target: Matrix) -> None:
+def _copy_block(source: Matrix, target: Matrix) -> None:
     """Copy the rows and columns that both matrices have."""
     column_count = min(source.column_count, target.column_count)
     for row in range(min(source.row_count, target.row_count)):
@@ -42,7 +39,7 @@ def copy_block(source: Matrix, target: Matrix) -> None:
 
 
 @compile_inline
-def clear_margins(matrix: Matrix, row_count: int, column_count: int) -> None:
+def _clear_margins(matrix: Matrix, row_count: int, column_count: int) -> None:
     """Zero every vector that is not entirely within the first `row_count` rows and `column_count` columns."""
     for row in range(matrix.row_count):
         start = column_count // LANE_COUNT * LANE_COUNT if row < row_count else 0
@@ -51,10 +48,10 @@ def clear_margins(matrix: Matrix, row_count: int, column_count: int) -> None:
 
 
 @compile_inline
-def pad_matrix(source: Matrix) -> FloatArray:
+def _pad_matrix(source: Matrix) -> FloatArray:
     result: FloatArray = allocate_matrix(pad_length(source.row_count), pad_length(source.column_count))
-    clear_margins(view_array(result), source.row_count, source.column_count)
-    copy_block(source, view_array(result))
+    _clear_margins(view_array(result), source.row_count, source.column_count)
+    _copy_block(source, view_array(result))
     return result
 
 
@@ -67,7 +64,7 @@ def create_operand(values: FloatArray, is_left: bool, bits: int) -> FloatArray:
     matrix = Matrix(get_pointer(values), row_count, column_count, values.strides[1 - inner_axis] // values.itemsize)
     padded = None
     if row_count % AXIS_MULTIPLE or column_count % AXIS_MULTIPLE:
-        padded = copy = pad_matrix(matrix)
+        padded = copy = _pad_matrix(matrix)
         matrix = view_array(copy)
     slice_count, length = values.shape[int(not is_left)], values.shape[int(is_left)]
     operand: FloatArray = allocate_operand(count_limbs(bits) * pad_length(slice_count), pad_length(length))
@@ -103,21 +100,6 @@ def multiply_stacks(left: FloatArray, right: FloatArray, left_bits: int, right_b
         left_operand = create_operand(left[index], LEFT, left_bits)
         write_product(left_operand, create_operand(right[index], RIGHT, right_bits), product, view_rows(product, 0, 0))
         if needs_padding:
-            copy_block(product, target)
+            _copy_block(product, target)
     keep_alive(padded)
     return result
-
-
-@compile_kernel(INPUT, STRIDED_INPUT, INPUT, BOOLEAN, OUTPUT, INPUT)
-def multiply_chain(
-    left: FloatArray, middle: FloatArray, right: FloatArray, right_first: bool, product: FloatArray, addend: FloatArray
-) -> None:
-    """Write `left @ middle @ right`, plus `addend` unless it is empty. `left` and `right` are 8-bit operands."""
-    if right_first:
-        inner = allocate_matrix(pad_length(len(middle)), product.shape[1])
-        write_product(create_operand(middle, LEFT, OPERAND_BITS), right, view_array(inner), view_array(addend[:0]))
-        write_product(left, create_operand(inner, RIGHT, OPERAND_BITS), view_array(product), view_array(addend))
-    else:
-        inner = allocate_matrix(len(product), pad_length(middle.shape[1]))
-        write_product(left, create_operand(middle, RIGHT, OPERAND_BITS), view_array(inner), view_array(addend[:0]))
-        write_product(create_operand(inner, LEFT, OPERAND_BITS), right, view_array(product), view_array(addend))

@@ -155,16 +155,6 @@ def store_corrections(operand: Matrix, length: int) -> None:
 
 
 @compile_inline
-def copy_to_right(left: Matrix, right: Matrix, length: int) -> None:
-    """Give the right operand `right` the slices of `left`, which have `length` codes."""
-    for panel in range(left.row_count):
-        write_vector(right, panel, STEPS_OFFSET, read_vector(left, panel, STEPS_OFFSET))
-        for offset in range(CODES_OFFSET, CODES_OFFSET + length * ELEMENTS_PER_CODE, LANE_COUNT):
-            words = view_as_integers(read_vector(left, panel, offset)) ^ (_BIAS_WORD if _HAS_UNSIGNED_RIGHT else 0)
-            write_vector(right, panel, offset, view_as_floats(words))
-
-
-@compile_inline
 def clear_magnitudes(magnitudes: Matrix) -> None:
     for panel in range(magnitudes.row_count):
         write_vector(magnitudes, panel, STEPS_OFFSET, fill_vector(0.0))

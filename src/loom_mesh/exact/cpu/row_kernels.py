@@ -1,7 +1,6 @@
 """The kernels without a matrix product. Each follows the method of `NumpyBackend` for the same operation."""
 
 import numpy as np
-from numba import types
 
 from loom_mesh.exact import formulas
 from loom_mesh.exact.cpu.compiler import (
@@ -33,7 +32,6 @@ from loom_mesh.exact.formulas import (
     ROUNDING_OFFSET,
     SOFTMAX_LIMIT,
     SUM_BITS,
-    AdamWCoefficients,
     clip_values,
     select_maximum,
 )
@@ -158,21 +156,3 @@ def compute_cross_entropy(
             for column in range(0, matrix.column_count, LANE_COUNT):
                 write_vector(matrix, row, column, read_vector(matrix, row, column) * inverse_sum * scale)
             logits[row, targets[row]] = (probability - np.float32(1)) * scale
-
-
-@compile_kernel(OUTPUT, INPUT, OUTPUT, OUTPUT, types.UniTuple(FLOAT, len(AdamWCoefficients._fields)))
-def update_adamw(
-    weight: FloatArray, gradient: FloatArray, mean: FloatArray, variance: FloatArray, coefficients: tuple[float, ...]
-) -> None:
-    weights, means, variances = get_pointer(weight), get_pointer(mean), get_pointer(variance)
-    for offset in range(0, weight.size, LANE_COUNT):
-        results = formulas.compute_adamw_step(
-            load_vector(weights, offset),
-            load_vector(get_pointer(gradient), offset),
-            load_vector(means, offset),
-            load_vector(variances, offset),
-            AdamWCoefficients(*coefficients),
-        )
-        store_vector(weights, offset, results[0])
-        store_vector(means, offset, results[1])
-        store_vector(variances, offset, results[2])

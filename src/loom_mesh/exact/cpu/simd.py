@@ -132,7 +132,6 @@ def _define_formulas() -> None:
         formulas.compute_swiglu,
         formulas.compute_swiglu_gradients,
         formulas.rotate_pair,
-        formulas.compute_adamw_step,
     ):
         compile_inline(formula)
 

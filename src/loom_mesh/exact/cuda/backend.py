@@ -20,7 +20,7 @@ from loom_mesh.exact.cuda.matmul import (
     quantize_matrix,
     quantize_rows,
 )
-from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, AdamWCoefficients
+from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS
 from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward
 
 _TILE_SIZE = 2048
@@ -165,17 +165,3 @@ class CudaBackend:
         arguments = (logits, self._upload_indices(targets), probabilities, float(scale), logits.shape[1], _TILE_SIZE)
         launch_kernel(layers.compute_logit_gradient, (len(logits),), *arguments, num_warps=16)
         return probabilities, logits
-
-    def update_adamw(
-        self, weight: Tensor, gradient: Tensor, mean: Tensor, variance: Tensor, coefficients: AdamWCoefficients
-    ) -> None:
-        arguments = (
-            weight,
-            gradient.contiguous(),
-            mean,
-            variance,
-            weight.numel(),
-            *map(float, coefficients),
-            _TILE_SIZE,
-        )
-        launch_kernel(layers.update_adamw, (-(-weight.numel() // _TILE_SIZE),), *arguments, num_warps=8)

@@ -1,7 +1,6 @@
-"""Memory-bound kernels: RMSNorm, SwiGLU, cross entropy, the embedding gradient and AdamW.
+"""Memory-bound kernels: RMSNorm, SwiGLU, cross entropy and the embedding gradient.
 
-They repeat the operation order of `formulas.py` and `numpy_backend.py`. They cannot share that source, because
-Triton's `/` and `sqrt` are approximate. A tile has `height` rows and `width` columns.
+They repeat the operation order of `numpy_backend.py`. A tile has `height` rows and `width` columns.
 """
 
 import triton
@@ -156,19 +155,3 @@ def compute_logit_gradient(logits, targets, target_probabilities, scale, column_
         values = compute_exp(load_logits(row, columns, column_count) - maximum) * inverse_sum
         tl.store(target_probabilities + tl.program_id(0) + tl.zeros_like(columns), values, columns == target)
         tl.store(row + columns, tl.where(columns == target, values - 1.0, values) * scale, columns < column_count)
-
-
-@triton.jit
-def update_adamw(
-    weights, gradients, means, variances, count,
-    mean_decay, mean_gain, variance_decay, variance_gain, epsilon, step_size, weight_scale, width: tl.constexpr,
-):  # fmt: skip
-    indices = tl.program_id(0).to(tl.int64) * width + tl.arange(0, width)
-    mask = indices < count
-    gradient = tl.load(gradients + indices, mask, 0.0)
-    mean = tl.load(means + indices, mask, 0.0) * mean_decay + gradient * mean_gain
-    variance = tl.load(variances + indices, mask, 0.0) * variance_decay + gradient * gradient * variance_gain
-    direction = tl.div_rn(mean, tl.sqrt_rn(variance) + epsilon)
-    tl.store(weights + indices, tl.load(weights + indices, mask, 0.0) * weight_scale - direction * step_size, mask)
-    tl.store(means + indices, mean, mask)
-    tl.store(variances + indices, variance, mask)
