@@ -39,10 +39,10 @@ def create_run_config(scenario: Scenario) -> RunConfig:
     """Return the settings of the genesis: with compressed link rates, and a task that suits the emulated speed."""
     config = RunConfig(**{name: getattr(scenario, name) for name in RunConfig.__struct_fields__})
     plan, training = create_plan(config, scenario.node_count), config.training
-    if tokens_per_second := scenario.cpu.tokens_per_second:
+    if (tokens_per_second := scenario.cpu.tokens_per_second) and not training.sequence_count:
         task_seconds = scenario.cpu.task_seconds or plan.nominal_epoch_seconds / TASKS_PER_NOMINAL_EPOCH
         sequence_count = tokens_per_second * task_seconds / config.model.sequence_length
-        training = replace(training, local_step_count=max(1, round(sequence_count / training.sequences_per_step)))
+        training = replace(training, sequence_count=max(1, round(sequence_count)))
     uplink = 8 * plan.uplink_bytes_per_second * scenario.time_compression
     mesh = replace(config.mesh, uplink_bits_per_second=uplink, final_epoch=scenario.duration_epochs)
     return replace(config, mesh=mesh, training=training)

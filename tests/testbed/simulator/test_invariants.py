@@ -1,5 +1,7 @@
 """Each invariant is reported when a node is deliberately broken."""
 
+import dataclasses
+
 import pytest
 
 from loom_mesh.chain import transition
@@ -7,6 +9,7 @@ from loom_mesh.chain.records import Aggregate, Kind, Topic
 from loom_mesh.consensus import hotstuff
 from loom_mesh.network.messages import Contribution
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.proxy import create_proxy
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.shards import open_simulation
@@ -51,14 +54,31 @@ def test_hostile_majority_of_a_group_merges_forgeries_and_bans_its_honest_member
     assert victim in simulation.monitor.latest_state.banned
 
 
-@pytest.mark.parametrize(("behaviors", "expected"), [((), set()), (("forge",), {"invalid_credit"})])
+@pytest.mark.parametrize(("behaviors", "expected"), [((), set()), (("stale_update",), {"invalid_credit"})])
 def test_credit_is_reported_if_its_update_is_forged(behaviors, expected):
     simulation = Simulation(create_small_config(node_count=6))
     members = simulation.monitor.latest_state.assignments[0].era.groups[0]
     for index in members:
         simulation.replace_adversary(simulation.hosts[index], AdversaryConfig(behaviors))
-    assert simulation.run_until(lambda: simulation.get_credit(simulation.hosts[members[0]]))
+    assert simulation.run_until(lambda: simulation.get_credit(simulation.hosts[members[0]]) > 4)
     assert list_invariants(simulation) & {"invalid_credit"} == expected
+
+
+@pytest.mark.parametrize(
+    "alter_inputs",
+    [lambda task, residual: (dataclasses.replace(task, batch_seed=b""), residual), lambda task, residual: (task, None)],
+    ids=["batch", "residual"],
+)
+def test_update_from_other_inputs_is_an_invalid_merge(simulation, monkeypatch, alter_inputs):
+    compute_update = simulation.learner.compute_update
+
+    def compute_altered_update(base, task, residual):
+        return compute_update(base, *alter_inputs(task, residual))
+
+    monkeypatch.setattr(simulation, "learner", create_proxy(simulation.learner, compute_update=compute_altered_update))
+    for host in simulation.hosts:
+        simulation.restart_process(host, "intact")
+    assert simulation.run_until(lambda: "invalid_merge" in list_invariants(simulation))
 
 
 def test_unannounced_loss_of_records_is_a_rollback(simulation):

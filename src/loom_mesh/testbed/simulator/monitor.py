@@ -5,10 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from loom_mesh.chain.credit import is_valid_period_key, list_attested_periods
-from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.adversaries.catalog import is_abstaining
@@ -18,6 +16,7 @@ from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS, TrafficWindow
 from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.host import Host
 from loom_mesh.testbed.simulator.records import Event, ItemizedWindow, Records, Violation
+from loom_mesh.testbed.simulator.replay import ChainReplay
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
@@ -40,7 +39,8 @@ class Monitor:
         self.new_entries: list[tuple[float, LedgerEntry]] = []  # Those that other shards may not know yet.
         self.latest_state = rules.create_initial_state()
         self.shared_epoch = 0  # The latest one that all shards know.
-        self._scheduler, self._rules, self._learner, self._hosts = scheduler, rules, learner, hosts
+        self._scheduler, self._rules, self._hosts = scheduler, rules, hosts
+        self._replay = ChainReplay(rules, learner, self._find_blob)
         self.pauses = PauseTimeline(rules.genesis)
         self._windows = WindowTracker(self.pauses)
         self._sent_bytes: dict[Host, Counter[str]] = defaultdict(Counter)  # By message type, in the open window.
@@ -126,6 +126,8 @@ class Monitor:
         if state.epoch > self.latest_state.epoch:
             self.latest_state = state
             self.pauses.record_state(self._scheduler.now, state)
+            for invariant, description in self._replay.check_block(entry, state):
+                self.add_violation(invariant, description)
 
     def judge_progress(self) -> ProgressVerdict:
         entries = [(item.entry, item.state) for item in self.chain.values()]
@@ -143,35 +145,22 @@ class Monitor:
         entry = Archive(self._rules, host.disk).read_entry(epoch)
         parent = self._rules.states[entry.block.parent_hash]
         self._rules.verify_entry(parent, entry)
-        self._check_slices(parent, entry, host.disk.blobs)
+        self._check_durability(parent, entry)
         state = self._rules.states[bytes.fromhex(hash_hex)]
-        self._check_credit(parent, state)
         self._check_bans(parent, state)
         self.new_entries.append((self._scheduler.now, entry))
         self.record_entry(self._scheduler.now, entry)
 
-    def _check_slices(self, parent: ChainState, entry: LedgerEntry, blobs: dict[bytes, bytes]) -> None:
-        epoch, disks = entry.block.epoch, [host.disk for host in self._hosts if host.link.is_local]
-        for item in entry.manifest:
-            digest = hash_bytes(blobs.get(item.digest, b""))
-            if not self._learner.is_valid_slice(epoch, digest):
-                self.add_violation("invalid_merge", f"{epoch=} merged the invalid slice {digest.hex()}")
+    def _check_durability(self, parent: ChainState, entry: LedgerEntry) -> None:
+        disks = [host.disk for host in self._hosts if host.link.is_local]
+        for digest in list_part_digests(entry.manifest):
             # A shard extrapolates from its own hosts.
-            local_count = sum(item.digest in disk.blobs for disk in disks)
-            holder_count = local_count * len(self._hosts) // len(disks)
+            holder_count = sum(digest in disk.blobs for disk in disks) * len(self._hosts) // len(disks)
             if holder_count <= (len(parent.registry) - 1) // 3:
-                self.add_violation("durability", f"a slice of {epoch=} is stored by {holder_count=} nodes")
+                self.add_violation("durability", f"a slice of epoch {entry.block.epoch} has {holder_count=}")
 
-    def _check_credit(self, parent: ChainState, state: ChainState) -> None:
-        for period in list_attested_periods(parent, state):
-            assignments = (self.chain[epoch].state.recent[-1].assignment for epoch in period.epochs)
-            seeds = {item.epoch: item.derive_batch_seed(period.group) for item in assignments}
-            if not is_valid_period_key(
-                period, {epoch: self._learner.find_change_hash(seed) for epoch, seed in seeds.items()}
-            ):
-                self.add_violation(
-                    "invalid_credit", f"an invalid update of group {period.group} in {period.epochs} is credited"
-                )
+    def _find_blob(self, digest: bytes) -> bytes:
+        return next((host.disk.blobs[digest] for host in self._hosts if digest in host.disk.blobs), b"")
 
     def _check_bans(self, parent: ChainState, state: ChainState) -> None:
         keys = {state.accounts[node_id].identity.transport_key for node_id in set(state.banned) - set(parent.banned)}

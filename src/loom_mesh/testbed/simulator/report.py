@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from loom_mesh.chain.credit import count_credit_delay_epochs, iterate_credited_updates
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.testbed.checker.credit import CreditRates, compute_credit_rates
 from loom_mesh.testbed.checker.progress import ProgressVerdict, count_merged_updates
 from loom_mesh.testbed.checker.roofline import compute_link_roofline
@@ -100,7 +101,11 @@ def create_report(mesh: Mesh) -> Report:
     snapshot_count = sum(
         name == "started" and time > 0 and not fields["epoch"] for time, _, name, fields in records.events
     )
-    snapshot_bytes = snapshot_count * len(mesh.learner.create_initial_checkpoint().encoding) / max(1, len(chain))
+    snapshot_bytes = (
+        snapshot_count
+        * count_checkpoint_bytes(mesh.learner, mesh.learner.create_initial_checkpoint())
+        / max(1, len(chain))
+    )
     profiles = {host.name: host.profile for host in mesh.hosts if not host.adversary}
     busy_seconds = [host.process.clock.busy_seconds for host in mesh.hosts if host.process]
     progress = monitor.judge_progress()

@@ -16,7 +16,7 @@ from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 STEP_BYTES = 64  # A step is the time that the planned uplink needs for this shortest datagram.
-MIN_GROUP_MEMBERS_PER_SHARD = 8  # To recognize valid slices, each shard must compute the results of every group.
+MIN_HOSTS_PER_SHARD = 16  # A shard judges durability by its own hosts.
 MAX_SESSION_COUNT = 512  # Per node of a worker. Sessions with thousands of former peers would take most of the memory.
 GC_THRESHOLDS = (200_000, 20, 20)  # Full collections of a large mesh's heap take seconds.
 GC_INTERVAL_STEPS = 3000  # Shards collect in the same step, because a pause of one stops all.
@@ -89,11 +89,9 @@ def open_simulation(config: SimulationConfig) -> Iterator[Simulation]:
         yield (simulation := Simulation(config))
         simulation.monitor.record_end()
         return
+    if config.node_count < MIN_HOSTS_PER_SHARD * config.shard_count:
+        raise ValueError(f"{config.shard_count=} gives a shard fewer than {MIN_HOSTS_PER_SHARD} nodes")
     shard = MainShard(config)
-    if config.node_count < MIN_GROUP_MEMBERS_PER_SHARD * config.shard_count * shard.genesis.plan.group_count:
-        raise ValueError(
-            f"{config.shard_count=} gives a shard fewer than {MIN_GROUP_MEMBERS_PER_SHARD} nodes per group"
-        )
     context = multiprocessing.get_context("spawn")
     with contextlib.ExitStack() as stack:
         gc.disable()
