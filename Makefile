@@ -23,7 +23,7 @@ $(VENV)/.runtime-installed: pyproject.toml | $(BIN)/pip
 	@touch $@
 
 $(VENV)/.test-installed: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install --quiet --no-compile --editable '.[dev,data,reference]'
+	$(BIN)/pip install --quiet --no-compile --editable '.[dev,data,reference,tensorboard]'
 	@touch $@ $(VENV)/.runtime-installed
 
 # The test environment resolves other releases than a user's installation does, so each extra is also tested alone.

@@ -7,9 +7,11 @@ import itertools
 import threading
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.merges import recompute_slice
@@ -78,7 +80,7 @@ class StoredChain:
         return self.tips[-1]
 
     def get_status(self):
-        fields = dict.fromkeys(NodeStatus.__struct_fields__, 0) | {
+        fields = {field.name: 0 for field in msgspec.structs.fields(NodeStatus) if field.required} | {
             "name": self.genesis.members[0].identity.name,
             "public_key": self.keys[0].public_key.hex(),
             "run_id": self.run_id,
@@ -204,8 +206,12 @@ def start_api(create_stored_chain):
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
 
-    def start(chain, host="127.0.0.1"):
-        coroutine = servers.enter_async_context(serve_api(chain, chain.learner, (host, 0)))
+    async def serve_chain(chain, host, loss_interval_epochs):
+        monitor = await servers.enter_async_context(Monitor(chain, chain.learner).follow_tip(loss_interval_epochs))
+        return await servers.enter_async_context(serve_api(monitor, (host, 0)))
+
+    def start(chain, host="127.0.0.1", loss_interval_epochs=0):
+        coroutine = serve_chain(chain, host, loss_interval_epochs)
         return f"http://{format_address(asyncio.run_coroutine_threadsafe(coroutine, loop).result())}"
 
     yield start

@@ -1,7 +1,7 @@
 """Drives the dashboard in headless Chromium, where it and ChromeDriver are installed."""
 
 import os
-import shutil
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -9,14 +9,18 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
+from loom_mesh.api import views
+from loom_mesh.api.client import MeshClient
+from loom_mesh.api.monitor import Monitor
+from loom_mesh.chain.records import list_part_digests
+from loom_mesh.chain.state import Ban
+
 MARKUP_NAME = "<img src=x onerror=alert(1)>"
 
 
 @pytest.fixture
-def browser():
-    chromium, chromedriver = shutil.which("chromium"), shutil.which("chromedriver")
-    if not (chromium and chromedriver):
-        (pytest.fail if os.environ.get("CI") else pytest.skip)("requires chromium and chromedriver on PATH")
+def browser(find_program):
+    chromium, chromedriver = find_program("chromium"), find_program("chromedriver")
     options = webdriver.ChromeOptions()
     options.binary_location = chromium
     for flag in ("headless", "disable-gpu", "disable-background-networking", "disable-component-update"):
@@ -32,23 +36,102 @@ def wait_for_text(browser, element_id, text):
     WebDriverWait(browser, 120, 0.1).until(lambda _: text in browser.find_element(By.ID, element_id).text, text)
 
 
+def replace_state(chain, **fields):
+    chain.tips[-1] = chain.tip._replace(state=replace(chain.tip.state, **fields))
+
+
 def test_dashboard_follows_the_chain_and_shows_names_as_text(create_stored_chain, start_api, browser):
     chain = create_stored_chain(names=(MARKUP_NAME, "bob", "cyd", "dee")).append_epochs(3)
     browser.get(start_api(chain))
     wait_for_text(browser, "chain", chain.tip.state.block_hash.hex()[:12])
 
     chain.append_epoch()
-    chain.tips[-1] = chain.tip._replace(state=replace(chain.tip.state, banned=(0,), credits=(1, 2, 9, 3)))
-    chain.status_fields = {"stall_reason": "no quorum", "audit_alarm_epochs": [2], "credit_refusals": {1: "too late"}}
+    replace_state(chain, banned={0: Ban("false_result", 3)})
+    chain.status_fields = {
+        "stall_reason": "no quorum",
+        "audit_alarm_epochs": [2],
+        "credit_refusals": {1: "too late", 2: "offline", 3: "offline"},
+    }
     loss = chain.learner.compute_validation_loss(chain.learner.get_weights(chain.tip.checkpoint))
     wait_for_text(browser, "loss-note", f"{loss:.3f} at epoch 4")
-    wait_for_text(browser, "bans", MARKUP_NAME)
-    wait_for_text(browser, "alerts", "epoch 2 failed replay.\nStalled: no quorum")
+    wait_for_text(browser, "bans", f"{MARKUP_NAME} {chain.keys[0].public_key.hex()[:8]} signed a false result, epoch 3")
+    wait_for_text(browser, "alerts", "epoch 2 failed replay.\nStalled for 0 s: no quorum")
     assert len(browser.find_elements(By.CSS_SELECTOR, "#loss-chart circle")) == 5
-    assert browser.find_element(By.ID, "leaderboard").text.splitlines()[::3] == ["cyd 2 9", f"{MARKUP_NAME} 0 1"]
-    assert browser.find_element(By.ID, "refusals").text == "1 too late"
+    assert browser.find_element(By.ID, "refusals").text == "2\N{EN DASH}3 offline\n1 too late"
     assert browser.find_elements(By.TAG_NAME, "img") == []
     assert browser.get_log("browser") == []
 
     chain.status_fields = {"unknown_field": "makes get_status raise"}
-    wait_for_text(browser, "alerts", "The data below is stale")
+    wait_for_text(browser, "stale", "The data below is stale")
+
+
+def test_own_state_and_rank_are_shown_on_a_narrow_screen(create_stored_chain, start_api, browser, monkeypatch):
+    monkeypatch.setattr(views, "MAX_OVERVIEW_ROW_COUNT", 2)
+    chain = create_stored_chain(names=("ada", "W" * 32, "cyd", "dee")).append_epochs(1)
+    replace_state(chain, credits=(1, 1_000_000, 3, 2), banned={1: Ban("forgery", 1)})
+    metrics = {"width": 320, "height": 600, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    browser.get(start_api(chain))
+    wait_for_text(browser, "leaderboard", "(this node) 4 1")
+    for chain.status_fields, expected in (({"group": None}, "waiting for a group"), ({"phase": "banned"}, "is banned")):
+        wait_for_text(browser, "state", expected)
+    list_overflows = "return [...document.querySelectorAll('html, section')].filter(e => e.scrollWidth > e.clientWidth)"
+    assert browser.execute_script(list_overflows) == []
+
+
+def test_focus_stays_on_a_link_while_the_chain_grows(create_stored_chain, start_api, browser, monkeypatch):
+    monkeypatch.setattr(views, "MAX_OVERVIEW_ROW_COUNT", 2)
+    chain = create_stored_chain().append_epochs(1)
+    browser.get(start_api(chain))
+    wait_for_text(browser, "chain", "weights")
+    link = browser.find_element(By.CSS_SELECTOR, "#chain a")
+    link.send_keys("")
+    for _ in range(2):  # The second epoch pushes the focused row out of the table.
+        chain.append_epoch()
+        wait_for_text(browser, "chain", chain.tip.state.block_hash.hex()[:12])
+        assert browser.switch_to.active_element == link
+
+
+def test_frozen_node_gets_a_warning_before_its_request_times_out(create_stored_chain, start_api, browser):
+    chain, can_continue = create_stored_chain(), threading.Event()
+    browser.get(start_api(chain))
+    wait_for_text(browser, "state", "voting")
+    get_status, chain.get_status = chain.get_status, lambda: can_continue.wait(120) and get_status()
+    try:
+        wait_for_text(browser, "stale", "The node does not answer")
+        assert browser.get_log("browser") == []  # A request that times out logs a warning.
+    finally:
+        can_continue.set()
+    WebDriverWait(browser, 120, 0.1).until_not(lambda _: browser.find_element(By.ID, "stale").is_displayed())
+
+
+def test_curve_starts_at_the_snapshot_of_a_joiner(stored_chain, start_api, browser):
+    stored_chain.archive.store.delete_blobs(list_part_digests(stored_chain.archive.read_entry(1).manifest))
+    browser.get(start_api(stored_chain))
+    list_titles = "return [...document.querySelectorAll('circle')].map(circle => circle.textContent.split(':')[0])"
+    expected = ["epoch 4", "epoch 5", "epoch 6"]
+    WebDriverWait(browser, 120, 0.1).until(lambda _: browser.execute_script(list_titles) == expected)
+    assert browser.find_element(By.ID, "loss-note").text.endswith("at epoch 6")
+
+
+def test_late_progress_fills_the_chart(create_stored_chain, start_api, browser, monkeypatch):
+    points = [{"epoch": 100 * index, "loss": 1 + 4 / (1 + index) ** 2} for index in range(40)]
+    monkeypatch.setattr(Monitor, "poll_losses", lambda *_: {"points": points, "pending_count": 0, "error": None})
+    browser.get(start_api(create_stored_chain()))
+    wait_for_text(browser, "loss-chart", "Epoch\nLoss (nats per token)")
+    circles = browser.find_elements(By.CSS_SELECTOR, "#loss-chart circle")
+    assert circles[-1].rect["y"] - circles[-10].rect["y"] > 30
+
+
+def test_old_weights_download_through_a_reverse_proxy(stored_chain, start_api, start_proxy, browser, tmp_path):
+    url = start_proxy(start_api(stored_chain))
+    browser.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
+    browser.get(url)
+    wait_for_text(browser, "state", "voting")
+    browser.find_element(By.ID, "lookup-epoch").send_keys("2\n")
+    wait_for_text(browser, "lookup-result", stored_chain.tips[2].state.block_hash.hex())
+    browser.find_element(By.CSS_SELECTOR, "#lookup-result a:last-child").click()
+    path = tmp_path / f"loom-{stored_chain.run_id[:12]}-epoch-2.safetensors"
+    MeshClient(url, stored_chain.run_id).download_weights(tmp_path / "verified", 2)
+    expected = (tmp_path / "verified").read_bytes()
+    WebDriverWait(browser, 120, 0.1).until(lambda _: path.exists() and path.read_bytes() == expected)

@@ -14,7 +14,8 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api import history, http_client, http_server, restoration, server
-from loom_mesh.api.history import MAX_LOSS_POINT_COUNT, History, select_loss_epochs
+from loom_mesh.api.history import History
+from loom_mesh.api.monitor import MAX_LOSS_POINT_COUNT, select_loss_epochs
 
 
 def send_request(url, path, method="GET"):

@@ -40,6 +40,12 @@ def test_sweep_trains_with_every_method(capfd, monkeypatch, pytestconfig):
     monkeypatch.chdir(pytestconfig.rootpath)
     base = "dataset=synthetic_tune mebitoken_count=0.01 sequence_count=4 round_step_count=2 validation_sequence_count=8"
     changes = "method=single; method=sparseloco peer_count=2 optimizer=muon; method=powersgd peer_count=2"
-    assert run_sweep(list(expand_grid(f"{base}; {changes}")), core_count=2) == 0
+    assert (
+        run_sweep(
+            list(expand_grid(f"{base}; {changes}; method=single learning_rate=0 mebitoken_count=0")), core_count=2
+        )
+        == 0
+    )
     records = msgspec.json.Decoder(Record).decode_lines(capfd.readouterr().out)
-    assert [record.validation_loss < 4 for record in records] == [True] * 3  # The initial loss is above 5.
+    untrained, *trained = sorted(records, key=lambda record: record.settings.learning_rate)
+    assert [record.validation_loss < untrained.validation_loss - 0.1 for record in trained] == [True] * 3

@@ -1,4 +1,4 @@
-"""Rebuilds old checkpoints and samples the loss curve, on one thread that starts with the first request."""
+"""Rebuilds old checkpoints, on one thread that starts with the first request."""
 
 import asyncio
 from collections.abc import Callable
@@ -12,11 +12,8 @@ from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
 
-IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed and evaluation stops.
+IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed.
 RESTORATION_TIMEOUT_SECONDS = 20.0  # For one request, from its first missing delta on.
-MAX_LOSS_POINT_COUNT = 48
-VALIDATION_TOKEN_COUNT = 128 * 128
-MAX_VALIDATION_SEQUENCE_COUNT = 128
 
 Result = TypeVar("Result")
 Arguments = TypeVarTuple("Arguments")
@@ -88,59 +85,3 @@ class History:
             self._expiry_timer.cancel()
         if tip:
             self._expiry_timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_SECONDS, self._cache_tip, None)
-
-
-def select_loss_epochs(latest_epoch: int) -> range:
-    """Return evenly spaced epochs. The stride only ever doubles, so a longer chain reuses the earlier points."""
-    return range(0, latest_epoch + 1, 1 << (latest_epoch // MAX_LOSS_POINT_COUNT).bit_length())
-
-
-class LossCurve:
-    """Validation losses of finalized checkpoints, computed by this node while a client polls for them."""
-
-    def __init__(self, node: NodeView, learner: Learner, history: History) -> None:
-        self._node, self._learner, self._history = node, learner, history
-        sequence_length = node.archive.rules.genesis.config.model.sequence_length
-        self._sequence_count = min(MAX_VALIDATION_SEQUENCE_COUNT, max(1, VALIDATION_TOKEN_COUNT // sequence_length))
-        self._losses: dict[int, float] = {}
-        self._error: str | None = None
-        self._deadline = 0.0
-        self._task: asyncio.Task[None] | None = None
-
-    def close(self) -> None:
-        if self._task:
-            self._task.cancel()
-
-    def poll_losses(self) -> dict[str, object]:
-        """Return the points computed so far, and continue with the missing ones in the background."""
-        self._deadline = asyncio.get_running_loop().time() + IDLE_TIMEOUT_SECONDS
-        if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._evaluate_missing_epochs())
-        return {
-            "points": [{"epoch": epoch, "loss": loss} for epoch, loss in sorted(self._losses.items())],
-            "pending_count": len(self._list_missing_epochs()),
-            "error": self._error,
-        }
-
-    def _list_missing_epochs(self) -> list[int]:
-        latest_epoch = self._node.tip.state.epoch
-        epochs = dict.fromkeys([latest_epoch, *select_loss_epochs(latest_epoch)])
-        return [epoch for epoch in epochs if epoch not in self._losses]
-
-    async def _evaluate_missing_epochs(self) -> None:
-        try:
-            for epoch in self._list_missing_epochs():
-                if asyncio.get_running_loop().time() > self._deadline:
-                    break
-                weights = self._learner.get_weights((await self._history.load_tip(epoch, may_restore=False)).checkpoint)
-                compute_loss = self._learner.compute_validation_loss
-                self._record_loss(epoch, await self._history.run_job(compute_loss, weights, self._sequence_count))
-            self._error = None
-        except (ValueError, OSError) as error:  # Deltas that this node lacks, or an unreachable data mirror.
-            self._error = str(error)
-
-    def _record_loss(self, epoch: int, loss: float) -> None:
-        self._losses[epoch] = loss
-        latest_epoch = max(self._losses)
-        for obsolete_epoch in self._losses.keys() - {latest_epoch, *select_loss_epochs(latest_epoch)}:
-            del self._losses[obsolete_epoch]

@@ -40,6 +40,7 @@ class Response:
     body: bytes | BodyStream
     content_type: str = "application/octet-stream"
     status: HTTPStatus = HTTPStatus.OK
+    file_name: str | None = None  # Under which a browser saves the body.
 
 
 class HttpError(Exception):
@@ -142,6 +143,8 @@ async def _write_response(
     body = response.body
     byte_count = len(body) if isinstance(body, bytes) else body.byte_count
     headers = [("Content-Type", response.content_type), ("Content-Length", str(byte_count)), *_COMMON_HEADERS]
+    if response.file_name:
+        headers.append(("Content-Disposition", f'attachment; filename="{response.file_name}"'))
     if response.status == HTTPStatus.METHOD_NOT_ALLOWED:
         headers.append(("Allow", "GET, HEAD"))
     if response.status == HTTPStatus.TOO_MANY_REQUESTS:

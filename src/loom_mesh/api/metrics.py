@@ -8,6 +8,22 @@ from loom_mesh.chain.state import ChainState
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
+def list_training_samples(status: NodeStatus) -> list[tuple[str, float, str]]:
+    """Return the name, value and description of each figure of the whole run that has been measured."""
+    training = status.training
+    samples = [
+        ("validation_loss", training.loss, "Nats per held-out token of a recent checkpoint."),
+        ("trained_tokens_total", training.token_count, "Tokens in all merged updates."),
+        ("tokens_per_second", training.tokens_per_second, "Tokens in merged updates, over recent epochs."),
+        ("merged_share", training.merged_share, "Share of the recent updates that were merged."),
+        ("remaining_seconds", training.remaining_seconds, "Expected time until the final epoch."),
+        ("divergence_alarm", int("divergence" in training.alarms), "1 if the loss is far above its lowest value."),
+        ("no_merges_alarm", int("no_merges" in training.alarms), "1 if the latest blocks merged no update."),
+        ("registered_nodes", status.registry_size, "Nodes in the registry."),
+    ]
+    return [(name, value, description) for name, value, description in samples if value is not None]
+
+
 def format_metrics(status: NodeStatus, state: ChainState) -> str:
     samples: list[tuple[str, float, str]] = [
         ("finalized_epoch", status.finalized_epoch, "Latest finalized epoch on this node."),
@@ -19,7 +35,8 @@ def format_metrics(status: NodeStatus, state: ChainState) -> str:
         ("view", status.view, "Consensus view of the epoch in progress."),
         ("votes_held", status.votes_held, "Most votes seen on one topic of the current view."),
         ("votes_needed", status.votes_needed, "Size of a quorum."),
-        ("registered_nodes", status.registry_size, "Nodes in the registry."),
+        *list_training_samples(status),
+        ("data_error", int(status.data_error is not None), "1 if the training data cannot be read."),
         ("banned_nodes", len(state.banned), "Nodes that the chain has banned."),
         ("epoch_traffic_bytes", status.epoch_traffic_bytes, "IP bytes sent and received in the epoch in progress."),
         ("traffic_cap_bytes", status.traffic_cap_bytes, "Traffic cap per epoch."),

@@ -11,13 +11,14 @@ from typing import TypeVar
 from urllib.parse import parse_qsl
 
 from loom_mesh.api import views
-from loom_mesh.api.history import History, LossCurve, NodeView
+from loom_mesh.api.history import History
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response, serve_http
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
+from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.learning.interface import Learner, count_checkpoint_bytes
+from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.network.interface import Address
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
@@ -26,31 +27,30 @@ _QUERY_DEFAULTS = {"/v1/credits": {"epoch": "latest"}}
 _DASHBOARD_FILES = {
     "": ("index.html", "text/html; charset=utf-8"),
     "dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
-    "dashboard.js": ("dashboard.js", "text/javascript; charset=utf-8"),
+    **{name: (name, "text/javascript; charset=utf-8") for name in ("dashboard.js", "elements.js", "loss_chart.js")},
 }
 
 Result = TypeVar("Result")
 
 
 @contextlib.asynccontextmanager
-async def serve_api(node: NodeView, learner: Learner, address: Address) -> AsyncIterator[Address]:
+async def serve_api(monitor: Monitor, address: Address) -> AsyncIterator[Address]:
     """Serve on the node's event loop until the context exits, and yield the bound address."""
-    with contextlib.closing(_Routes(node, learner)) as routes:
+    with contextlib.closing(_Routes(monitor)) as routes:
         async with serve_http(routes.handle_request, address) as bound_address:
             yield bound_address
 
 
 class _Routes:
-    def __init__(self, node: NodeView, learner: Learner) -> None:
+    def __init__(self, monitor: Monitor) -> None:
+        self._monitor, node, learner = monitor, monitor.node, monitor.learner
         self._node, self._learner, self._genesis = node, learner, node.archive.rules.genesis
         self._history = History(node, learner)
-        self._loss_curve = LossCurve(node, learner, self._history)
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-read")
         self._weight_transfers = asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT)
         self._history_requests = asyncio.Semaphore(MAX_HISTORY_REQUEST_COUNT)
 
     def close(self) -> None:
-        self._loss_curve.close()
         self._history.close()
         self._executor.shutdown(wait=False, cancel_futures=True)
 
@@ -70,7 +70,7 @@ class _Routes:
                 message = f"this node is catching up, so its finalized_epoch={state.epoch} may not be the latest"
                 raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{message}; retry, name an epoch or ask another node")
             case ["v1", "status"]:
-                return create_json_response(self._node.get_status())
+                return create_json_response(self._monitor.get_status())
             case ["v1", "genesis"]:
                 return await self._run_job(lambda: create_json_response(self._genesis))
             case ["v1", "checkpoints", epoch]:
@@ -88,11 +88,12 @@ class _Routes:
             case ["v1", "credits", epoch]:
                 return await self._run_job(lambda: self._read_credits(_parse_epoch(epoch, state), state))
             case ["v1", "overview"]:
-                return await self._run_job(lambda: self._read_overview(state))
+                node_id = self._node.get_status().node_id
+                return await self._run_job(lambda: self._read_overview(state, node_id))
             case ["v1", "losses"]:
-                return create_json_response(self._loss_curve.poll_losses())
+                return create_json_response(self._monitor.poll_losses(self._history))
             case ["metrics"]:
-                return Response(format_metrics(self._node.get_status(), state).encode(), METRICS_CONTENT_TYPE)
+                return Response(format_metrics(self._monitor.get_status(), state).encode(), METRICS_CONTENT_TYPE)
             case [name] if name in _DASHBOARD_FILES:
                 return await self._run_job(lambda: _read_dashboard_file(*_DASHBOARD_FILES[name]))
         raise HttpError(HTTPStatus.NOT_FOUND, f"path={path[:100]!r} is not a route of this API")
@@ -113,7 +114,8 @@ class _Routes:
         # The encoding of a packed checkpoint is larger than the checkpoint, so only one tensor of it is held at a time.
         byte_count = await self._run_job(lambda: count_checkpoint_bytes(self._learner, checkpoint))
         buffers = iter(self._learner.serialize_checkpoint(checkpoint))
-        return Response(BodyStream(byte_count, lambda: self._run_job(lambda: next(buffers, None))))
+        body = BodyStream(byte_count, lambda: self._run_job(lambda: next(buffers, None)))
+        return Response(body, file_name=f"loom-{self._genesis.run_id.hex()[:12]}-epoch-{epoch}.safetensors")
 
     def _read_checkpoint(self, epoch: int) -> Response:
         if epoch == 0:
@@ -132,12 +134,12 @@ class _Routes:
         state = latest_state if epoch == latest_state.epoch else self._node.archive.read_state(epoch)
         return create_json_response(views.describe_credits(state))
 
-    def _read_overview(self, state: ChainState) -> Response:
+    def _read_overview(self, state: ChainState, node_id: int | None) -> Response:
         entries = []
         for epoch in range(state.epoch, 0, -1)[: views.MAX_OVERVIEW_ROW_COUNT]:
             with contextlib.suppress(ChainError):
                 entries.append(self._node.archive.read_entry(epoch))
-        return create_json_response(views.describe_overview(self._genesis, state, entries))
+        return create_json_response(views.describe_overview(self._genesis, state, entries, node_id))
 
 
 def _parse_query(path: str, query: str) -> list[str]:

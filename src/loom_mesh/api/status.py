@@ -2,11 +2,27 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from loom_mesh.network.interface import NetworkStatus
 
 Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "finished", "banned"]
+Alarm = Literal["divergence", "no_merges"]
+
+SLOW_TASK_RATIO = 1.2
+ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.
+
+
+class TrainingStatus(Struct, frozen=True):
+    """The progress of the whole run. A field is None until this node has measured it."""
+
+    loss: float | None = None  # Nats per held-out token.
+    loss_epoch: int | None = None
+    token_count: int = 0  # In all merged updates.
+    tokens_per_second: float | None = None
+    merged_share: float | None = None  # Of the updates of the latest epochs.
+    remaining_seconds: float | None = None
+    alarms: dict[Alarm, str] = {}
 
 
 class NodeStatus(Struct, frozen=True):
@@ -39,3 +55,36 @@ class NodeStatus(Struct, frozen=True):
     pending_audit_count: int
     audit_alarm_epochs: list[int]
     network: NetworkStatus = NetworkStatus()
+    has_task: bool = True  # False while the operator has paused the run, and after its final epoch.
+    data_error: str | None = None  # Why training data cannot be read at present.
+    task_seconds: float = 0.0  # On this machine.
+    epoch_seconds: float = 0.0
+    # The `Monitor` adds these.
+    activity: str = ""
+    training: TrainingStatus = field(default_factory=TrainingStatus)
+
+
+def describe_activity(status: NodeStatus) -> str:
+    """Complete the sentence "This node is"."""
+    match status.phase:
+        case "banned":
+            return "banned, so it can neither train nor vote; stop it and ask the run's operator"
+        case "finished":
+            return "finished, and keeps serving the chain"
+        case "registering":
+            return "registering; it earns credit once the mesh has admitted it"
+        case "syncing" if status.sync_target_epoch <= status.finalized_epoch:
+            return "syncing, waiting for peers to confirm the latest epoch"
+        case "syncing":
+            eta = "" if status.sync_eta_seconds is None else f", about {status.sync_eta_seconds:,.0f} s left"
+            return f"syncing to epoch {status.sync_target_epoch}{eta}"
+    if not status.has_task:
+        return "only voting, because the run is paused or settles its last credit"
+    if status.group is None:
+        return "waiting for a group; it votes meanwhile, but earns no credit"
+    if status.task_seconds > SLOW_TASK_RATIO * status.epoch_seconds:
+        return (
+            f"too slow to earn most of the credit of group {status.group}: a task takes {status.task_seconds:.1f} s "
+            f"here, and an epoch {status.epoch_seconds:.1f} s"
+        )
+    return f"{status.phase} in group {status.group}"

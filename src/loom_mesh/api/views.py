@@ -1,9 +1,8 @@
 """The JSON documents of the API, as pure functions of finalized records. Hashes and bitmaps are hexadecimal."""
 
-import heapq
-
 import msgspec
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_plain_mask
 from loom_mesh.chain.genesis import Genesis
@@ -81,8 +80,12 @@ def describe_credits(state: ChainState) -> CreditsView:
     return CreditsView(state.epoch, nodes)
 
 
-def describe_overview(genesis: Genesis, state: ChainState, recent_entries: list[LedgerEntry]) -> dict[str, object]:
-    """Summarize the mesh for the dashboard, with at most `MAX_OVERVIEW_ROW_COUNT` nodes in each list."""
+def describe_overview(
+    genesis: Genesis, state: ChainState, recent_entries: list[LedgerEntry], own_id: int | None
+) -> dict[str, object]:
+    """Summarize the mesh for the dashboard, with at most `MAX_OVERVIEW_ROW_COUNT` other nodes in each list."""
+    ranking = sorted(range(len(state.credits)), key=state.credits.__getitem__, reverse=True)
+    listed_ids = dict.fromkeys([*ranking[:MAX_OVERVIEW_ROW_COUNT], *([] if own_id is None else [own_id])])
     nodes, registry, era = describe_credits(state).nodes, set(state.registry), state.assignments[0].era
     return {
         "run_name": genesis.config.name,
@@ -109,6 +112,12 @@ def describe_overview(genesis: Genesis, state: ChainState, recent_entries: list[
             "dropped_count": state.audits.dropped_count,
             "alarms": [{"epoch": case.epoch, "group": case.group} for case in state.audits.alarms],
         },
-        "banned": [nodes[node_id] for node_id in list(state.banned)[-MAX_OVERVIEW_ROW_COUNT:]],
-        "leaderboard": heapq.nlargest(MAX_OVERVIEW_ROW_COUNT, nodes, key=lambda node: node.credit),
+        "banned": [
+            asdict(nodes[node_id]) | {"offence": ban.offence, "ban_epoch": ban.epoch}
+            for node_id, ban in list(state.banned.items())[-MAX_OVERVIEW_ROW_COUNT:]
+        ],
+        "leaderboard": [
+            asdict(nodes[node_id]) | {"rank": 1 + sum(credit > state.credits[node_id] for credit in state.credits)}
+            for node_id in listed_ids
+        ],
     }

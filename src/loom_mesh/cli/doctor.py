@@ -29,7 +29,7 @@ from loom_mesh.cli.node_files import (
 from loom_mesh.cli.options import add_training_options
 from loom_mesh.cli.probes import poll_peers, probe_own_address
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.exact.backends import select_backend
+from loom_mesh.exact.backends import explain_unused_gpu, select_backend
 from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.interface import Task
@@ -101,7 +101,9 @@ class Doctor:
         backend = select_backend(self._arguments.device)
         run_self_test(backend)
         self._device = backend.name
-        return Finding("ok", f"device {backend.name} computes the reference bits")
+        text = f"device {backend.name} computes the reference bits"
+        explanation = self._arguments.device == "auto" and explain_unused_gpu()
+        return Finding("warn", f"{text}, but {explanation}") if explanation else Finding("ok", text)
 
     def _check_data(self, genesis: Genesis) -> Finding:
         config = genesis.config.data

@@ -23,6 +23,7 @@ COMMANDS = {
     "doctor": "check this machine before it joins a run",
     "node": "run one node",
     "status": "report a node's progress, credit and the reason for a stall",
+    "watch": "follow a run's loss, throughput and alarms, also in TensorBoard",
     "replay": "replay one update",
     "verify": "check a whole chain, replaying every update",
     "export": "write a finalized checkpoint as a Hugging Face model",

@@ -1,16 +1,19 @@
 """Run one node until Ctrl-C or SIGTERM, then leave the mesh. The first start needs --ticket or --genesis."""
 
 import argparse
-import asyncio
 import contextlib
 import dataclasses
+import datetime
+import gc
 import logging
+import math
 import queue
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Iterator
 from logging.handlers import QueueHandler, QueueListener
 
-from loom_mesh.api.status import NodeStatus
-from loom_mesh.cli.formatting import escape_text
+from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus
+from loom_mesh.cli.formatting import escape_text, format_bytes
 from loom_mesh.cli.node_files import (
     add_node_options,
     check_admission,
@@ -19,17 +22,20 @@ from loom_mesh.cli.node_files import (
     read_run_files,
     store_run_files,
 )
-from loom_mesh.cli.options import add_training_options, parse_rate, parse_socket_address
-from loom_mesh.cli.status import ACTIVE_PHASES, describe_phase
+from loom_mesh.cli.options import add_training_options, parse_byte_count, parse_index, parse_rate, parse_socket_address
+from loom_mesh.cli.status import list_alerts
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.exact.backends import explain_unused_gpu, release_device_memory
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
-from loom_mesh.node.options import DEFAULT_API_ADDRESS
+from loom_mesh.node.options import DEFAULT_API_ADDRESS, NodeOptions
+from loom_mesh.node.participation import Participation, parse_hour_ranges
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_SECONDS = 1.0
+PAUSE_POLL_SECONDS = 1.0
+LEAVE_EPOCH_COUNT = 4  # A node stops this many traffic caps short of its daily limit, since it votes while it leaves.
 MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still has their facts.
 
 
@@ -47,6 +53,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--uplink", type=parse_rate, metavar="RATE", help="such as 20Mbit (default: the run's rate)")
     parser.add_argument(
         "--cpu-share", type=float, default=1.0, metavar="SHARE", help="share of the time to train, up to 1"
+    )
+    parser.add_argument("--hours", metavar="RANGES", help="take part only at these local times, such as 22:00-07:00")
+    parser.add_argument(
+        "--daily-traffic",
+        type=parse_byte_count,
+        metavar="SIZE",
+        help="most bytes sent plus received a day, such as 50GB",
+    )
+    parser.add_argument(
+        "--loss-interval",
+        type=parse_index,
+        default=8,
+        metavar="EPOCHS",
+        help="between two evaluations of the validation loss; 0 for none (default: %(default)s)",
     )
     parser.add_argument("--verbose", action="store_true", help="log every protocol event")
 
@@ -77,6 +97,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 def _run_node(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
     key = NodeKey(read_key_file(directory.key_path))
+    hour_ranges = () if arguments.hours is None else parse_hour_ranges(arguments.hours)
+    participation = Participation(hour_ranges, arguments.daily_traffic, directory.path / "traffic.json")
     with directory.hold_lock():
         files = read_run_files(arguments, directory)
         if files is None:
@@ -90,22 +112,50 @@ def _run_node(arguments: argparse.Namespace) -> int:
             cpu_share=arguments.cpu_share,
             thread_count=arguments.threads,
             device=arguments.device,
+            loss_interval_epochs=arguments.loss_interval,
             data_location=arguments.training_data,
         )
         store_run_files(files, directory)
     logger.info("run %s, id %s", escape_text(files.genesis.config.name), files.genesis.run_id.hex())
     logger.info("secret key: %s", directory.key_path)
-    logger.info("loading the data and the chain, and running the self-test")
-
-    from loom_mesh.node.runtime import NodeComponents, run_node
-
-    progress = ProgressLog(key.transport_key)
-    components = NodeComponents(
-        on_event=progress.log_event, on_started=lambda core: progress.poll_status(core.get_status)
-    )
-    run_node(options, components)
+    if arguments.device == "auto" and (explanation := explain_unused_gpu()):
+        logger.warning("%s", explanation)
+    reserve_bytes = LEAVE_EPOCH_COUNT * files.genesis.plan.traffic_cap_bytes
+    if (arguments.daily_traffic or math.inf) < 2 * reserve_bytes:
+        raise ValueError(f"--daily-traffic must be at least {format_bytes(2 * reserve_bytes)} for this run")
+    _run_when_allowed(options, participation, reserve_bytes, ProgressLog(key.transport_key))
     logger.info("stopped")
     return 0
+
+
+def _run_when_allowed(
+    options: NodeOptions, participation: Participation, reserve_bytes: int, progress: "ProgressLog"
+) -> None:
+    """Run the node, and leave the mesh for each pause that `participation` requires, until a signal stops it."""
+    from loom_mesh.node.runtime import NodeComponents, StopReason, run_node
+
+    def explain_pause() -> str | None:
+        return participation.explain_pause(datetime.datetime.now(), reserve_bytes)
+
+    def inspect_status(status: NodeStatus) -> bool:
+        progress.log_status(status)
+        participation.record_traffic(status.sent_bytes + status.received_bytes, datetime.datetime.now())
+        return explain_pause() is not None
+
+    components = NodeComponents(on_event=progress.log_event, inspect_status=inspect_status)
+    while True:
+        if reason := explain_pause():
+            logger.info("paused: %s", reason)
+            gc.collect()
+            release_device_memory()
+        while explain_pause():
+            time.sleep(PAUSE_POLL_SECONDS)
+        logger.info("loading the data and the chain, and running the self-test")
+        try:
+            if run_node(options, components) is StopReason.SIGNAL:
+                return
+        finally:
+            participation.save_traffic()
 
 
 class ProgressLog:
@@ -124,26 +174,21 @@ class ProgressLog:
                 logger.warning("the ports differ: unless a router forwards %s here, fix --advertise", advertised)
             logger.info("dashboard: %s", fields["api_url"] or "disabled")
 
-    def poll_status(self, get_status: Callable[[], NodeStatus]) -> None:
-        self.log_status(get_status())
-        asyncio.get_running_loop().call_later(POLL_INTERVAL_SECONDS, self.poll_status, get_status)
-
     def log_status(self, status: NodeStatus) -> None:
         phase = "active" if status.phase in ACTIVE_PHASES else status.phase
         summary = (
-            f"epoch {status.finalized_epoch} {status.finalized_hash[:12]}: {describe_phase(status)}; "
+            f"epoch {status.finalized_epoch} {status.finalized_hash[:12]}: {status.activity}; "
             f"{status.registry_size} nodes; credited updates: {status.credit}"
+            + ("" if status.training.loss is None else f"; loss {status.training.loss:.3f}")
         )
-        notices = [
-            f"AUDIT ALARM: a merged update of epoch {epoch} failed replay" for epoch in status.audit_alarm_epochs
-        ]
+        notices = [f"{label}: {text}" for label, text in list_alerts(status)]
         notices += [f"stalled: {status.stall_reason}"] if status.stall_reason else []
         lines: dict[object, str] = {
             (status.finalized_epoch, phase, phase == "syncing" and status.sync_target_epoch): summary
         }
         lines.update((notice, notice) for notice in notices)
         if phase == "active":  # A reason is logged once while it persists.
-            refusals = sorted(status.credit_refusals.items())
+            refusals = sorted(status.credit_refusals.items())[-1:]
             lines.update((reason, f"no credit for epoch {epoch}: {reason}") for epoch, reason in refusals)
         for line_key, line in lines.items():
             if line_key not in self._logged_keys:

@@ -9,7 +9,7 @@ from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import parse_address, resolve_address
 
 DEFAULT_DATA_DIRECTORY = "~/.loom-mesh"
-_RATE_FACTORS = {"": 1, "k": 1e3, "m": 1e6, "g": 1e9}
+_UNIT_FACTORS = {"": 1, "k": 1e3, "m": 1e6, "g": 1e9, "t": 1e12}
 
 
 def parse_path(text: str) -> Path:
@@ -42,7 +42,14 @@ def parse_rate(text: str) -> float:
     match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?) ?([kKmMgG]?)(?:bit(?:/s)?|bps)", text)
     if not match or float(match[1]) == 0:
         raise argparse.ArgumentTypeError(f"{text!r} is not a positive rate such as 500kbit or 20Mbit")
-    return float(match[1]) * _RATE_FACTORS[match[2].lower()]
+    return float(match[1]) * _UNIT_FACTORS[match[2].lower()]
+
+
+def parse_byte_count(text: str) -> int:
+    match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?) ?([kmgt])b?", text.strip().lower())
+    if not match or float(match[1]) == 0:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a positive size such as 500MB or 20GB")
+    return round(float(match[1]) * _UNIT_FACTORS[match[2]])
 
 
 def add_data_directory_option(parser: argparse.ArgumentParser) -> None:

@@ -5,7 +5,7 @@ import argparse
 import msgspec
 
 from loom_mesh.api.http_client import ApiError, fetch_json
-from loom_mesh.api.status import NodeStatus
+from loom_mesh.api.status import NodeStatus, TrainingStatus
 from loom_mesh.cli.formatting import format_bytes, format_duration, print_fields
 from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.network.interface import NetworkStatus
@@ -17,7 +17,6 @@ LEVEL_DESCRIPTIONS = {
     "punchable": "punchable (behind a NAT or firewall; most peers can connect)",
     "outbound_only": "outbound-only (only public peers can connect)",
 }
-ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.
 
 
 def add_node_selection(parser: argparse.ArgumentParser) -> None:
@@ -55,15 +54,24 @@ def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
     raise ApiError(f"no node is running in {directory.path}; start `loom node`, or pass a URL or --data-directory")
 
 
-def describe_phase(status: NodeStatus) -> str:
-    if status.phase in ACTIVE_PHASES:
-        return "waiting for a group" if status.group is None else f"{status.phase} in group {status.group}"
-    if status.phase != "syncing":
-        return status.phase
-    if status.sync_target_epoch <= status.finalized_epoch:
-        return "syncing, waiting for peers to confirm the latest epoch"
-    eta = "" if status.sync_eta_seconds is None else f", about {format_duration(status.sync_eta_seconds)} left"
-    return f"syncing to epoch {status.sync_target_epoch}{eta}"
+def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
+    return [
+        *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
+        *(("ALARM", text) for text in status.training.alarms.values()),
+        *([("Data", f"{status.data_error}; the node keeps voting and retries")] if status.data_error else []),
+    ]
+
+
+def list_training_fields(training: TrainingStatus) -> list[tuple[str, str]]:
+    rate = "" if training.tokens_per_second is None else f", {training.tokens_per_second:,.0f} per second"
+    fields = [("Tokens", f"{training.token_count:,}{rate}")]
+    if training.loss is not None:
+        fields.insert(0, ("Loss", f"{training.loss:.3f} at epoch {training.loss_epoch}"))
+    if training.merged_share is not None:
+        fields.append(("Merged", f"{training.merged_share:.0%} of the recent updates"))
+    if training.remaining_seconds is not None:
+        fields.append(("Expected end", f"in {format_duration(training.remaining_seconds)}"))
+    return fields
 
 
 def describe_reachability(network: NetworkStatus) -> str:
@@ -75,19 +83,21 @@ def describe_reachability(network: NetworkStatus) -> str:
 
 def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
     registration = f"node {status.node_id}, registered" if status.is_registered else "not registered"
+    idle_time = format_duration(status.seconds_since_finalization)
     traffic, cap = status.epoch_traffic_bytes, status.traffic_cap_bytes
     return [
-        *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
+        *list_alerts(status),
         ("Node", f"{status.name} ({registration})"),
         ("Run id", status.run_id),
-        ("Phase", describe_phase(status)),
-        ("Finalized", f"epoch {status.finalized_epoch}, {format_duration(status.seconds_since_finalization)} ago"),
+        ("Phase", status.activity),
+        ("Finalized", f"epoch {status.finalized_epoch}, {idle_time} ago"),
         ("Hash", status.finalized_hash),
+        *list_training_fields(status.training),
         ("Votes", f"{status.votes_held} held, {status.votes_needed} needed, {status.registry_size} nodes registered"),
         ("Leader", f"node {status.leader_id} in view {status.view}"),
         ("Network", describe_reachability(status.network)),
         *(("Warning", warning) for warning in status.network.warnings),
-        ("Stall", status.stall_reason or "none"),
+        ("Stall", f"for {idle_time}: {status.stall_reason}" if status.stall_reason else "none"),
         ("Traffic", f"{format_bytes(traffic)} of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"),
         ("Credited updates", status.credit),
         *(("Not credited", f"epoch {epoch}: {reason}") for epoch, reason in sorted(status.credit_refusals.items())),

@@ -28,6 +28,7 @@ class NodeOptions:
     cpu_share: float = 1.0  # Share of the time that the training thread and the audit thread each compute.
     thread_count: int | None = None  # Threads of the CPU backend. By default the libraries choose.
     device: str = "auto"
+    loss_interval_epochs: int = 0  # Between two evaluations of the validation loss; 0 evaluates only for a dashboard.
     data_location: str | None = None  # Replaces the location of the training data that the genesis names.
 
     def __post_init__(self) -> None:

@@ -9,9 +9,12 @@ import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from enum import Enum
 from typing import Any, cast
 
+from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
@@ -45,8 +48,14 @@ logger = logging.getLogger(__name__)
 _LEAVE_TIMEOUT_SECONDS = 3.0
 _JOB_EXIT_TIMEOUT_SECONDS = 5.0
 _REOPEN_DELAY_SECONDS = 1.0
+_STATUS_INTERVAL_SECONDS = 1.0
 _STATISTICS_INTERVAL_EPOCHS = 16
 _GIL_SWITCH_SECONDS = 0.0005  # After each system call, the event loop may wait this long for a job's thread.
+
+
+class StopReason(Enum):
+    SIGNAL = "signal"
+    STATUS = "status"  # `NodeComponents.inspect_status` asked for the stop, and no signal followed.
 
 
 @dataclass(frozen=True)
@@ -60,9 +69,11 @@ class NodeComponents:
     get_wall_time: Callable[[], float] = time.time
     on_event: Callable[[str, dict[str, object]], object] = lambda name, fields: None
     on_started: Callable[[NodeCore], object] = lambda core: None
+    # Receives the status every second, and at the end. If it returns True, the node leaves the mesh.
+    inspect_status: Callable[[NodeStatus], bool] | None = None
 
 
-def run_node(options: NodeOptions, components: NodeComponents | None = None) -> None:
+def run_node(options: NodeOptions, components: NodeComponents | None = None) -> StopReason:
     """Run a node in the main thread until SIGTERM or SIGINT, then leave the mesh.
 
     An exception in the core or in a job stops the node and is raised here. Its state on disk stays valid.
@@ -94,13 +105,14 @@ class _NodeProcess:
         self._directory = directory
         self._store = store
         self._stop_requested = asyncio.Event()
+        self._stop_reason = StopReason.STATUS
         self._failure: BaseException | None = None
         self._has_logged_storage_error = False  # Since the last finalization.
         self._event_log: EventLog
         self._endpoint: Endpoint
         self._core: NodeCore
 
-    def run_until_stopped(self, rules: ChainRules, key: NodeKey, ticket: Ticket | None) -> None:
+    def run_until_stopped(self, rules: ChainRules, key: NodeKey, ticket: Ticket | None) -> StopReason:
         options, components = self._options, self._components
         member = find_genesis_member(rules.genesis, key)
         genesis_address = member.address if member else None
@@ -129,6 +141,7 @@ class _NodeProcess:
                 self._directory.mirror_cache_path,
             )
             gc.freeze()  # Later collections skip the modules, the genesis and the learner.
+            cleanup.callback(gc.unfreeze)
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
             self._endpoint = Endpoint(
                 loop,
@@ -149,17 +162,19 @@ class _NodeProcess:
             runner.close()  # This runs due callbacks once more, so it must precede the closing of what they use.
         if self._failure is not None:
             raise self._failure
+        return self._stop_reason
 
     async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:
-            api_url = None
+            api_url, monitor = None, Monitor(self._core, environment.learner)
+            await cleanup.enter_async_context(monitor.follow_tip(self._options.loss_interval_epochs))
             if self._options.api_address is not None:
-                server = serve_api(self._core, environment.learner, self._options.api_address)
+                server = serve_api(monitor, self._options.api_address)
                 api_url = f"http://{format_address(await cleanup.enter_async_context(server))}"
             identity = settings.key.public_key.hex(), self._core.archive.rules.genesis.run_id.hex()
             info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url, *identity)
             cleanup.enter_context(self._directory.publish_runtime_info(info))
-            cleanup.enter_context(handle_stop_signals(self._stop_requested.set))
+            cleanup.enter_context(handle_stop_signals(self._handle_signal))
             advertised_address = settings.advertised_address and format_address(settings.advertised_address)
             addresses = {"listen_address": info.listen_address, "advertised_address": advertised_address}
             self._record_event("started", {"name": settings.name, "pid": info.pid, "api_url": api_url, **addresses})
@@ -168,10 +183,20 @@ class _NodeProcess:
             cleanup.callback(asyncio.create_task(follow_host_names(self._options, self._endpoint)).cancel)
             self._core.start()
             self._components.on_started(self._core)
-            await self._stop_requested.wait()
+            if inspect_status := self._components.inspect_status:
+                cleanup.callback(lambda: inspect_status(monitor.get_status()))
+                while not (self._stop_requested.is_set() or inspect_status(monitor.get_status())):
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(self._stop_requested.wait(), _STATUS_INTERVAL_SECONDS)
+            else:
+                await self._stop_requested.wait()
             if self._failure is None:
                 await self._leave_mesh()
             self._record_event("stopped", {"error": self._failure and repr(self._failure)})
+
+    def _handle_signal(self) -> None:
+        self._stop_reason = StopReason.SIGNAL
+        self._stop_requested.set()
 
     async def _leave_mesh(self) -> None:
         self._core.leave_mesh()

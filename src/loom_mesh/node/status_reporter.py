@@ -1,41 +1,33 @@
-"""Explains a node's state: its phase, why finalization stalls, and why work earned no credit."""
-
-from typing import NamedTuple
+"""Explains a node's state: its phase, why finalization stalls, and whether the volunteer must act."""
 
 from loom_mesh.api.status import NodeStatus, Phase
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.credit import is_credit_on_schedule
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, MergedEpoch
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.learning.interface import Update
+from loom_mesh.node.credit_log import CreditLog
 from loom_mesh.node.environment import NodeSettings
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.sync.ledger import Ledger
 
-STALL_LATENCY_SHARE = 1.5
+STALL_EPOCH_COUNT = 3
 SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.
-
-
-class _FinishedTask(NamedTuple):
-    is_in_time: bool  # It was finished before its epoch was finalized.
-    commitment: bytes
 
 
 class StatusReporter:
     def __init__(self, context: NodeContext, settings: NodeSettings, ledger: Ledger, votes: VoteStore) -> None:
         self._context, self._settings, self._ledger, self._votes = context, settings, ledger, votes
-        self._tasks: dict[int, _FinishedTask] = {}  # By epoch.
+        self._credit_log = CreditLog(context.state.epoch, context.config.pipeline_depth)
         self._sync_start = context.clock.time(), context.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
 
     def record_task(self, epoch: int, update: Update) -> None:
-        self._tasks[epoch] = _FinishedTask(epoch > self._context.state.epoch, create_commitment(update))
+        self._credit_log.record_result(epoch, create_commitment(update))
 
     def handle_finalization(self) -> None:
         tip_epoch = self._context.state.epoch
-        self._tasks = {epoch: value for epoch, value in self._tasks.items() if tip_epoch - epoch < RECENT_EPOCH_COUNT}
+        self._credit_log.handle_finalization(self._context.state, self._context.node_id)
         if self._ledger.state.epoch == tip_epoch:
             self._sync_start = self._context.clock.time(), tip_epoch
 
@@ -48,12 +40,6 @@ class StatusReporter:
         phase = self._get_phase(consensus, is_training)
         synced_count, sync_seconds = state.epoch - self._sync_start[1], context.clock.time() - self._sync_start[0]
         has_eta = phase == "syncing" and synced_count > 0 and not self._ledger.fetcher.subscriber.snapshot_epoch
-        settled = [
-            merged
-            for merged in state.recent
-            if phase != "syncing" and state.epoch - merged.assignment.epoch > context.config.pipeline_depth + 1
-        ]
-        refusals = {merged.assignment.epoch: self._explain_refusal(merged) for merged in settled}
         return NodeStatus(
             name=self._settings.name if node_id is None else state.accounts[node_id].identity.name,
             node_id=node_id,
@@ -80,10 +66,12 @@ class StatusReporter:
             received_bytes=context.transport.received_bytes,
             payload_bytes=payload_bytes,
             credit=0 if node_id is None else state.credits[node_id],
-            credit_refusals={epoch: reason for epoch, reason in refusals.items() if reason},
             network=context.transport.get_network_status(),
+            credit_refusals=dict(self._credit_log.refusals),
             pending_audit_count=len(state.audits.pending),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
+            has_task=state.assignments[0].has_task,
+            epoch_seconds=context.timing.epoch_seconds,
         )
 
     def _get_phase(self, consensus: Consensus | None, is_training: bool) -> Phase:
@@ -110,42 +98,26 @@ class StatusReporter:
         if self._ledger.state.epoch > context.state.epoch:  # The download of blocks is progress too.
             idle_seconds = min(idle_seconds, self._measure_unchanged_seconds("epoch", self._ledger.state.epoch))
         if context.storage_error:
-            return f"a write to the data directory failed: {context.storage_error}"
+            return f"a write to the data directory failed, so check its disk and free space: {context.storage_error}"
         if phase == "registering" and context.node_id is None and self._settings.ticket is None:
             return "this key is not in the registry and has no ticket, so the node only observes"
-        if phase == "finished" or idle_seconds < STALL_LATENCY_SHARE * context.timing.latency_seconds:
+        if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * context.timing.epoch_seconds:
             return None
         if context.transport.received_bytes == 0:
             return "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked"
         if silent_seconds > SILENT_STALL_SHARE * idle_seconds:
-            return "no peer has answered recently; either this node's network is down, or most peers are unreachable"
-        if consensus is None or phase == "syncing":
-            epoch = context.state.epoch
-            if consensus is None or self._ledger.reported_epoch > epoch:
-                return f"waiting for peers to supply the chain after epoch {epoch}"
-            return f"too few peers have confirmed epoch {epoch}: {consensus.quorum} nodes must be running and reachable"
-        epoch, view = consensus.log.epoch, consensus.log.view
-        if consensus.commit_certificate:
-            return f"epoch {epoch} is finalized; waiting for peers to supply its delta"
-        if not self._votes.may_sign(epoch):
-            return "the vote log was lost, so this node abstains until the others finalize its new registration"
-        missing = "quorum" if consensus.has_proposal() else "proposal, and no quorum for the next view,"
-        return f"no {missing} in view {view} of epoch {epoch}: {consensus.quorum} nodes must be reachable"
+            return "no peer has answered recently; check whether this node's network is down, and otherwise wait"
+        return f"{self._explain_mesh_delay(phase, consensus)}. No action is needed; keep the node running"
 
-    def _explain_refusal(self, merged: MergedEpoch) -> str | None:
-        node_id, assignment, epoch = self._context.node_id, merged.assignment, merged.assignment.epoch
-        if node_id in self._context.state.banned:
-            return "this node is banned"
-        if node_id not in assignment.registry or (group := assignment.find_group(node_id)) is None:
-            return "this node was not registered: it had not joined yet, had left, or was evicted for absence"
-        if is_credit_on_schedule(self._context.state, epoch, node_id):
-            return None
-        if (commitment := merged.commitments[group]) is None:
-            return f"the update of group {group} was not merged, nor was a later one that builds on it"
-        if epoch not in self._tasks:
-            return "this node did not run the task: it was offline, behind, or recomputing its group's residual"
-        if self._tasks[epoch].commitment != commitment:
-            return "this node's result differs from its group's; check the hardware with `loom doctor`"
-        if not self._tasks[epoch].is_in_time:
-            return "the task was finished after the epoch had been finalized"
-        return "no receipt that lists this node has reached the chain yet"
+    def _explain_mesh_delay(self, phase: Phase, consensus: Consensus | None) -> str:
+        state = self._context.state
+        if consensus is None or (phase == "syncing" and self._ledger.reported_epoch > state.epoch):
+            return f"peers are slow to send the chain after epoch {state.epoch}"
+        if consensus.commit_certificate:
+            return f"epoch {state.epoch + 1} is finalized, but peers are slow to send its update"
+        if phase != "syncing" and not self._votes.may_sign(state.epoch + 1):
+            return "the vote log was lost, so this node abstains until the others finalize its new registration"
+        return (
+            f"too few volunteers answer: {compute_quorum(len(state.registry))} nodes must be online, of the "
+            f"{len(state.registry)} registered, to agree on epoch {state.epoch + 1}"
+        )

@@ -1,37 +1,21 @@
-// Names come from peers. Every value enters the document as a text node, never as markup.
+import { createElement, getElement, setContent, setRows } from "./elements.js";
+import { renderLosses } from "./loss_chart.js";
 
-const POLL_INTERVAL_MILLISECONDS = 2000;
+const POLL_INTERVAL_MILLISECONDS = 1500;
+const STALE_WARNING_MILLISECONDS = 2500;
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
-const CHART_MARGIN = { left: 40, right: 18, top: 10, bottom: 22 };
-const TICK_COUNT = 4;
+const OFFENCES = {
+  equivocation: "signed two blocks",
+  false_result: "signed a false result",
+  forgery: "attested a forged update",
+  removal: "removed by the operator",
+};
 
-const getElement = (id) => document.getElementById(id);
-
-function createElement(tag, ...children) {
-  const element = document.createElement(tag);
-  element.append(...children);
-  return element;
-}
-
-function createShape(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
-}
-
-// Unchanged content is left alone, so that a poll keeps the user's selection and focus.
-function setContent(id, ...children) {
-  const element = getElement(id);
-  const updated = element.cloneNode();
-  updated.append(...children);
-  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
-}
-
-function setRows(id, rows) {
-  const createRow = (cells) => createElement("tr", ...cells.map((cell) => createElement("td", cell)));
-  setContent(id, ...(rows.length ? rows : [["None"]]).map(createRow));
-}
+const formatCount = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+const formatShare = new Intl.NumberFormat("en", { style: "percent" }).format;
+const formatOptional = (value, formatValue) => (value === null ? "–" : formatValue(value));
+const formatEndTime = (seconds) =>
+  new Date(Date.now() + 1000 * seconds).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
 function formatBytes(byteCount) {
   const units = ["B", "kB", "MB", "GB", "TB"];
@@ -39,53 +23,81 @@ function formatBytes(byteCount) {
   return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
 }
 
-function listAlerts(status) {
-  const alerts = status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`);
-  if (status.stall_reason) alerts.push(`Stalled: ${status.stall_reason}`);
-  if (!status.is_caught_up) {
-    const eta = status.sync_eta_seconds === null ? "" : `, about ${Math.ceil(status.sync_eta_seconds)} s left`;
-    alerts.push(`This node is syncing${eta}. The mesh may have finalized later epochs.`);
-  }
-  return alerts;
-}
+// Names are not unique, so each is shown with the start of its key.
+const createNodeLabel = (node, suffix = "") =>
+  createElement(
+    "span",
+    { title: node.public_key },
+    createElement("bdi", {}, node.name),
+    createElement("small", {}, ` ${node.public_key.slice(0, 8)}${suffix}`),
+  );
+
+const createHashLink = ({ epoch, hash }, length) =>
+  createElement("a", { href: `v1/checkpoints/${epoch}`, class: "hash" }, hash.slice(0, length));
+
+const createWeightsLink = ({ epoch }) =>
+  createElement("a", { href: `v1/checkpoints/${epoch}/weights`, "aria-label": `Weights of epoch ${epoch}` }, "weights");
 
 function renderStatus(status, overview) {
+  const { training } = status;
   setContent("run-name", overview.run_name);
   setContent("node-name", status.name);
   setContent("run-summary", `${overview.parameter_count.toLocaleString("en")} parameters · run ${status.run_id.slice(0, 12)}`);
-  setContent("alerts", ...listAlerts(status).map((text) => createElement("li", text)));
-  const summary = [
-    ["Phase", status.phase],
-    ["Finalized epoch", status.finalized_epoch + (overview.final_epoch ? ` of ${overview.final_epoch}` : "")],
-    ["Votes held / needed", `${status.votes_held} / ${status.votes_needed}`],
-    ["Updates credited to this node", status.credit],
+  setContent("state", `This node is ${status.activity}.`);
+  getElement("state").className = status.phase === "banned" ? "alert" : "";
+  const alerts = [
+    ...status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`),
+    ...Object.values(training.alarms).map((text) => `Alarm: ${text}.`),
+    status.stall_reason && `Stalled for ${Math.round(status.seconds_since_finalization)} s: ${status.stall_reason}.`,
+    status.data_error && `Training waits for its data, and retries by itself: ${status.data_error}`,
   ];
-  const createItem = ([term, value]) => createElement("div", createElement("dt", term), createElement("dd", value));
+  setContent("alerts", ...alerts.filter(Boolean).map((text) => createElement("li", { class: "alert" }, text)));
+  const summary = [
+    ["Finalized epoch", status.finalized_epoch + (overview.final_epoch ? ` of ${overview.final_epoch}` : "")],
+    ["Validation loss", formatOptional(training.loss, (loss) => loss.toFixed(3))],
+    ["Updates merged recently", formatOptional(training.merged_share, formatShare)],
+    ["Updates credited to this node", status.credit],
+    ["Tokens trained", formatCount(training.token_count)],
+    ["Tokens per second", formatOptional(training.tokens_per_second, formatCount)],
+    ["Expected end", formatOptional(training.remaining_seconds, formatEndTime)],
+    ["Votes held / needed", `${status.votes_held} / ${status.votes_needed}`],
+  ];
+  const createItem = ([term, value]) =>
+    createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value));
   setContent("summary", ...summary.map(createItem));
   getElement("traffic-meter").value = status.epoch_traffic_bytes / status.traffic_cap_bytes;
   setRows("traffic", [
     ["This epoch", `${formatBytes(status.epoch_traffic_bytes)} of ${formatBytes(status.traffic_cap_bytes)}`],
     ["Sent", formatBytes(status.sent_bytes)],
     ["Received", formatBytes(status.received_bytes)],
-    ["Payload share", `${Math.round((100 * status.payload_bytes) / (status.sent_bytes + status.received_bytes || 1))}%`],
+    ["Payload share", formatShare(status.payload_bytes / (status.sent_bytes + status.received_bytes || 1))],
   ]);
-  setRows("refusals", Object.entries(status.credit_refusals).reverse());
+  setRows("refusals", listRefusalRanges(status.credit_refusals).reverse());
+}
+
+function listRefusalRanges(refusals) {
+  const rows = [];
+  let firstEpoch;
+  for (const [key, reason] of Object.entries(refusals)) {
+    const epoch = Number(key);
+    if (refusals[epoch - 1] !== reason) firstEpoch = epoch;
+    if (refusals[epoch + 1] !== reason) rows.push([firstEpoch < epoch ? `${firstEpoch}–${epoch}` : epoch, reason]);
+  }
+  return rows;
 }
 
 function renderOverview({ checkpoints, membership, era, audits, banned, leaderboard }, status) {
-  const createLink = ({ epoch, hash }) =>
-    Object.assign(createElement("a", hash.slice(0, 12)), { href: `v1/checkpoints/${epoch}` });
   setRows("chain", checkpoints.map((checkpoint) => [
     checkpoint.epoch,
-    createLink(checkpoint),
-    checkpoint.certificate.view,
+    createHashLink(checkpoint, 12),
     checkpoint.certificate.signer_count,
-    `${checkpoint.merged_groups.length} of ${era.groups.length}`,
+    checkpoint.merged_groups.length,
+    createWeightsLink(checkpoint),
   ]));
   setRows("membership", [
     ["Registered", membership.registered_count],
     ["Quorum", membership.quorum],
-    ["Outbound-only", membership.outbound_only_count],
+    ["Behind NAT", membership.outbound_only_count],
     ["Missed a heartbeat", membership.absent_count],
     ["Left or removed", membership.account_count - membership.registered_count],
   ]);
@@ -100,61 +112,56 @@ function renderOverview({ checkpoints, membership, era, audits, banned, leaderbo
     era.threshold,
   ]));
   setContent("ban-note", membership.banned_count > banned.length ? `${banned.length} of ${membership.banned_count}` : "");
-  setRows("bans", banned.map((node) => [node.name, `node ${node.node_id}`]));
-  setRows("leaderboard", leaderboard.map((node) => [node.name, node.node_id, node.credit]));
-}
-
-function renderLosses({ points, pending_count: pendingCount, error }) {
-  const latest = points.at(-1);
-  const notes = [
-    latest && `${latest.loss.toFixed(3)} at epoch ${latest.epoch}`,
-    error ?? (pendingCount > 1 && `evaluating ${pendingCount} checkpoints`),
-  ];
-  setContent("loss-note", notes.filter(Boolean).join("; "));
-  if (!latest) return;
-
-  const { width, height } = getElement("loss-chart").getBoundingClientRect();
-  const { left, right, top, bottom } = CHART_MARGIN;
-  const losses = points.map((point) => point.loss);
-  const minLoss = Math.min(...losses);
-  const lossRange = Math.max(...losses) - minLoss || 1;
-  const getX = (epoch) => left + ((width - left - right) * epoch) / (latest.epoch || 1);
-  const getY = (loss) => height - bottom - ((height - top - bottom) * (loss - minLoss)) / lossRange;
-  const shapes = [];
-  for (let tick = 0; tick <= TICK_COUNT; tick++) {
-    const loss = minLoss + (lossRange * tick) / TICK_COUNT;
-    const epoch = Math.round((latest.epoch * tick) / TICK_COUNT);
-    shapes.push(
-      createShape("line", { x1: left, x2: width - right, y1: getY(loss), y2: getY(loss) }),
-      createShape("text", { x: left - 6, y: getY(loss) + 4, "text-anchor": "end" }, loss.toFixed(2)),
-      createShape("text", { x: getX(epoch), y: height - 5, "text-anchor": "middle" }, epoch),
-    );
-  }
-  shapes.push(createShape("polyline", { points: points.map(({ epoch, loss }) => [getX(epoch), getY(loss)]).join(" ") }));
-  for (const { epoch, loss } of points) {
-    const title = createShape("title", {}, `epoch ${epoch}: ${loss.toFixed(4)}`);
-    shapes.push(createShape("circle", { cx: getX(epoch), cy: getY(loss), r: 2.5 }, title));
-  }
-  setContent("loss-chart", ...shapes);
+  setRows("bans", banned.map((node) => [createNodeLabel(node), `${OFFENCES[node.offence]}, epoch ${node.ban_epoch}`]));
+  setRows("leaderboard", leaderboard.map((node) => [
+    createNodeLabel(node, node.public_key === status.public_key ? " (this node)" : ""),
+    node.rank,
+    node.credit,
+  ]));
 }
 
 async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
-  if (!response.ok) throw new Error(`${path} returned status ${response.status}`);
-  return response.json();
+  // A request must not repeat the credentials that the page's own URL may hold.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
+  if (response.ok) return response.json();
+  const { error } = await response.json().catch(() => ({}));
+  throw new Error(error ?? `status ${response.status}`);
+}
+
+let responseTime = null;
+
+function showStaleWarning() {
+  const age = responseTime ? ` The data below is stale: it is from ${responseTime.toLocaleTimeString()}.` : "";
+  setContent("stale", `The node does not answer.${age}`);
 }
 
 async function refreshDashboard() {
+  const warningTimer = setTimeout(showStaleWarning, STALE_WARNING_MILLISECONDS);
   try {
     const [status, overview] = await Promise.all(["v1/status", "v1/overview"].map(fetchJson));
+    responseTime = new Date();
+    setContent("stale");
     renderStatus(status, overview);
     renderOverview(overview, status);
-    // The node evaluates checkpoints only while it is polled, so a hidden tab costs it no training time.
+    // The node evaluates every epoch only while it is polled, so a hidden tab costs it no training time.
     if (!document.hidden) renderLosses(await fetchJson("v1/losses"));
   } catch (error) {
-    setContent("alerts", createElement("li", `The node does not answer (${error.message}). The data below is stale.`));
+    console.warn(error);
+    showStaleWarning();
   }
+  clearTimeout(warningTimer);
   setTimeout(refreshDashboard, POLL_INTERVAL_MILLISECONDS);
 }
+
+getElement("lookup").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  try {
+    const checkpoint = await fetchJson(`v1/checkpoints/${getElement("lookup-epoch").valueAsNumber}`);
+    setContent("lookup-result", createHashLink(checkpoint), " · ", createWeightsLink(checkpoint));
+  } catch (error) {
+    setContent("lookup-result", error.message);
+  }
+});
 
 refreshDashboard();

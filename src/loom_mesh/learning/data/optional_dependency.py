@@ -1,4 +1,4 @@
-"""Imports of the packages in the `data` extra."""
+"""Imports of the packages of optional extras."""
 
 import importlib
 from types import ModuleType
@@ -6,8 +6,8 @@ from types import ModuleType
 from loom_mesh.learning.data.config import DataError
 
 
-def import_data_dependency(module_name: str) -> ModuleType:
+def import_data_dependency(module_name: str, extra: str = "data") -> ModuleType:
     try:
         return importlib.import_module(module_name)
     except ImportError as error:
-        raise DataError(f"cannot import {module_name} ({error}); run: pip install 'loom-mesh[data]'") from error
+        raise DataError(f"cannot import {module_name} ({error}); run: pip install 'loom-mesh[{extra}]'") from error

@@ -1,0 +1,180 @@
+"""Follows a node's finalized tip to tell whether the model learns: loss, throughput, merged share and alarms."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import deque
+from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from loom_mesh.api.history import History, NodeView
+from loom_mesh.api.status import Alarm, NodeStatus, TrainingStatus, describe_activity
+from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.interface import Learner
+
+SAMPLE_INTERVAL_SECONDS = 0.25
+RATE_SAMPLE_COUNT = 32
+MAX_EVALUATION_TIME_SHARE = 0.05  # Of the periodic evaluations; a slow machine evaluates less often.
+VALIDATION_TOKEN_COUNT = 128 * 128
+MAX_VALIDATION_SEQUENCE_COUNT = 128
+MAX_LOSS_POINT_COUNT = 48
+CURVE_IDLE_TIMEOUT_SECONDS = 30.0  # Old checkpoints are evaluated only while a client polls for the curve.
+DIVERGENCE_RATIO = 1.2
+MAX_REPORTED_LOSS = 1e6  # Stands for a loss that is not finite, which JSON cannot hold.
+EMPTY_BLOCK_ALARM_COUNT = 6
+
+
+class _Sample(NamedTuple):
+    time: float
+    epoch: int
+    token_count: int
+
+
+def select_loss_epochs(latest_epoch: int) -> range:
+    """Return evenly spaced epochs. The stride only ever doubles, so a longer chain reuses the earlier points."""
+    return range(0, latest_epoch + 1, 1 << (latest_epoch // MAX_LOSS_POINT_COUNT).bit_length())
+
+
+class Monitor:
+    def __init__(self, node: NodeView, learner: Learner) -> None:
+        self.node, self.learner = node, learner
+        self._config = node.archive.rules.genesis.config
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="evaluation")
+        self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
+        self._losses: dict[int, float] = {}
+        self._lowest_loss = math.log(self._config.model.vocabulary_size)  # That of uniform predictions.
+        self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
+        self._error: str | None = None
+        self._curve_deadline = 0.0
+        self._curve_task: asyncio.Task[None] | None = None
+
+    @contextlib.asynccontextmanager
+    async def follow_tip(self, loss_interval_epochs: int) -> AsyncIterator["Monitor"]:
+        """With `loss_interval_epochs` 0, checkpoints are evaluated only for `poll_losses`."""
+        sampling_task = asyncio.create_task(self._sample_tips(loss_interval_epochs))
+        try:
+            yield self
+        finally:
+            for task in filter(None, [sampling_task, self._curve_task]):
+                task.cancel()
+            self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def get_status(self) -> NodeStatus:
+        status, state = self.node.get_status(), self.node.tip.state
+        recent = [merged.commitments for merged in state.recent if merged.assignment.has_task]
+        merged_counts, update_count = [sum(map(bool, commitments)) for commitments in recent], sum(map(len, recent))
+        loss_epoch = max(self._losses, default=None)
+        loss = None if loss_epoch is None else self._losses[loss_epoch]
+        alarms: dict[Alarm, str] = {}
+        if loss is not None and loss_epoch and loss > DIVERGENCE_RATIO * self._lowest_loss:
+            alarms["divergence"] = (
+                f"the model diverges: the validation loss rose from {self._lowest_loss:.3f} to {loss:.3f} at epoch "
+                f"{loss_epoch}; tell the run's operator"
+            )
+        if merged_counts[-EMPTY_BLOCK_ALARM_COUNT:] == [0] * EMPTY_BLOCK_ALARM_COUNT:
+            alarms["no_merges"] = (
+                f"the model is not learning: the last {EMPTY_BLOCK_ALARM_COUNT} epochs merged no update; "
+                "tell the run's operator"
+            )
+        training = TrainingStatus(
+            loss,
+            loss_epoch,
+            state.merged_token_count,
+            merged_share=sum(merged_counts) / update_count if update_count else None,
+            alarms=alarms,
+        )
+        if len(self._samples) > 1 and status.phase != "finished":
+            first = self._samples[0]
+            elapsed_seconds = time.monotonic() - first.time
+            if not status.stall_reason:  # Only a stall lowers the rate between two finalizations.
+                elapsed_seconds -= status.seconds_since_finalization
+            elapsed_seconds, final_epoch = max(elapsed_seconds, 1e-3), state.controls.final_epoch
+            epoch_seconds = elapsed_seconds / (state.epoch - first.epoch)
+            training = replace(
+                training,
+                tokens_per_second=(state.merged_token_count - first.token_count) / elapsed_seconds,
+                remaining_seconds=max(0, final_epoch - state.epoch) * epoch_seconds if final_epoch else None,
+            )
+        return replace(status, activity=describe_activity(status), training=training)
+
+    def poll_losses(self, history: History) -> dict[str, object]:
+        """Return the points of the curve computed so far, and continue with the missing ones in the background."""
+        self._curve_deadline = time.monotonic() + CURVE_IDLE_TIMEOUT_SECONDS
+        if self._curve_task is None or self._curve_task.done():
+            self._curve_task = asyncio.create_task(self._evaluate_missing_epochs(history))
+        points = [{"epoch": epoch, "loss": loss} for epoch, loss in sorted(self._losses.items())]
+        return {
+            "points": [point for point in points if point["epoch"] >= self._first_curve_epoch],
+            "pending_count": len(self._list_missing_epochs()),
+            "error": self._error,
+        }
+
+    async def _sample_tips(self, loss_interval_epochs: int) -> None:
+        epoch, evaluation = None, None
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+                if epoch == self.node.tip.state.epoch:
+                    continue
+                epoch, status = self.node.tip.state.epoch, self.node.get_status()
+                if not status.is_caught_up:  # Epochs then arrive at the rate of the download.
+                    self._samples.clear()
+                    continue
+                finalization_time = time.monotonic() - status.seconds_since_finalization
+                self._samples.append(_Sample(finalization_time, epoch, self.node.tip.state.merged_token_count))
+                is_due = 0 < loss_interval_epochs <= epoch - max(self._losses, default=-loss_interval_epochs)
+                if is_due and (evaluation is None or evaluation.done()):
+                    evaluation = tasks.create_task(self._evaluate_within_time_share())
+
+    async def _evaluate_within_time_share(self) -> None:
+        start_time, is_first = time.monotonic(), not self._losses
+        await self._evaluate_tip(self.node.tip)
+        if not is_first:  # The first evaluation includes the compilation of kernels.
+            await asyncio.sleep((time.monotonic() - start_time) * (1 / MAX_EVALUATION_TIME_SHARE - 1))
+
+    def _list_missing_epochs(self) -> list[int]:
+        latest_epoch = self.node.tip.state.epoch
+        epochs = select_loss_epochs(latest_epoch)
+        covered = {epoch - epoch % epochs.step for epoch in self._losses}
+        missing = [
+            epoch for epoch in epochs if epoch not in covered and self._first_curve_epoch <= epoch < latest_epoch
+        ]
+        return missing if latest_epoch in self._losses else [latest_epoch, *missing]
+
+    async def _evaluate_missing_epochs(self, history: History) -> None:
+        for epoch in self._list_missing_epochs():
+            try:
+                if time.monotonic() > self._curve_deadline:
+                    return
+                await self._evaluate_tip(await history.load_tip(epoch, may_restore=False))
+            except ChainError:
+                self._first_curve_epoch = epoch + 1
+            except OSError as error:
+                self._error = str(error)
+
+    async def _evaluate_tip(self, tip: Tip) -> None:
+        sequence_count = max(1, VALIDATION_TOKEN_COUNT // self._config.model.sequence_length)
+
+        def compute_loss() -> float:
+            weights = self.learner.get_weights(tip.checkpoint)
+            with np.errstate(all="ignore"):
+                return self.learner.compute_validation_loss(weights, min(sequence_count, MAX_VALIDATION_SEQUENCE_COUNT))
+
+        try:
+            loss = await asyncio.get_running_loop().run_in_executor(self._executor, compute_loss)
+        except (ValueError, OSError) as error:  # The data mirror is unreachable or corrupt.
+            self._error = str(error)
+            return
+        self._error = None
+        self._losses[tip.state.epoch] = loss if loss < MAX_REPORTED_LOSS else MAX_REPORTED_LOSS
+        self._lowest_loss = min(self._lowest_loss, self._losses[tip.state.epoch])
+        latest_epoch = max(self._losses)
+        stride = select_loss_epochs(latest_epoch).step
+        first_epochs = {epoch // stride: epoch for epoch in sorted(self._losses, reverse=True)}
+        self._losses = {epoch: self._losses[epoch] for epoch in (latest_epoch, *first_epochs.values())}

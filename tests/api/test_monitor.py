@@ -1,0 +1,72 @@
+import math
+import time
+
+import pytest
+
+from loom_mesh.api import monitor
+from loom_mesh.api.http_client import fetch_json, stream_response
+from loom_mesh.api.status import NodeStatus
+from loom_mesh.cli.main import main
+
+
+@pytest.fixture(autouse=True)
+def sample_quickly(monkeypatch):
+    monkeypatch.setattr(monitor, "SAMPLE_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(monitor, "MAX_EVALUATION_TIME_SHARE", 1)
+
+
+def wait_for_training(url, predicate):
+    deadline = time.monotonic() + 120
+    while not predicate(training := fetch_json(url, "/v1/status", NodeStatus).training):
+        assert time.monotonic() < deadline, training
+        time.sleep(0.01)
+    return training
+
+
+def fetch_metric_lines(url):
+    return b"".join(stream_response(url, "/metrics", 2**20, 60)).decode().splitlines()
+
+
+def test_status_and_metrics_show_loss_throughput_and_the_end(create_stored_chain, start_api, capsys):
+    chain = create_stored_chain(final_epoch=10)
+    url = start_api(chain, loss_interval_epochs=2)
+    wait_for_training(url, lambda training: training.loss_epoch == 0)
+    chain.append_epochs(2)
+    training = wait_for_training(url, lambda training: training.loss_epoch == 2)
+    assert training.loss == chain.learner.compute_validation_loss(chain.learner.get_weights(chain.tip.checkpoint))
+    assert (training.token_count, training.merged_share, training.alarms) == (2 * 2 * 8 * 32, 1, {})
+    assert training.remaining_seconds * training.tokens_per_second == pytest.approx(4 * training.token_count)
+    assert f"loom_validation_loss {training.loss}" in fetch_metric_lines(url)
+    assert main(["status", url]) == 0
+    assert f"{training.loss:.3f} at epoch 2" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("loss", "expected_alarms"), [(4.9, []), (29.9, ["divergence"]), (math.nan, ["divergence"])])
+def test_divergence_raises_an_alarm(create_stored_chain, start_api, monkeypatch, loss, expected_alarms):
+    chain, losses = create_stored_chain(), [loss, 4.8]
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
+    url = start_api(chain, loss_interval_epochs=1)
+    wait_for_training(url, lambda training: training.loss_epoch == 0)
+    chain.append_epoch()
+    assert list(wait_for_training(url, lambda training: training.loss_epoch == 1).alarms) == expected_alarms
+    assert f"loom_divergence_alarm {len(expected_alarms)}" in fetch_metric_lines(url)
+
+
+def test_blocks_that_merge_nothing_raise_an_alarm_until_one_merges(create_stored_chain, start_api):
+    chain, alarms = create_stored_chain(), []
+    url = start_api(chain)
+    for contributors in [[(), ()]] * 6 + [None]:
+        chain.append_epoch(contributors)
+        alarms.append("loom_no_merges_alarm 1" in fetch_metric_lines(url))
+    assert alarms == [False] * 5 + [True, False]
+
+
+def test_watch_writes_scalars_for_tensorboard(create_stored_chain, start_api, tmp_path, capsys):
+    chain = create_stored_chain().append_epochs(1)
+    chain.status_fields = {"phase": "finished"}
+    url = start_api(chain, loss_interval_epochs=1)
+    loss = wait_for_training(url, lambda training: training.loss).loss
+    assert main(["watch", url, "--tensorboard", str(tmp_path / "logs")]) == 0
+    assert f"epoch 1: loss {loss:.3f}" in capsys.readouterr().out
+    summary = pytest.importorskip("tensorboardX.summary").scalar("validation_loss", loss)
+    assert summary.SerializeToString() in next((tmp_path / "logs").glob("events.out.tfevents.*")).read_bytes()
