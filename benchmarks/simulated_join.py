@@ -19,7 +19,7 @@ from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic, hash_block
 from loom_mesh.chain.signing import build_vote_message
-from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.node.vote_store import LOG_KEY
 from loom_mesh.storage.archive import Archive

@@ -84,7 +84,9 @@ def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(cap_s
     assert simulation.run_until(lambda: any(item.name == "proposed" and item.fields["epoch"] == 4 for item in events))
     while not any(item.name == "locked" and item.fields["epoch"] == 4 for item in events[-20:]):
         simulation.advance_time(0.005)
-    voter = next(host for host in simulation.hosts if host.process and not host.process.core.get_consensus().log.lock)
+    voter = next(
+        host for host in simulation.hosts if host.process and not host.process.core.consensus.instance.log.lock
+    )
     simulation.stop_process(voter)
     fill_windows(simulation, cap_share)
     simulation.start_process(simulation.hosts[first[0]])

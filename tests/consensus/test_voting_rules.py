@@ -14,6 +14,7 @@ from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, Topic, 
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import hash_manifest
+from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import BlobReply, BlobRequest, Contribution, Poll, PollReply, Proposal, decode_message
 from loom_mesh.testbed.simulator.mesh import Mesh
@@ -54,22 +55,28 @@ class ScriptedMesh(Mesh):
             self.votes.add((message.topic, message.digest))
 
     def _schedule_reply(self, reply):
-        self.host.process.clock.call_later(0, lambda: [self._deliver_from(peer, reply) for peer in self.peers])
+        self.host.process.clock.call_later(0, lambda: [self.deliver_message(peer, reply) for peer in self.peers])
 
-    def _deliver_from(self, sender, message):
+    def deliver_message(self, sender, message):
         peer = Peer(sender.settings.key.transport_key, sender.link.address)
         self.host.process.core.handle_message(peer, msgspec.msgpack.encode(message))
 
     def deliver_messages(self, *messages):
         for message in messages:
-            self._deliver_from(next(self._senders), message)
+            self.deliver_message(next(self._senders), message)
             self.scheduler.advance_time(1.5)
 
     def deliver_votes(self, voters, topic, digest):
         for voter in voters:
             aggregate = Aggregate(b"\1", self._sign_vote(voter, topic, digest))
-            self._deliver_from(voter, Contribution(topic, digest, 0, voter.index, aggregate))
+            self.deliver_message(voter, Contribution(topic, digest, 0, voter.index, aggregate))
         self.scheduler.advance_time(1.5)
+
+    def wait_for_view(self, view):
+        while self.host.process.core.get_status().view < view:
+            assert self.scheduler.now < 1000
+            self.scheduler.advance_time(0.1)
+        self.scheduler.advance_time(0.5)
 
     def has_voted(self, kind, view, block):
         return (Topic(kind, 1, view), hash_block(block) if block else b"") in self.votes
@@ -158,7 +165,7 @@ def test_leader_cannot_use_the_beacon_value_of_another_view(mesh):
     assert not mesh.has_voted(Kind.PREPARE, 0, mesh.create_block(1))
 
 
-def test_proposal_of_the_next_view_waits_for_the_timeout_certificate(mesh):
+def test_proposal_of_the_next_view_waits_for_the_end_of_the_current_view(mesh):
     block = mesh.create_block(1)
     mesh.deliver_messages(mesh.create_proposal(1, block))
     assert not mesh.has_voted(Kind.PREPARE, 1, block)
@@ -211,9 +218,9 @@ def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):
     assert mesh.has_voted(Kind.PREPARE, 0, block)
 
 
-def test_missing_proposal_causes_a_timeout_vote(mesh):
+def test_round_without_a_proposal_causes_one_timeout_vote(mesh):
     mesh.scheduler.advance_time(60)
-    assert mesh.has_voted(Kind.TIMEOUT, 0, None)
+    assert mesh.votes == {(Topic(Kind.TIMEOUT, 1, VIEWS_PER_ROUND - 1), b"")}
 
 
 def test_commit_certificate_inside_a_proposal_does_not_block_finalization(mesh):
@@ -225,19 +232,57 @@ def test_commit_certificate_inside_a_proposal_does_not_block_finalization(mesh):
 
 
 def test_polls_of_unknown_keys_leave_reply_budget_for_voters(mesh):
-    block = mesh.create_block(0)
-    mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.PREPARE, 0, block))
     process, receivers = mesh.host.process, []
     process.endpoint.send_message = lambda peer, *_, **__: receivers.append(peer.transport_key)
-    poll = Poll(nonce=0, latest_epoch=0, is_voter=True)
-    for index in range(60):  # About as many as the transport admits in one window.
-        process.core.handle_message(Peer(index.to_bytes(32), None), msgspec.msgpack.encode(poll))
     voter_key = mesh.peers[0].settings.key.transport_key
-    process.core.handle_message(Peer(voter_key, None), msgspec.msgpack.encode(poll))
+    for key in [*(index.to_bytes(32) for index in range(1000)), voter_key]:
+        process.core.handle_message(Peer(key, None), msgspec.msgpack.encode(Poll(nonce=0, latest_epoch=0)))
     assert voter_key in receivers
 
 
-def test_proposal_that_conflicts_with_the_lock_causes_a_timeout_vote(mesh):
+def test_proposal_that_conflicts_with_the_lock_ends_its_view_at_once(mesh):
     lock = mesh.create_certificate(Kind.PREPARE, 0, mesh.create_block(0))
     mesh.deliver_messages(lock, mesh.create_certificate(Kind.TIMEOUT, 0), mesh.create_proposal(1, mesh.create_block(1)))
-    assert mesh.has_voted(Kind.TIMEOUT, 1, None)
+    assert mesh.host.process.core.get_status().view == 2
+
+
+def test_silent_leader_is_replaced_without_any_vote(mesh):
+    block = mesh.create_block(1)
+    mesh.deliver_messages(mesh.create_proposal(1, block))
+    mesh.wait_for_view(1)
+    assert mesh.votes == {(Topic(Kind.PREPARE, 1, 1), hash_block(block))}
+
+
+def test_late_proposal_still_gets_a_vote_while_no_later_one_exists(mesh):
+    mesh.wait_for_view(2)
+    mesh.deliver_messages(mesh.create_proposal(0, mesh.create_block(0)))
+    assert mesh.has_voted(Kind.PREPARE, 0, mesh.create_block(0))
+
+
+def test_node_casts_no_vote_in_a_view_before_its_latest_prepare_vote(mesh, interrupt_node):
+    old, new = mesh.create_block(0), mesh.create_block(1)
+    mesh.wait_for_view(1)
+    mesh.deliver_messages(mesh.create_proposal(1, new))
+    interrupt_node()
+    mesh.deliver_messages(mesh.create_proposal(0, old), mesh.create_certificate(Kind.PREPARE, 0, old))
+    mesh.scheduler.advance_time(60)
+    assert mesh.has_voted(Kind.PREPARE, 1, new)
+    assert not mesh.has_voted(Kind.PREPARE, 0, old) and not mesh.has_voted(Kind.COMMIT, 0, old)
+
+
+@pytest.mark.parametrize("kind", [Kind.PROPOSE, Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT])
+def test_sender_of_invalid_signatures_costs_one_verification(mesh, monkeypatch, kind):
+    block, verified = mesh.create_block(0), []
+    verify_signature = mesh.rules.scheme.verify_signature
+    monkeypatch.setattr(
+        mesh.rules.scheme, "verify_signature", lambda *items: verified.append(items) or verify_signature(*items)
+    )
+    for index in range(50):
+        if kind == Kind.PROPOSE:
+            message = replace(mesh.create_proposal(0, block), block=replace(block, weights_root=index.to_bytes(32)))
+        else:
+            message = replace(mesh.create_certificate(kind, 0, block), digest=index.to_bytes(32))
+        mesh.deliver_message(mesh.peers[-1], message)
+    assert len(verified) == 1
+    mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.COMMIT, 0, block))
+    assert mesh.get_finalized_hash() == hash_block(block)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node.vote_store import LOG_KEY
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

@@ -3,7 +3,7 @@ import pytest
 from loom_mesh.chain.credit import iterate_credited_updates
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.gossip.aggregation import Aggregation
+from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from loom_mesh.chain.records import Join, Presence
-from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.messages import PollReply, SyncMessage, decode_message
 from loom_mesh.node.vote_store import LOG_KEY, VoteStore
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

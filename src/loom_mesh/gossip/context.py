@@ -18,7 +18,7 @@ from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.network.messages import Message
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
-from loom_mesh.overlay.timing import Timing
+from loom_mesh.overlay.timing import TimingEstimator
 
 OPTIONAL_CAP_SHARE = 0.82
 
@@ -38,6 +38,7 @@ class NodeContext:
         self.rules, self.key, self.clock, self.transport = rules, key, clock, transport
         self.plan, self.config, self.run_id = rules.genesis.plan, rules.genesis.config.mesh, rules.genesis.run_id
         self.outbox = clock
+        self.estimator = TimingEstimator(self.plan)
         self.timing = LatencyEstimator(self.plan)
         self.round_trips = RoundTripEstimator(self.plan, clock, transport.get_jitter_seconds)
         self.random = random.Random(key.transport_secret + repr(clock.time()).encode())
@@ -56,9 +57,8 @@ class NodeContext:
 
     @property
     def local(self) -> LocalState:
-        estimator, uplink = self.timing, self.plan.uplink_bytes_per_second
-        timing = Timing(estimator.epoch_seconds, estimator.task_seconds, estimator.transfer_hop_seconds, uplink)
-        return LocalState(self.rules, self.key, self.state, timing)
+        self.estimator.record_task(self.timing.task_seconds)
+        return LocalState(self.rules, self.key, self.state, self.estimator.estimate_timing())
 
     def is_recently_restarted(self, epoch: int) -> bool:
         """Return whether this process resumed a stored chain that was at most one epoch short of `epoch`."""

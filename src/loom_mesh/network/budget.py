@@ -39,6 +39,9 @@ _DEFAULT_SHARES = {
     TrafficAccount.POLLING: (0.02, 0.02),
     TrafficAccount.TRANSPORT: (0.02, 0.02),
 }
+# Peers can make a node spend from these, so they cannot take the whole remainder.
+_AUXILIARY_ACCOUNTS = (TrafficAccount.MEMBERSHIP, TrafficAccount.POLLING, TrafficAccount.TRANSPORT)
+MAX_AUXILIARY_SHARE = 0.15
 
 
 class TrafficBudget:
@@ -58,9 +61,14 @@ class TrafficBudget:
         self.window_index += 1
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._requested_bytes = self._lag_epoch_count = 0
+        self._scale = 1.0
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
             self._spent_bytes[account] += byte_count
+
+    def extend_window(self, share: float) -> None:
+        """Raise the limit and every quota of this window by `share` of their usual size. Only a pause permits it."""
+        self._scale += share
 
     def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
         """Set what `account` is guaranteed in this window and in later ones."""
@@ -77,12 +85,17 @@ class TrafficBudget:
         inbound_bytes, own_bytes, claimed_bytes = self._requested_bytes, 0, self._reserved_bytes
         for other, quota in self._quotas.items():
             inbound_bytes += quota.inbound_bytes
+            unused_bytes = int(self._scale * quota.outbound_bytes) - spent[other]
             if other is account:
-                own_bytes = quota.outbound_bytes - spent[other]
+                own_bytes = unused_bytes
             else:
-                claimed_bytes += max(0, quota.outbound_bytes - spent[other])
-        window_count = 1 + self._lag_epoch_count if account is TrafficAccount.RESYNC else 1
-        free_bytes = window_count * self._limit_bytes - sent_bytes - max(received_bytes, inbound_bytes) - claimed_bytes
+                claimed_bytes += max(0, unused_bytes)
+        limit_bytes, lag_bytes = int(self._scale * self._limit_bytes), self._lag_epoch_count * self._limit_bytes
+        if account is not TrafficAccount.RESYNC:
+            lag_bytes = min(lag_bytes, spent[TrafficAccount.RESYNC])
+        free_bytes = limit_bytes + lag_bytes - sent_bytes - max(received_bytes, inbound_bytes) - claimed_bytes
+        if account in _AUXILIARY_ACCOUNTS:
+            free_bytes = min(free_bytes, int(MAX_AUXILIARY_SHARE * limit_bytes) - spent[account])
         return max(0, own_bytes, free_bytes)
 
     def try_spend(self, account: TrafficAccount, byte_count: int) -> bool:

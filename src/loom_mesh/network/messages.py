@@ -1,5 +1,6 @@
 """The messages that nodes exchange. The genesis gives their version, and transport keys are bound to it."""
 
+from enum import IntEnum
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -42,15 +43,6 @@ class Contribution(Record, frozen=True, tag=1):
     aggregate: Aggregate
 
 
-class ContributionRequest(Record, frozen=True, tag=14):
-    """An aggregator asks for the Contribution of a child range, if that has more than `signer_count` signers."""
-
-    topic: Topic
-    level: Index
-    index: Index
-    signer_count: Index
-
-
 class Proposal(Record, frozen=True, tag=2):
     view: Index
     block: Block
@@ -88,21 +80,17 @@ class Claim(Record, frozen=True, tag=91):
 
 
 class Poll(Record, frozen=True, tag=9):
-    """Asks for the receiver's latest epoch and, for a voter, for the consensus messages that it lacks."""
+    """Asks for the receiver's latest epoch."""
 
     nonce: Index
     latest_epoch: Index
-    view: Index = 0
-    has_proposal: bool = False
-    lock_view: Annotated[int, Meta(ge=-1)] = -1
-    is_voter: bool = False
 
 
 class PollReply(Record, frozen=True, tag=10):
     nonce: Index
     latest_epoch: Index
     age_milliseconds: Index | None  # Upper bound on the time since `latest_epoch` was finalized, if one is known.
-    latency_seconds: Index = 0  # The estimate of the sender, if long tasks determine it.
+    epoch_milliseconds: Index = 0  # The usual interval between two finalizations.
 
 
 class BlobRequest(Record, frozen=True, tag=11):
@@ -168,8 +156,32 @@ class Referral(Record, frozen=True, tag=38):
     start_epoch: Index
 
 
-class Keepalive(Record, frozen=True, tag=13):
-    """Opens the sender's NAT for the receiver."""
+class DeliveryMode(IntEnum):
+    NONE = 0
+    ANNOUNCE = 1
+    PUSH = 2
+
+
+class BroadcastSubscription(Record, frozen=True, tag=22):
+    """Sets how a relay passes the proposals and certificates of `epoch` and later ones to the sender."""
+
+    mode: DeliveryMode
+    epoch: Index
+
+
+class BroadcastRequest(Record, frozen=True, tag=23):
+    """Asks for an announced message."""
+
+    topic: Topic
+
+
+class ViewStatus(Record, frozen=True, tag=24):
+    """Asks for the proposal and the certificates of `epoch` that the sender lacks."""
+
+    epoch: Index
+    view: Index
+    proposal_view: Annotated[int, Meta(ge=-1)]
+    lock_view: Annotated[int, Meta(ge=-1)]
 
 
 class Announcement(Record, frozen=True, tag=20):
@@ -177,12 +189,6 @@ class Announcement(Record, frozen=True, tag=20):
 
     topic: Topic
     fingerprint: Annotated[bytes, Meta(max_length=FINGERPRINT_BYTES)] = b""  # A prefix of a proposed block's hash.
-
-
-class FloodRequest(Record, frozen=True, tag=21):
-    """Asks for an announced message."""
-
-    topic: Topic
 
 
 ChunkMessage: TypeAlias = ChunkRequest | ChunkLease | ChunkStatus | Chunk
@@ -199,20 +205,10 @@ SyncMessage: TypeAlias = (
     | Referral
 )
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim
-Message: TypeAlias = (
-    Certificate
-    | Contribution
-    | ContributionRequest
-    | Proposal
-    | Announcement
-    | FloodRequest
-    | ResultVote
-    | MembershipMessage
-    | Poll
-    | PollReply
-    | SyncMessage
-    | Keepalive
+ConsensusMessage: TypeAlias = (
+    Certificate | Contribution | Proposal | Announcement | BroadcastSubscription | BroadcastRequest | ViewStatus
 )
+Message: TypeAlias = ConsensusMessage | ResultVote | MembershipMessage | Poll | PollReply | SyncMessage
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 

@@ -18,25 +18,38 @@ from loom_mesh.chain.records import (
     Block,
     BlockContent,
     Certificate,
-    Equivocation,
     Kind,
     LedgerEntry,
     Profile,
     Topic,
 )
 from loom_mesh.chain.state import ChainState
-from loom_mesh.consensus.hotstuff import Consensus, VoteLog
+from loom_mesh.consensus.effects import (
+    AddBlock,
+    ApplyHeldDelta,
+    BlockCommitted,
+    BlockEffect,
+    BuildBlock,
+    CheckBlock,
+    FetchBlock,
+    PeerAhead,
+    SubmitOperation,
+    ViewEntered,
+    WriteVoteLog,
+)
+from loom_mesh.consensus.service import ConsensusService
+from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.exchange.epoch_exchange import DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.epoch_session import EpochSession
 from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
 from loom_mesh.learning.interface import Update, count_checkpoint_bytes
 from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
-    Keepalive,
+    ConsensusMessage,
     MembershipMessage,
     Poll,
     PollReply,
@@ -48,19 +61,27 @@ from loom_mesh.node.assembler import AssembledBlock, BlockAssembler, StorageFail
 from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.resync import Resync
-from loom_mesh.node.router import EpochMessage, EpochRouter
 from loom_mesh.node.status_reporter import StatusReporter
+from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.node.trainer import Trainer
 from loom_mesh.node.vote_store import VoteStore
-from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
+from loom_mesh.overlay.effects import (
+    CancelMessages,
+    Effect,
+    IgnoreSender,
+    Outbox,
+    RecordEvent,
+    SendMessage,
+    StartTimer,
+    SubmitJob,
+)
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS
-from loom_mesh.sync.poller import Poller
-from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Recency
+from loom_mesh.sync.poller import PeerEstimatesReceived, Poller, TipConfirmed
 from loom_mesh.sync.service import SyncService
 
-RETAINED_SESSION_COUNT = 4  # Finalized epochs for which late heartbeats are still collected.
+MAX_TICK_SECONDS = 20
 MEMBERSHIP_LOG_KEY = "membership_log"
 
 
@@ -78,7 +99,6 @@ class NodeCore:
         self.context = context
         self._timers = Timers(clock)
         self._votes = VoteStore(self.archive, settings.key.transport_key)
-        self._recency = Recency(context)
         checkpoint_bytes = count_checkpoint_bytes(environment.learner, self.tip.checkpoint)
         self.exchange = Exchange(
             self.outbox, environment.transport, environment.learner, context.local, self.is_training
@@ -86,7 +106,6 @@ class NodeCore:
         self._sync = SyncService(
             context,
             self.archive,
-            self._recency,
             ticket=settings.ticket,
             bootstrap_peers=settings.bootstrap_peers,
             is_reachable=settings.advertised_address is not None,
@@ -96,9 +115,8 @@ class NodeCore:
             on_entries=self._handle_entries,
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
-        self._poller = Poller(context, self.ledger, self._recency, self)
+        self._poller = Poller(self.outbox, context.local, self.ledger)
         self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
-        self._sessions: dict[int, EpochSession] = {}
         profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
         if context.node_id is not None:
             profile = self.tip.state.accounts[context.node_id].profile
@@ -116,16 +134,21 @@ class NodeCore:
         )
         self._auditor = Auditor(context, environment, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
-        self._router = EpochRouter(context, self._sessions, self)
-        self._consensus: Consensus | None = None
+        self.consensus = ConsensusService(self.outbox, context.local)
+        self._window = TrafficWindow(self.outbox, environment.transport.budget, context.plan, self.tip.state.epoch)
+        self._ignored_keys: set[bytes] = set()  # Of the accounts that have sent an invalid signature.
+        self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = False
 
     def start(self) -> None:
         self._trainer.add_tip(self.tip)
+        if epoch := self.tip.state.epoch:
+            self.consensus.handle_finalization(self.context.local, self.archive.read_entry(epoch).certificate)
         self._start_next_epoch()
         self._poller.start(is_first_start=not self._votes.has_votes(), has_vote_log=self._votes.has_log())
         self._sync.history.start()
+        self._handle_tick()
         self.apply_effects()
 
     def leave_mesh(self) -> None:
@@ -146,7 +169,9 @@ class NodeCore:
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch)
         idle_seconds = self.context.get_idle_seconds()
-        return self._reporter.build_status(self._consensus, is_training, idle_seconds, self.exchange.payload_bytes)
+        return self._reporter.build_status(
+            self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes
+        )
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
         self._run_event(self._route_message, peer, payload)
@@ -180,13 +205,72 @@ class NodeCore:
                 if epoch > self.tip.state.epoch and (exchange := self.exchange.epochs.get(epoch)):
                     exchange.bodies.provide_body(0, self.membership.select_body)
             case DeltaProgress(epoch):
-                self.handle_delta_progress(epoch)
+                self._handle_delta_progress(epoch)
             case StorageFailed(error):
                 self.context.report_storage_error(error)
+            case BlockEffect():
+                if self._assembler and self.consensus.instance and not self._is_finalizing:
+                    self._apply_block_effect(self._assembler, effect)
+            case WriteVoteLog():
+                self._write_vote_log(effect)
+            case BlockCommitted():
+                self._handle_commit(effect)
+            case ViewEntered(view):
+                self.membership.handle_view(view)
+            case SubmitOperation(operation):
+                self.membership.submit_operations([operation])
+            case PeerAhead(node_id):
+                self._poller.schedule_poll(self.context.get_peer(node_id))
+            case IgnoreSender(node_id):
+                self._ignored_keys.add(self.context.get_peer(node_id).transport_key)
+                self.consensus.broadcast.remove_source(node_id)
+            case TipConfirmed():
+                self._handle_confirmation()
+            case PeerEstimatesReceived(epoch_seconds):
+                self.context.estimator.record_peer_estimates(epoch_seconds)
+                self._update_timing()
             case CancelMessages(tag):
                 outside.transport.cancel_messages(tag)
             case _:
                 raise TypeError(f"NodeCore has no handler for {effect=}")
+
+    def _apply_block_effect(self, assembler: BlockAssembler, effect: BlockEffect) -> None:
+        match effect:
+            case AddBlock(block):
+                assembler.add_block(block)
+            case ApplyHeldDelta(on_applied):
+                assembler.apply_held_delta(functools.partial(self._record_apply, self.outbox.time(), on_applied))
+            case BuildBlock(view, is_empty, on_built):
+                assembler.build_block(view, is_empty, on_built)
+            case CheckBlock(block, on_checked):
+                assembler.check_proposed_block(block, on_checked)
+            case FetchBlock(certificate, on_fetched):
+                assembler.fetch_certified_block(certificate, on_fetched)
+
+    def _record_apply(self, start_time: float, on_applied: Callable[[], None]) -> None:
+        self.context.estimator.record_apply(self.outbox.time() - start_time)
+        self._update_timing()
+        on_applied()
+
+    def _update_timing(self) -> None:
+        local = self.context.local
+        self.consensus.update_local_state(local)
+        self._poller.update_local_state(local)
+        self.exchange.update_local_state(local)
+
+    def _handle_tick(self) -> None:
+        """Do what must continue while no epoch is finalized."""
+        timing, instance = self.context.local.timing, self.consensus.instance
+        self._timers.schedule("tick", min(timing.epoch_seconds / 2, MAX_TICK_SECONDS), self._handle_tick)
+        self._update_timing()
+        neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
+        self.context.transport.set_neighbors(self.context.get_peer(node_id).transport_key for node_id in neighbors)
+        is_in_first_round = instance and instance.may_sign and instance.view < VIEWS_PER_ROUND - 1
+        is_stalled = self._is_finalizing or not is_in_first_round
+        self.context.transport.set_renewal(self.context.plan.nominal_epoch_seconds if is_stalled else None)
+        if is_stalled:
+            self._window.renew_allowance(timing.epoch_seconds)
+        self.apply_stored_entries()
 
     def _send_message(self, effect: SendMessage) -> None:
         context, transport = self.context, self._outside.transport
@@ -200,15 +284,17 @@ class NodeCore:
     def _route_message(self, peer: Peer, payload: bytes) -> None:
         state = self.context.state
         sender = state.find_node_id(peer.transport_key)
-        if peer.transport_key == self.context.key.transport_key or (
-            sender in state.banned and sender not in state.registry
+        if (
+            peer.transport_key == self.context.key.transport_key
+            or peer.transport_key in self._ignored_keys
+            or (sender in state.banned and sender not in state.registry)
         ):
             return
         match message := decode_message(payload):
-            case None | Keepalive():
+            case None:
                 pass
             case Poll():
-                self._answer_poll(peer, message)
+                self._poller.handle_poll(peer, message)
             case PollReply():
                 self._poller.handle_reply(peer, message)
             case _ if is_exchange_message(message):
@@ -222,41 +308,36 @@ class NodeCore:
                     self.membership.handle_message(key, message)
             case _ if sender is None:
                 pass
-            case _ if isinstance(message, EpochMessage):
-                self._router.route_message(sender, message)
-
-    def _answer_poll(self, peer: Peer, poll: Poll) -> None:
-        if self.ledger.reported_epoch > self.ledger.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
-            return  # Other nodes that are behind would take this node's epoch for the mesh's.
-        consensus = self._consensus if poll.latest_epoch == self.tip.state.epoch else None
-        messages = consensus.list_missing_messages(poll) if consensus else []
-        self._sync.server.answer_poll(peer, poll, self.ledger.state.epoch, messages)
+            case _ if isinstance(message, ConsensusMessage):
+                self.consensus.handle_message(sender, message)
 
     def is_training(self, epoch: int) -> bool:
         return self._trainer.is_training(epoch) or not self.ledger.is_caught_up
 
-    def handle_delta_progress(self, epoch: int) -> None:
+    def _handle_delta_progress(self, epoch: int) -> None:
         if (exchange := self.exchange.epochs.get(epoch)) and (body := exchange.bodies.body):
             self.membership.handle_body(epoch, body)
         if epoch != self.tip.state.epoch + 1:
-            self.propose_successor()
+            self._propose_successor()
             return
-        consensus = self._consensus
         if self._assembler:
             self._assembler.continue_assembly()
-        if consensus and exchange and exchange.is_delta_ready:
-            consensus.start_proposing()
+        if exchange and exchange.is_delta_ready:
+            self.consensus.handle_delta_due()
 
-    # ConsensusHost
-
-    def write_vote_log(self, log: VoteLog) -> bool:
-        is_new_lock = log.lock != self._votes.get_log(log.epoch).lock
-        is_synced = self._votes.may_sign(log.epoch) and self._try_write(lambda: self._votes.write_log(log))
-        if is_synced and is_new_lock:
-            self._recency.record_commit_vote(Topic(Kind.COMMIT, log.epoch, log.lock_view))
-        if is_synced:
-            self._timers.schedule("proposed", 0, self._train_on_proposed_block)  # The vote leaves first.
-        return is_synced
+    def _write_vote_log(self, effect: WriteVoteLog) -> None:
+        log, stored = effect.log, self._votes.get_log(effect.log.epoch)
+        instance = self.consensus.instance
+        if not (instance and instance.log.epoch == log.epoch and self._votes.may_sign(log.epoch)):
+            return
+        if not self._try_write(lambda: self._votes.write_log(instance.log)):
+            self.outbox.call_later(self.context.timing.epoch_seconds, functools.partial(self._write_vote_log, effect))
+            return
+        if log.lock != stored.lock:
+            self._poller.record_commit_vote(Topic(Kind.COMMIT, log.epoch, log.lock_view))
+        effect.on_synced()
+        self._timers.schedule("proposed", 0, self._train_on_proposed_block)  # The vote leaves first.
+        self._propose_successor()
 
     def _train_on_proposed_block(self) -> None:
         if self._assembler and (assembled := self._assembler.assembled):
@@ -267,63 +348,27 @@ class NodeCore:
         state = self.context.rules.apply_block(self.tip.state, content)
         self._trainer.add_tentative_tip(Tip(state, assembled.checkpoint))
 
-    def handle_view(self, view: int) -> None:
-        self.membership.handle_view(view)
+    def _propose_successor(self) -> None:
+        instance, exchange = self.consensus.instance, self.exchange.epochs.get(self.tip.state.epoch + 2)
+        is_due = exchange and exchange.is_delta_ready and exchange.assignment.leader == self.context.node_id
+        if instance and instance.log.lock and self._assembler and exchange and is_due:
+            self._assembler.build_successor(instance.log.lock.digest, exchange, self.consensus.propose_successor)
 
-    def report_equivocation(self, evidence: Equivocation) -> None:
-        self.membership.submit_operations([evidence])
+    def _handle_commit(self, effect: BlockCommitted) -> None:
+        epoch = self.ledger.certified_epoch = effect.certificate.topic.epoch
+        if effect.phase_seconds is not None:
+            self.context.estimator.record_phase(effect.phase_seconds, len(self.tip.state.registry))
+        if effect.is_live and self.ledger.reported_epoch <= epoch:
+            self.outbox.record_event("window_started", epoch=epoch)
+            self._window.start_window(epoch)
+        self._poller.record_commit_certificate(effect.certificate)
+        self._await_block(effect.certificate, effect.is_live)
 
-    def propose_successor(self) -> None:
-        consensus, session = self._consensus, self._sessions.get(self.tip.state.epoch + 2)
-        exchange = self.exchange.epochs.get(self.tip.state.epoch + 2)
-        if not (
-            consensus and consensus.log.lock and self._assembler and session and exchange and exchange.is_delta_ready
-        ):
-            return
-
-        def send_proposal(block: Block) -> None:
-            if proposal := consensus.sign_successor(block):
-                session.relay_early_proposal(proposal, is_origin=True)
-
-        if session.assignment.leader == self.context.node_id:
-            self._assembler.build_successor(consensus.log.lock.digest, exchange, send_proposal)
-
-    def handle_commit(self, certificate: Certificate) -> None:
-        self.ledger.certified_epoch = certificate.topic.epoch
-        self._recency.record_commit_certificate(certificate)
-        self._await_block(certificate, is_live=not self._router.is_replaying)
-
-    # RouterHost
-
-    def get_consensus(self) -> Consensus | None:
-        return self._consensus
-
-    def handle_early_message(self, sender: int, lead: int) -> None:
-        if self._consensus and (lead > 1 or not self._is_finalizing):
-            self._poller.schedule_poll(self.context.get_peer(sender))
-
-    # PollerHost
-
-    def create_poll(self, nonce: int) -> Poll:
-        consensus, state = self._consensus, self.ledger.state
-        if consensus is None or consensus.commit_certificate or not self._is_voter():
-            return Poll(nonce, state.epoch)
-        return Poll(nonce, state.epoch, consensus.log.view, consensus.has_proposal(), consensus.log.lock_view, True)
-
-    def handle_confirmation(self) -> None:
+    def _handle_confirmation(self) -> None:
         if self.context.timing.has_long_epochs:
             self._submit_registration(self.ledger.state)
-        could_sign = self._votes.may_sign(self.tip.state.epoch + 1)
         self._enable_signing()
-        if self._consensus and not could_sign and not self._is_finalizing:
-            self._consensus.resume_voting()
-        self._join_epoch()
-
-    def _join_epoch(self) -> None:
-        if self._consensus:
-            if self.tip.state.epoch + 1 in self._sessions:
-                self._consensus.await_delta()
-            self._trainer.start_next_task()
+        self._trainer.start_next_task()
 
     def apply_stored_entries(self) -> None:
         is_behind = self.ledger.state.epoch > self.tip.state.epoch
@@ -334,15 +379,14 @@ class NodeCore:
 
     def _handle_entries(self) -> None:
         state = self.ledger.state
-        self._close_consensus()
+        self.consensus.close_epoch()
         is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
         if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
             self._submit_registration(state)
         self.apply_stored_entries()
 
     def _is_base_current(self, base_epoch: int) -> bool:
-        is_near = self.ledger.certified_epoch <= base_epoch + MAX_BASE_LAG_EPOCHS
-        return is_near and self._consensus is not None and self._recency.is_base_current(base_epoch)
+        return self.consensus.instance is not None and self._poller.confirm_base(base_epoch)
 
     def _is_voter(self) -> bool:
         state = self.ledger.state
@@ -350,6 +394,8 @@ class NodeCore:
 
     def _enable_signing(self) -> None:
         self._try_write(lambda: self._votes.enable_signing(self._is_voter() and not self.ledger.certified_epoch))
+        if (instance := self.consensus.instance) and self._votes.may_sign(instance.log.epoch):
+            instance.enable_signing()
 
     # Finalization
 
@@ -361,17 +407,10 @@ class NodeCore:
             return False
         return True
 
-    def _close_consensus(self) -> None:
-        if self._consensus:
-            self._consensus.close()
-            self._consensus = None
-
     def _await_block(self, certificate: Certificate, is_live: bool) -> None:
         if self._assembler and not self._is_finalizing:
             self._is_finalizing = True
             self._sync.handle_commit()
-            if session := self._sessions.get(certificate.topic.epoch):
-                session.send_heartbeat()
             finalize = functools.partial(self._finalize_block, self._assembler, certificate, is_live)
             self._assembler.fetch_certified_block(certificate, finalize)
 
@@ -388,19 +427,12 @@ class NodeCore:
         is_live &= self.ledger.reported_epoch <= entry.block.epoch
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
-        session = self._sessions.get(state.epoch)
-        if session and is_live and is_latest and not state.degraded_epoch_count:
-            self.context.timing.record_latency(
-                (self.context.clock.time() - session.start_time)
-                * EPOCHS_PER_LATENCY
-                / self.context.config.pipeline_depth
-            )
         tip = Tip(state, assembled.checkpoint)
         interval = self.context.config.snapshot_interval_epochs
         if self.archive.is_snapshot_due(state) and self.ledger.state.epoch - state.epoch < 2 * interval:
             job = functools.partial(self._write_snapshot, tip, self._sync.batch_server.list_requested_snapshots())
             self.environment.jobs.submit_job(JobQueue.SNAPSHOT, job, lambda _: None)
-        self._advance_tip(tip, certificate.topic.index, is_live and is_latest)
+        self._advance_tip(tip, certificate, is_live and is_latest)
 
     def _write_snapshot(self, tip: Tip, requested_epochs: Sequence[int]) -> None:
         with contextlib.suppress(StorageError):  # A snapshot can be recomputed from the deltas.
@@ -408,11 +440,11 @@ class NodeCore:
 
     def _handle_snapshot(self, tip: Tip | None) -> None:
         if tip and tip.state.epoch > self.tip.state.epoch:
-            self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate.topic.index, is_live=False)
+            self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate, is_live=False)
         else:
             self.apply_stored_entries()
 
-    def _advance_tip(self, tip: Tip, view: int, is_live: bool) -> None:
+    def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
         context, transport, epoch = self.context, self.context.transport, tip.state.epoch
         self.tip, epoch_seconds = tip, context.get_idle_seconds()
         context.set_state(tip.state)
@@ -421,21 +453,22 @@ class NodeCore:
             "finalized",
             epoch=epoch,
             hash=tip.state.block_hash.hex(),
-            view=view,
+            view=certificate.topic.index,
             is_live=is_live,
             sent_bytes=transport.sent_bytes,
             received_bytes=transport.received_bytes,
             payload_bytes=self.exchange.payload_bytes,
         )
-        transport.budget.start_window()
+        if is_live and self._was_live:
+            context.estimator.record_epoch(epoch_seconds)
+            context.timing.record_latency(EPOCHS_PER_LATENCY * context.local.timing.epoch_seconds)
+        self._was_live = is_live
+        if epoch >= max(self.ledger.state.epoch, self.ledger.reported_epoch):
+            self._window.start_window(epoch)
         self.membership.handle_finalization(context.local)
         self._sync.handle_finalization(is_live)
-        self._close_consensus()  # No task starts until the trainer has the new tip.
-        self._poller.handle_finalization(epoch_seconds)
-        for old_epoch in [old_epoch for old_epoch in self._sessions if old_epoch < epoch - RETAINED_SESSION_COUNT]:
-            self._sessions.pop(old_epoch).close()
-        if epoch in self._sessions:
-            self._sessions[epoch].end_exchange()
+        self.consensus.handle_finalization(context.local, certificate)
+        self._poller.handle_finalization(context.local)
         self.exchange.handle_finalization(context.local)
         self._trainer.add_tip(tip)
         self._reporter.handle_finalization()
@@ -452,45 +485,26 @@ class NodeCore:
             return
         is_latest = self.ledger.state.epoch == state.epoch
         if is_latest:
-            self._open_sessions()
-        session = self._sessions.get(state.epoch + 1)
+            self.exchange.open_epochs()
         exchange, select_body = self.exchange.epochs.get(state.epoch + 1), self.membership.select_body
         self._assembler = BlockAssembler(
             context.local, self.outbox, self.environment, self.tip, exchange, self._fetcher, select_body
         )
         if not is_latest:
-            self._router.clear_early_messages()
             self.apply_stored_entries()
             return
+        self.consensus.open_epoch(self._votes.get_log(state.epoch + 1))
+        context.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
         if self.ledger.is_caught_up:
             self._enable_signing()
-        flood = session.flood if session else None
-        self._consensus = Consensus(context, self._votes.get_log(state.epoch + 1), self._assembler, self, flood)
-        if self.ledger.is_caught_up:
-            self._join_epoch()
+            self._trainer.start_next_task()
             self.membership.start_epoch()
             self._timers.schedule("submit", context.timing.submission_seconds, self._submit_operations)
-        self._timers.schedule("early", 0, self._route_early_messages)
-
-    def _route_early_messages(self) -> None:
-        self._router.replay_early_messages()
-        self.handle_delta_progress(self.tip.state.epoch + 1)
-
-    def _open_sessions(self) -> None:
-        context, state, node_id = self.context, self.tip.state, self.context.node_id
-        for assignment in state.assignments:
-            epoch = assignment.epoch
-            if node_id is None or epoch in self._sessions:
-                continue
-            self._sessions[epoch] = EpochSession(context, node_id, assignment)
-        self.exchange.open_epochs()
+        self._timers.schedule("delta", 0, lambda: self._handle_delta_progress(self.tip.state.epoch + 1))
 
     def _submit_operations(self) -> None:
         previous = self.exchange.epochs.get(self.tip.state.epoch - 1)
         operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
-        for epoch, session in self._sessions.items():
-            if epoch <= self.tip.state.epoch:
-                operations += session.list_operations()
         self.membership.submit_operations(operations + self.exchange.list_evidence())
         self._submit_registration(self.tip.state)
 
@@ -503,6 +517,6 @@ class NodeCore:
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         self._reporter.record_task(epoch, update)
-        self.exchange.update_local_state(self.context.local)
+        self._update_timing()
         if exchange := self.exchange.epochs.get(epoch):
             exchange.submit_update(group, update)

@@ -35,7 +35,7 @@ class StatusReporter:
         self, consensus: Consensus | None, is_training: bool, idle_seconds: float, payload_bytes: int
     ) -> NodeStatus:
         context, state, node_id = self._context, self._context.state, self._context.node_id
-        view = consensus.log.view if consensus else 0
+        view = consensus.view if consensus else 0
         target_epoch = max(self._ledger.state.epoch, self._ledger.reported_epoch)
         phase = self._get_phase(consensus, is_training)
         synced_count, sync_seconds = state.epoch - self._sync_start[1], context.clock.time() - self._sync_start[0]

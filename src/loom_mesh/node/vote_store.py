@@ -12,7 +12,7 @@ import msgspec
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import RECOVERY_NONCE_BYTES, Join, LedgerEntry, Presence
 from loom_mesh.chain.state import ChainState
-from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError, Store
 

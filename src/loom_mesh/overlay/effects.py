@@ -73,6 +73,13 @@ class RecordEvent(Effect):
     fields: dict[str, object]
 
 
+@dataclass(frozen=True)
+class IgnoreSender(Effect):
+    """`node_id` sent an invalid signature, which no honest node does. Its later messages are dropped unread."""
+
+    node_id: int
+
+
 class Outbox:
     """It satisfies `Clock`."""
 

@@ -1,6 +1,26 @@
-"""The measured durations from which every timeout derives."""
+"""The measured durations from which every timeout derives. Only the local clock is used."""
 
+import math
+import statistics
+from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
+
+from loom_mesh.chain.planner import Plan
+
+SAMPLE_COUNT = 7
+MIN_SAMPLE_COUNT = 3
+PROPAGATION_SECONDS = 0.1  # Assumed until it is measured.
+MAX_PROPAGATION_SECONDS = 0.4
+MIN_HOP_SECONDS = 0.02  # An event loop can be late by this much.
+HOP_BYTES = 450  # Leave an uplink ahead of a message and with it, besides a signer bitmap.
+MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
+MAX_RETRY_EPOCHS = 1.5
+
+
+def count_phase_hops(node_count: int) -> float:
+    """Return the hops from a vote up an aggregation tree, and from its certificate down the broadcast tree."""
+    return max(2.0, math.log2(node_count) - 2)
 
 
 @dataclass(frozen=True)
@@ -9,6 +29,77 @@ class Timing:
     task_seconds: float  # A training task on this machine.
     hop_seconds: float  # A short message on a loaded link, from its sender's queue to its receiver.
     uplink_bytes_per_second: float
+    apply_seconds: float = 0.0  # Applying a delta on this machine.
+    min_epoch_seconds: float = 0.0  # An estimate that neither this machine, nor one peer, nor an outage can inflate.
 
     def estimate_transfer_seconds(self, byte_count: int) -> float:
         return self.hop_seconds + byte_count / self.uplink_bytes_per_second
+
+    def estimate_phase_seconds(self, node_count: int) -> float:
+        """Return the time from simultaneous votes of `node_count` nodes until they hold the certificate."""
+        return self.hop_seconds * count_phase_hops(node_count)
+
+    def compute_backoff_seconds(self, first_seconds: float, attempt: int) -> float:
+        """Retries slow down to less than one per epoch, so a pause costs fewer bytes than the epochs that it lasts."""
+        return min(
+            math.ldexp(first_seconds, min(attempt, 32)), max(first_seconds, MAX_RETRY_EPOCHS * self.epoch_seconds)
+        )
+
+
+class TimingEstimator:
+    """Medians of recent samples. In a degraded mesh the samples consist of timeouts, so each has a ceiling."""
+
+    def __init__(self, plan: Plan) -> None:
+        self._plan = plan
+        self._hop_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._epoch_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._apply_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._peer_epoch_seconds: Sequence[float] = (0.0,)
+        self._task_seconds = 0.0
+        self._transmission_seconds = (HOP_BYTES + plan.node_count / 8) / plan.uplink_bytes_per_second
+
+    def record_phase(self, seconds: float, node_count: int) -> None:
+        ceiling = 2 * self._transmission_seconds + MAX_PROPAGATION_SECONDS
+        self._hop_samples.append(min(seconds / count_phase_hops(node_count), ceiling))
+
+    def record_epoch(self, seconds: float) -> None:
+        self._epoch_samples.append(seconds)
+
+    def record_task(self, seconds: float) -> None:
+        self._task_seconds = seconds
+
+    def record_apply(self, seconds: float) -> None:
+        self._apply_samples.append(seconds)
+
+    def record_peer_estimates(self, epoch_seconds: Sequence[float]) -> None:
+        """They stand in for this node's own samples after a start."""
+        self._peer_epoch_seconds = [min(seconds, MAX_ADOPTED_SECONDS) for seconds in epoch_seconds]
+
+    def estimate_timing(self) -> Timing:
+        samples, network_seconds = sorted(self._epoch_samples), self._estimate_network_seconds()
+        work_seconds = self._task_seconds or min(self._peer_epoch_seconds)
+        if len(samples) < MIN_SAMPLE_COUNT:
+            epoch_seconds = max(network_seconds, work_seconds, min(self._peer_epoch_seconds))
+            min_seconds = max(network_seconds, statistics.median_low(self._peer_epoch_seconds))
+        else:
+            # Pipelined epochs alternate between short and long. The longest sample may be a pause.
+            epoch_seconds = min(statistics.fmean(samples[:-1]), 3 * (network_seconds + work_seconds))
+            epoch_seconds, min_seconds = max(epoch_seconds, network_seconds), statistics.fmean(samples[:-2])
+        return Timing(
+            epoch_seconds=epoch_seconds,
+            task_seconds=self._task_seconds,
+            hop_seconds=self._estimate_hop_seconds(),
+            uplink_bytes_per_second=self._plan.uplink_bytes_per_second,
+            apply_seconds=statistics.median(self._apply_samples or [0]),
+            min_epoch_seconds=min(min_seconds, epoch_seconds),
+        )
+
+    def _estimate_hop_seconds(self) -> float:
+        if len(self._hop_samples) < MIN_SAMPLE_COUNT:
+            return self._transmission_seconds + PROPAGATION_SECONDS
+        return max(statistics.median(self._hop_samples), self._transmission_seconds + MIN_HOP_SECONDS)
+
+    def _estimate_network_seconds(self) -> float:
+        """Return the least duration of an epoch without tasks."""
+        consensus_seconds = 2 * count_phase_hops(self._plan.node_count) * self._estimate_hop_seconds()
+        return max(self._plan.roofline_epoch_seconds, consensus_seconds + min(self._apply_samples, default=0))

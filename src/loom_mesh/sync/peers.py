@@ -4,8 +4,8 @@ import random
 from collections.abc import Sequence
 
 from loom_mesh.chain.state import ChainState
-from loom_mesh.gossip.flood_graph import DEGREE
 from loom_mesh.network.interface import Peer
+from loom_mesh.overlay.broadcast import SOURCE_COUNT
 from loom_mesh.sync.batches import insert_bounded
 
 MAX_RESPONSIVE_PEERS = 32
@@ -27,7 +27,7 @@ class PeerSelector:
     def select_peers(self, state: ChainState, is_state_current: bool, count: int) -> list[Peer]:
         """The relays of an old state may all have left, so a node that is behind also asks peers known otherwise."""
         relays = state.assignments[-1].relays
-        if len(relays) <= DEGREE and state.find_node_id(self._own_key) in relays:
+        if len(relays) <= SOURCE_COUNT and state.find_node_id(self._own_key) in relays:
             relays = state.registry  # Every outbound-only node keeps its NAT open for this relay.
         others = [] if is_state_current else [*self._bootstrap_peers, *self._responsive.values()]
         node_ids = self._random.sample(relays, min(count + 1 + len(others), len(relays)))

@@ -5,146 +5,188 @@ A registered node polls only while it is behind, while finalization is overdue, 
 
 import functools
 import math
+import random
 import statistics
-from collections import deque
-from typing import Protocol
+from collections import Counter, deque
+from dataclasses import dataclass
 
+from loom_mesh.chain.bitmaps import has_member
+from loom_mesh.chain.records import Certificate, Topic
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import Timers, compute_backoff_seconds
-from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, PollReply
-from loom_mesh.sync.batches import get_round_seconds, insert_bounded
+from loom_mesh.overlay.effects import Effect, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
-from loom_mesh.sync.recency import Observation, Recency
+from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
 
 CONFIRMATION_COUNT = 3
 # Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry to confirm it.
 # The same holds after a pause or a partition, when the three fastest replies may all be lies.
 MAX_CONFIRMATION_COUNT = 12  # Unless the node may have lost its disk.
-CATCH_UP_POLL_COUNT = 8  # With a third of the peers down, three replies arrive in 98% of the rounds.
+POLLS_PER_CONFIRMATION = 1.5
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
-PROBE_COUNT = 2  # A repeated round starts with this many polls, and each reply releases as many more.
-# Shares of the epoch latency.
-TICK_INTERVAL = 0.125
-OVERDUE_POLL_INTERVAL = 0.25
-CUT_OFF_DELAY = 1.25
-OVERDUE_EPOCH_COUNT = 1.5
-BEHIND_POLL_HOPS = 8
+PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful reply releases as many more.
+ROUND_HOPS = 4
+# Per epoch duration.
+MAX_REPLIES_PER_PEER = 8
+MAX_UNKNOWN_PEER_REPLIES = 48
+# In epoch durations.
+FOLLOWING_INTERVAL = 0.3
+OVERDUE_DELAY = 2
+PARTITION_DELAY = 2.5
 
 
-class PollerHost(Protocol):
-    def create_poll(self, nonce: int) -> Poll: ...
+@dataclass(frozen=True)
+class TipConfirmed(Effect):
+    """Enough peers have just confirmed the ledger."""
 
-    def handle_confirmation(self) -> None:
-        """Enough peers have just confirmed the ledger."""
 
-    def apply_stored_entries(self) -> None: ...
+@dataclass(frozen=True)
+class PeerEstimatesReceived(Effect):
+    epoch_seconds: list[float]
 
 
 class Poller:
-    def __init__(self, context: NodeContext, ledger: Ledger, recency: Recency, host: PollerHost) -> None:
-        self._context, self._ledger, self._recency, self._host = context, ledger, recency, host
-        self._timers = Timers(context.clock)
+    def __init__(self, outbox: Outbox, local: LocalState, ledger: Ledger) -> None:
+        self._outbox, self._local, self._ledger = outbox, local, ledger
+        self._timers, self._recency = Timers(outbox), Recency(local.timing)
+        self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
-        self._claimants: deque[bytes] = deque(maxlen=CLAIM_COUNT)  # The latest distinct peers that replied.
-        self._latencies: dict[bytes, int] = {}  # Of the latest distinct peers.
+        self._estimates: dict[bytes, float] = {}  # The epoch durations of the latest distinct peers that replied.
         self._confirmations: dict[bytes, Observation] = {}
         self._unpolled_peers: list[Peer] = []  # The rest of the current round.
+        self._reply_counts: Counter[bytes] = Counter()
+        self._commit_vote: tuple[Topic, float] | None = None
+        self._refused_base_epoch: int | None = None
         self._is_first_start = self._has_vote_log = False
-        self._was_cut_off = False  # Until enough peers have confirmed a tip that was finalized afterwards.
-        self._poll_time = context.clock.time()
+        self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
+        self._round_count = 0  # Since the last finalization.
+        self._finalization_time = outbox.time()
 
     def start(self, is_first_start: bool, has_vote_log: bool) -> None:
         """`is_first_start`: the store records no vote."""
         self._is_first_start, self._has_vote_log = is_first_start, has_vote_log
         self._handle_tick()
-        self._continue_round(MAX_OPEN_POLLS)
 
-    def handle_finalization(self, epoch_seconds: float) -> None:
-        """`epoch_seconds` is the time since the previous finalization."""
-        context = self._context
-        self._was_cut_off = self._is_cut_off(epoch_seconds)
+    def update_local_state(self, local: LocalState) -> None:
+        self._local, self._recency.timing = local, local.timing
+
+    def handle_finalization(self, local: LocalState) -> None:
+        self._was_partitioned = self._is_partitioned()
+        self.update_local_state(local)
+        self._finalization_time, self._round_count, self._refused_base_epoch = self._outbox.time(), 0, None
         self._timers.cancel("behind")
-        # By the next tick, a fast mesh would be ahead again.
-        has_reached_claims = not self._ledger.is_caught_up and context.state.epoch >= self._ledger.reported_epoch
-        if has_reached_claims or self._needs_observation():
-            self._poll_peers(self._get_poll_count() if self._was_cut_off else CONFIRMATION_COUNT + 1)
-            # The peers may not have finalized yet, and after a stall the next tick is far away.
-            self._timers.schedule("tick", TICK_INTERVAL * context.timing.latency_seconds, self._handle_tick)
+        if local.state.epoch >= max(self._ledger.reported_epoch, self._ledger.state.epoch):
+            self._timers.schedule("tick", 0, self._handle_tick)  # By the next tick, a fast mesh would be ahead again.
+
+    def confirm_base(self, base_epoch: int) -> bool:
+        """Return whether a task may start on `base_epoch` now. If only evidence is lacking, ask peers for it."""
+        if self._ledger.certified_epoch > base_epoch + MAX_BASE_LAG_EPOCHS:
+            return False
+        if not self._is_current(base_epoch) and self._refused_base_epoch is None:
+            self._refused_base_epoch = base_epoch
+            if not self._round_count:
+                self._timers.schedule("tick", 0, self._handle_tick)
+        return self._is_current(base_epoch)
+
+    def record_commit_vote(self, topic: Topic) -> None:
+        self._commit_vote = topic, self._outbox.time()
+
+    def record_commit_certificate(self, certificate: Certificate) -> None:
+        """`certificate` finalizes the successor of the tip."""
+        is_signer = has_member(certificate.aggregate.signers, self._local.state.registry, self._local.node_id)
+        if is_signer and self._commit_vote and self._commit_vote[0] == certificate.topic:
+            self._recency.add_own_vote(Observation(certificate.topic.epoch, self._commit_vote[1]))
 
     def has_majority_claim(self) -> bool:
         """Return whether enough peers have replied that no single one decides the ledger's `reported_epoch`."""
         peer_count = min(CLAIM_COUNT, len(self._ledger.state.assignments[-1].relays) // 2)
-        return len(self._claims) == CLAIM_COUNT and len(self._claimants) >= peer_count
+        return len(self._claims) == CLAIM_COUNT and len(self._estimates) >= peer_count
 
     def schedule_poll(self, peer: Peer) -> None:
         """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
-        delay = BEHIND_POLL_HOPS * self._context.timing.hop_seconds
-        self._timers.schedule("behind", delay, functools.partial(self._send_poll, peer, priority=Priority.FINALIZATION))
+        delay = 2 * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
+        self._timers.schedule("behind", delay, functools.partial(self._send_poll, peer))
+
+    def handle_poll(self, peer: Peer, poll: Poll) -> None:
+        state, timing, counts = self._ledger.state, self._local.timing, self._reply_counts
+        is_unknown = state.find_node_id(peer.transport_key) is None
+        if (
+            self._ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS  # It would mislead the sender.
+            or counts[peer.transport_key] >= MAX_REPLIES_PER_PEER
+            or (is_unknown and counts[b""] >= MAX_UNKNOWN_PEER_REPLIES)
+        ):
+            return
+        counts.update({peer.transport_key: 1, b"": is_unknown})
+        self._timers.schedule("replies", timing.epoch_seconds, counts.clear)
+        if not is_unknown and poll.latest_epoch > self._ledger.certified_epoch + 1:
+            self.schedule_poll(peer)
+        age = 1000 * max(0, self._outbox.time() - self._recency.get_reported_time(state.epoch))
+        epoch_milliseconds = int(min(1000 * timing.epoch_seconds, 2**30))
+        reply = PollReply(poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds)
+        self._outbox.send_to_peer(peer, reply, TrafficAccount.POLLING)
 
     def handle_reply(self, peer: Peer, reply: PollReply) -> None:
-        ledger, send_time = self._ledger, self._send_times.pop((peer.transport_key, reply.nonce), None)
-        if send_time is None:
+        key, ledger = peer.transport_key, self._ledger
+        if (send_time := self._send_times.pop((key, reply.nonce), None)) is None:
             return
-        self._context.round_trips.record_round_trip(self._context.clock.time() - send_time)
         self._claims.append(reply.latest_epoch)
-        if peer.transport_key not in self._claimants:
-            self._claimants.append(peer.transport_key)
+        self._record_estimate(key, reply.epoch_milliseconds / 1000)
         ledger.record_claims(peer, reply.latest_epoch, statistics.median_low(self._claims), max(self._claims))
-        self._confirmations.pop(peer.transport_key, None)
+        self._confirmations.pop(key, None)
         if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations:
             # Each claim of a longer chain cancels one confirmation, so that the majority's answer prevails.
             self._confirmations.popitem()
-        elif (
-            reply.latest_epoch <= ledger.certified_epoch
-            and ledger.state.find_node_id(peer.transport_key) in ledger.state.registry
-        ):
+        elif reply.latest_epoch <= ledger.certified_epoch and ledger.state.find_node_id(key) in ledger.state.registry:
             age_seconds = math.inf if reply.age_milliseconds is None else reply.age_milliseconds / 1000
-            if self._is_first_start and not (ledger.is_caught_up or ledger.certified_epoch):
+            if self._is_first_start and not ledger.certified_epoch:
                 age_seconds = 0  # Nodes start at different times, so checkpoint 0 has no age.
-            self._confirmations[peer.transport_key] = Observation(reply.latest_epoch, send_time - age_seconds)
-            self._record_latency(peer, reply.latency_seconds)
+            self._confirmations[key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._count_confirmations()
-            if self._has_confirmed(peer.transport_key) and (not ledger.is_caught_up or self._needs_observation()):
+            if self._has_confirmed(key) and (not ledger.is_caught_up or self._needs_observation()):
                 self._continue_round(PROBE_COUNT)
+
+    def _record_estimate(self, transport_key: bytes, seconds: float) -> None:
+        self._estimates.pop(transport_key, None)
+        self._estimates = dict([*self._estimates.items(), (transport_key, seconds)][-CLAIM_COUNT:])
+        if len(self._estimates) == CLAIM_COUNT:
+            self._outbox.emit(PeerEstimatesReceived(list(self._estimates.values())))
+
+    def _is_current(self, base_epoch: int, observation: Observation | None = None) -> bool:
+        return self._outbox.time() < self._recency.get_expiry_time(base_epoch, observation)
+
+    def _get_needed_base_epoch(self) -> int:
+        epoch = self._local.state.epoch
+        return epoch if self._refused_base_epoch is None else min(epoch, self._refused_base_epoch)
 
     def _has_confirmed(self, transport_key: bytes) -> bool:
         observation = self._confirmations.get(transport_key)
         return observation is not None and (
-            not self._ledger.is_caught_up or self._recency.is_base_current(self._context.state.epoch, observation)
+            not self._ledger.is_caught_up or self._is_current(self._get_needed_base_epoch(), observation)
         )
 
-    def _record_latency(self, peer: Peer, seconds: int) -> None:
-        """The lowest estimate counts, so one honest peer among three suffices."""
-        insert_bounded(self._latencies, peer.transport_key, seconds, CONFIRMATION_COUNT)
-        if len(self._latencies) == CONFIRMATION_COUNT:
-            self._context.timing.adopt_estimate(min(self._latencies.values()), max(self._latencies.values()))
+    def _count_idle_epochs(self) -> float:
+        return (self._outbox.time() - self._finalization_time) / self._local.timing.epoch_seconds
 
-    def _is_cut_off(self, min_idle_seconds: float = 0) -> bool:
-        context = self._context
-        is_stalled = max(min_idle_seconds, context.get_idle_seconds()) > CUT_OFF_DELAY * context.timing.expected_seconds
-        return self._ledger.is_caught_up and (self._was_cut_off or is_stalled)
+    def _is_partitioned(self) -> bool:
+        return self._ledger.is_caught_up and (self._was_partitioned or self._count_idle_epochs() > PARTITION_DELAY)
 
     def _get_confirmation_count(self) -> int:
         state = self._ledger.state
-        is_founder = not (state.epoch or self._ledger.is_caught_up)
-        if not (is_founder or self._is_cut_off()):
+        if state.epoch and not self._is_partitioned():
             return CONFIRMATION_COUNT
         count = max(CONFIRMATION_COUNT, (len(state.registry) + 2) // 3)
-        return count if is_founder and not self._has_vote_log else min(count, MAX_CONFIRMATION_COUNT)
-
-    def _get_poll_count(self) -> int:
-        if self._ledger.state.epoch and not self._ledger.is_caught_up:
-            return CATCH_UP_POLL_COUNT
-        return min(self._get_confirmation_count(), MAX_CONFIRMATION_COUNT) * 4 // 3
+        may_have_lost_disk = not (state.epoch or self._ledger.is_caught_up or self._has_vote_log)
+        return count if may_have_lost_disk else min(count, MAX_CONFIRMATION_COUNT)
 
     def _count_confirmations(self) -> None:
-        context, ledger, state = self._context, self._ledger, self._ledger.state
-        count = self._get_confirmation_count()
-        peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {context.node_id})
+        ledger, state, count = self._ledger, self._ledger.state, self._get_confirmation_count()
+        peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {self._local.node_id})
         needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
         # One of two relays must suffice to vote, since the other may be down. To train, it could be the hostile one.
         trusted_count = max(needed, min(peer_count, 2) if state.epoch and len(state.registry) > 3 else 0)
@@ -155,84 +197,67 @@ class Poller:
         self._confirmations = dict(recent[:trusted_count])
         if len(recent) < needed or not ledger.has_trusted_epoch():
             return
-        # The oldest of these observations counts, so one honest peer among them suffices.
-        rank = trusted_count if self._is_cut_off() else min(trusted_count, CONFIRMATION_COUNT)
-        if state.epoch and not ledger.is_caught_up and rank >= CONFIRMATION_COUNT:
-            self._was_cut_off = True  # After a start, three peers end the catch-up, but do not suffice to train.
-        elif len(recent) >= rank:
-            self._recency.add_observation(
-                recent[rank - 1][1] if needed else Observation(state.epoch, context.clock.time())
-            )
-            self._was_cut_off &= not self._recency.is_base_current(state.epoch)
+        if state.epoch and not ledger.is_caught_up and trusted_count >= CONFIRMATION_COUNT:
+            self._was_partitioned = True  # After a start, three peers end the catch-up, but do not suffice to train.
+        elif len(recent) >= trusted_count:
+            # The oldest of these observations counts, so one honest peer among them suffices.
+            oldest = recent[trusted_count - 1][1] if needed else Observation(state.epoch, self._outbox.time())
+            self._recency.add_observation(oldest)
+            self._was_partitioned &= not self._is_current(state.epoch)
         if not ledger.is_caught_up:
             ledger.is_caught_up = True
-            context.record_event("caught_up", epoch=state.epoch)
-            if self._was_cut_off:
-                self._poll_peers(self._get_poll_count())
-        self._host.handle_confirmation()
+            self._outbox.record_event("caught_up", epoch=state.epoch)
+            self._timers.schedule("tick", 0, self._handle_tick)
+        self._outbox.emit(TipConfirmed())
 
     def _needs_observation(self) -> bool:
-        context, state = self._context, self._context.state
+        state = self._local.state
+        is_needed = self._refused_base_epoch is not None or (state.epoch and self._local.node_id in state.registry)
         return (
-            not self._recency.is_base_current(state.epoch)
+            bool(is_needed)
+            and not (state.is_finished or self._is_current(self._get_needed_base_epoch()))
             and self._ledger.state.epoch == state.epoch
-            and not state.is_finished
-            and state.assignments[-1].find_group(context.node_id) is not None
         )
 
-    def _handle_timer(self, due_time: float, previous_latency: float) -> None:
-        if self._context.clock.time() - due_time > previous_latency / 2:
-            self._recency.record_latency(previous_latency)  # The process was paused, which inflates the estimate.
-        self._handle_tick()
-
     def _handle_tick(self) -> None:
-        context, ledger, now = self._context, self._ledger, self._context.clock.time()
-        latency, state = context.timing.latency_seconds, context.state
-        interval = TICK_INTERVAL * (get_round_seconds(context) if ledger.reported_epoch > state.epoch else latency)
-        backoff = compute_backoff_seconds(context.plan, context.get_idle_seconds()) / 2
-        delay = max(interval, backoff)
-        self._timers.schedule("tick", delay, functools.partial(self._handle_timer, now + delay, latency))
-        epoch_seconds = context.timing.epoch_seconds if state.epoch else latency
-        is_overdue = context.get_idle_seconds() > OVERDUE_EPOCH_COUNT * epoch_seconds
+        ledger, state, timing = self._ledger, self._local.state, self._local.timing
+        idle_epoch_count, delay = self._count_idle_epochs(), FOLLOWING_INTERVAL * timing.epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
-            if now - self._poll_time >= get_round_seconds(context) / 2:
-                self._poll_peers(1)
-        elif not ledger.is_caught_up or (context.get_idle_seconds() < epoch_seconds and self._needs_observation()):
-            count = 1 if ledger.reported_epoch > ledger.certified_epoch else self._get_poll_count()
-            self._poll_peers(count, is_repeat=True)
-        elif not state.is_finished and (
-            (is_overdue and now - self._poll_time >= OVERDUE_POLL_INTERVAL * latency)
-            or max(self._claims, default=0) > ledger.certified_epoch
-            or ledger.state.epoch > state.epoch
-            or context.node_id not in state.registry  # Nothing is flooded to it.
-        ):
-            self._poll_peers(1)
-        self._host.apply_stored_entries()
+            poll_count, delay = 1, timing.epoch_seconds
+        elif not ledger.is_caught_up or (self._needs_observation() and (idle_epoch_count < 2 or not state.epoch)):
+            poll_count = math.ceil(POLLS_PER_CONFIRMATION * min(self._get_confirmation_count(), MAX_CONFIRMATION_COUNT))
+            poll_count = 1 if ledger.reported_epoch > ledger.certified_epoch else poll_count
+            delay = ROUND_HOPS * timing.hop_seconds
+        else:
+            poll_count = not state.is_finished and (
+                idle_epoch_count > OVERDUE_DELAY
+                or max(self._claims, default=0) > ledger.certified_epoch
+                or ledger.state.epoch > state.epoch
+                or self._local.node_id not in state.registry  # Nothing is broadcast to it.
+            )
+        self._timers.schedule("tick", timing.compute_backoff_seconds(delay, self._round_count // 3), self._handle_tick)
+        if poll_count:
+            self._poll_peers(poll_count)
 
-    def _poll_peers(self, count: int, is_repeat: bool = False) -> None:
+    def _poll_peers(self, count: int) -> None:
         """While most peers are unreachable, repeating whole rounds would use up the reply quota of the others."""
-        backlog_seconds = self._context.get_backlog_seconds(Priority.CONTROL)
-        if backlog_seconds > OVERDUE_POLL_INTERVAL * self._context.timing.latency_seconds:
-            return  # On a slow uplink, polls would otherwise queue until each expires before it is sent.
-        confirmed = set(filter(self._has_confirmed, self._confirmations if is_repeat else ()))
+        confirmed = set(filter(self._has_confirmed, self._confirmations))
         peers = self._ledger.select_peers(count + len(confirmed))
-        peers = sorted(peers, key=lambda peer: peer.transport_key in confirmed)[: max(1, count - len(confirmed))]
-        self._unpolled_peers = peers[PROBE_COUNT:]
-        for peer in peers[:PROBE_COUNT]:
-            self._send_poll(peer)
-        self._continue_round(0 if is_repeat else count)
+        peers.sort(key=lambda peer: peer.transport_key in confirmed)
+        self._unpolled_peers = peers[: max(1, count - len(confirmed))]
+        self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)
+        self._round_count += 1
         if not (peers and self._ledger.is_caught_up):
             self._count_confirmations()
 
     def _continue_round(self, count: int) -> None:
         peers, self._unpolled_peers = self._unpolled_peers[:count], self._unpolled_peers[count:]
         for peer in peers:
-            self._send_poll(peer, requests_messages=False)
+            self._send_poll(peer)
 
-    def _send_poll(self, peer: Peer, requests_messages: bool = True, priority: Priority = Priority.CONTROL) -> None:
-        """With `requests_messages`, the peer also sends the proposal and the certificates that this node lacks."""
-        context, nonce = self._context, self._context.random.randrange(2**16)
-        self._poll_time = context.clock.time()
-        insert_bounded(self._send_times, (peer.transport_key, nonce), self._poll_time, MAX_OPEN_POLLS)
-        poll = self._host.create_poll(nonce) if requests_messages else Poll(nonce, self._ledger.state.epoch)
-        context.send_to_peer(peer, poll, priority)
+    def _send_poll(self, peer: Peer) -> None:
+        nonce = self._random.randrange(2**16)
+        self._send_times[peer.transport_key, nonce] = self._outbox.time()
+        if len(self._send_times) > MAX_OPEN_POLLS:
+            del self._send_times[next(iter(self._send_times))]
+        self._outbox.send_to_peer(peer, Poll(nonce, self._ledger.state.epoch), TrafficAccount.POLLING)

@@ -1,22 +1,17 @@
 """Answers polls, and the urgent requests of nodes that take part in the current epoch, within shares of the cap."""
 
-import contextlib
-import math
 from collections import Counter
-from collections.abc import Sequence
 
 import msgspec
 
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobReply, BlobRequest, Message, Poll, PollReply
+from loom_mesh.network.messages import BlobReply, BlobRequest, Message
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.budget import IDLE_SHARE, SpareBudget
 from loom_mesh.sync.entries import read_served_blob
 from loom_mesh.sync.fetcher import get_urgent_timeout
-from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 
 # Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
@@ -27,10 +22,8 @@ SHORT_BLOB_SHARE = 0.015
 
 
 class SyncServer:
-    def __init__(
-        self, context: NodeContext, archive: Archive, recency: Recency, budget: SpareBudget, queue: RequesterQueue
-    ) -> None:
-        self._context, self._archive, self._recency = context, archive, recency
+    def __init__(self, context: NodeContext, archive: Archive, budget: SpareBudget, queue: RequesterQueue) -> None:
+        self._context, self._archive = context, archive
         self._budget, self._queue = budget, queue
         self._window_index = self._served_bytes = 0
         self._short_reply_bytes: Counter[bytes] = Counter()
@@ -40,25 +33,6 @@ class SyncServer:
         self._renew_window()
         if self._can_reply(peer):
             self._send_short_reply(peer, message)
-
-    def answer_poll(self, peer: Peer, poll: Poll, latest_epoch: int, consensus_messages: Sequence[Message]) -> None:
-        """A voter that is one epoch behind gets the commit certificate first; it usually holds the block's data."""
-        self._renew_window()
-        if not self._can_reply(peer):
-            return
-        # Replies to unknown keys stay shorter than their polls, so that they cannot exhaust `SHORT_REPLY_SHARE`.
-        is_voter = poll.is_voter and self._context.state.find_node_id(peer.transport_key) is not None
-        for message in consensus_messages if is_voter and self._context.allows_optional_traffic() else ():
-            self._send_short_reply(peer, message)
-        if is_voter and poll.latest_epoch + 1 == latest_epoch:
-            with contextlib.suppress(ChainError):
-                self._send_short_reply(peer, self._archive.read_entry(latest_epoch).certificate)
-        age = 1000 * self._recency.estimate_age(latest_epoch)
-        timing = self._context.timing
-        latency = int(timing.latency_seconds) if timing.is_compute_bound else 0
-        self._send_short_reply(
-            peer, PollReply(poll.nonce, latest_epoch, math.ceil(age) if age < 2**30 else None, latency)
-        )
 
     def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
         key = request.key

@@ -27,7 +27,6 @@ from loom_mesh.sync.budget import BULK_CAP_SHARE, SpareBudget
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.history import HistoryRepair
 from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.recency import Recency
 from loom_mesh.sync.requesters import RequesterQueue
 from loom_mesh.sync.server import SyncServer
 
@@ -39,7 +38,6 @@ class SyncService:
         self,
         context: NodeContext,
         archive: Archive,
-        recency: Recency,
         *,
         ticket: Ticket | None,
         bootstrap_peers: Sequence[Peer],
@@ -58,7 +56,7 @@ class SyncService:
         self._allowance = self.ledger.fetcher.allowance
         self.ledger.fetcher.subscriber.is_reachable = is_reachable
         self.fetcher = BlobFetcher(context, archive.store, self.ledger.fetcher)
-        self.server = SyncServer(context, archive, recency, self._budget, self._queue)
+        self.server = SyncServer(context, archive, self._budget, self._queue)
         self.batch_server = BatchServer(context, archive, self.ledger, self._budget, self._queue)
         self.history = HistoryRepair(context, archive, self.ledger, self.fetcher)
 

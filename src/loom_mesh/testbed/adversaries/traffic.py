@@ -27,6 +27,7 @@ from loom_mesh.network.messages import (
     Poll,
     PollReply,
     Subscription,
+    ViewStatus,
 )
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.testbed.adversaries.behavior import Behavior, OperationSender
@@ -103,7 +104,8 @@ class Flood(Behavior):
             output = context.random.choice(state.assignments[0].era.exchange.topology.delta_outputs)
             key = ChunkKey(get_output_stream(output), state.epoch + context.random.randrange(2))
             messages: list[Message] = [
-                Poll(0, state.epoch, is_voter=True),
+                Poll(0, state.epoch),
+                ViewStatus(state.epoch + 1, 0, -1, -1),
                 BlobRequest(state.epoch),
                 BlobRequest(state.block_hash),
                 ChunkRequest(key, ChunkAction.SEND),

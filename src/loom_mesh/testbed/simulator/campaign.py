@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from loom_mesh.consensus.hotstuff import VoteLog
+from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node.vote_store import LOG_KEY
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.diagnostics import format_node_states, format_trace

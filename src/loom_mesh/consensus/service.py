@@ -1,0 +1,233 @@
+"""Consensus across epochs: one instance for the epoch after the tip, heartbeats, and recovery of lost messages."""
+
+import functools
+import itertools
+from collections import Counter
+
+from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Topic
+from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
+from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
+from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.network.budget import Quota, TrafficAccount
+from loom_mesh.network.messages import Announcement, ConsensusMessage, Contribution, Proposal, ViewStatus
+from loom_mesh.overlay.aggregation import Aggregation
+from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, AggregationTree
+from loom_mesh.overlay.broadcast import Broadcast
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+
+MAX_EARLY_EPOCH_COUNT = 2
+MAX_EARLY_MESSAGES_PER_PEER = 16
+MAX_ATTENDANCE_AGE_EPOCHS = 6
+STATUS_RECEIVER_COUNT = 2
+OVERDUE_EPOCH_COUNT = 1.25
+RESERVED_VIEW_COUNT = 3  # The quota covers the prepare votes of this many views, and one commit phase.
+PROPOSAL_BYTES = 400
+CONTRIBUTIONS_PER_PHASE = 8  # One retry.
+
+
+class ConsensusService:
+    def __init__(self, outbox: Outbox, local: LocalState) -> None:
+        self._outbox, self._local, self._timers = outbox, local, Timers(outbox)
+        self._heartbeats: dict[int, Aggregation] = {}
+        self._early_messages: dict[int, list[Certificate | Contribution | Proposal]] = {}
+        self._successor: Proposal | None = None  # View 0 of the epoch after the current one.
+        self._latest_certificate: Certificate | None = None
+        self._reply_counts: Counter[tuple[int, object]] = Counter()
+        self._relays: tuple[int, ...] = ()
+        self._status_count = itertools.count()
+        self._lock_time: float | None = None
+        self._is_replaying = False
+        self.broadcast = Broadcast(outbox, local)
+        self.instance: Consensus | None = None
+
+    def update_local_state(self, local: LocalState) -> None:
+        self._local = local
+        if self.instance:
+            self.instance.local = local
+
+    def close_epoch(self) -> None:
+        """The epoch is finalized, although this node may not have applied it yet."""
+        if self.instance:
+            self.instance.close()
+            self._send_heartbeat(self.instance.log.epoch)
+            self._timers.cancel("status")
+            self.instance = None
+
+    def handle_finalization(self, local: LocalState, certificate: Certificate | None) -> None:
+        """`certificate` finalizes `local.state`, unless that is the genesis."""
+        self.close_epoch()
+        self._local, self._latest_certificate = local, certificate
+        self._reply_counts.clear()
+        if self._successor and self._successor.block.epoch <= local.state.epoch:
+            self._successor = None
+
+    def open_epoch(self, log: VoteLog) -> None:
+        """No later epoch than that of the local state is known to be finalized."""
+        local, assignment = self._local, self._local.state.assignments[0]
+        self.broadcast.handle_finalization(local)
+        (self._relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
+        self.instance = Consensus(self._outbox, local, log, self.broadcast, self._relays, self._handle_certificate)
+        self._lock_time = None
+        self._open_heartbeats()
+        self._schedule_status(0)
+        self._timers.schedule("early", 0, self._replay_early_messages)
+
+    def handle_delta_due(self) -> None:
+        if self.instance and not self.instance.is_ready:
+            self.instance.handle_delta_due()
+            self._schedule_status(0)
+
+    def propose_successor(self, block: Block) -> None:
+        if self.instance and block.epoch == self.instance.log.epoch + 1:
+            self.instance.propose_successor(block, self._accept_successor)
+
+    def estimate_quota(self) -> Quota:
+        """Return the bytes that this node's roles need in the current epoch."""
+        epoch, registry = self._local.state.epoch + 1, self._local.state.registry
+        topics = [Topic(Kind.HEARTBEAT, epoch), Topic(Kind.COMMIT, epoch)]
+        topics += [Topic(Kind.PREPARE, epoch, view) for view in range(RESERVED_VIEW_COUNT)]
+        trees = (AggregationTree(len(registry), self._relays, topic) for topic in topics)
+        inbound_bytes = sum(tree.estimate_inbound_bytes(self._local.node_id) for tree in trees)
+        outbound_bytes = len(topics) * CONTRIBUTIONS_PER_PHASE * CONTRIBUTION_BYTES
+        for message_bytes in [PROPOSAL_BYTES] * RESERVED_VIEW_COUNT + [CONTRIBUTION_BYTES + len(registry) // 8] * 2:
+            quota = self.broadcast.estimate_quota(message_bytes)
+            outbound_bytes, inbound_bytes = outbound_bytes + quota.outbound_bytes, inbound_bytes + quota.inbound_bytes
+        return Quota(outbound_bytes, inbound_bytes)
+
+    def handle_message(self, sender: int, message: ConsensusMessage) -> None:
+        match message:
+            case Contribution():
+                self._route_message(sender, message)
+            case Certificate() | Proposal():
+                self.broadcast.record_delivery(sender, message)
+                self._route_message(sender, message)
+            case ViewStatus():
+                self._answer_status(sender, message)
+            case _:
+                self.broadcast.handle_message(sender, message)
+
+    def _route_message(self, sender: int, message: Certificate | Contribution | Proposal) -> None:
+        state, instance = self._local.state, self.instance
+        epoch = message.block.epoch if isinstance(message, Proposal) else message.topic.epoch
+        lead = epoch - state.epoch - 1
+        match message:
+            case Contribution(topic=Topic(kind=Kind.HEARTBEAT)) if epoch in self._heartbeats:
+                self._heartbeats[epoch].handle_contribution(sender, message)
+            case Proposal(view=0) if lead == 1 < len(state.assignments):
+                if self._successor is None and verify_proposal(self._outbox, self._local, sender, message):
+                    self._accept_successor(Proposal(0, message.block, message.signature, None), sender)
+            case _ if lead > 0:
+                messages = self._early_messages.setdefault(sender, [])
+                if lead <= MAX_EARLY_EPOCH_COUNT:
+                    messages[:] = [*messages, message][-MAX_EARLY_MESSAGES_PER_PEER:]
+                if instance and (lead > 1 or not instance.commit_certificate):
+                    self._outbox.emit(PeerAhead(sender))
+            case Proposal() if instance and lead == 0:
+                instance.handle_proposal(sender, message)
+            case Certificate() if instance:
+                instance.handle_certificate(sender, message)
+            case Contribution() if instance:
+                instance.handle_contribution(sender, message)
+
+    def _accept_successor(self, proposal: Proposal, sender: int | None = None) -> None:
+        """Pass on the first proposal although its parent is not final here yet, and keep it until then."""
+        if self.instance and self.instance.log.epoch == proposal.block.epoch:
+            self.instance.accept_proposal(proposal, sender)
+        else:
+            self._successor = proposal
+            self.broadcast.publish_message(proposal, sender)
+
+    def _replay_early_messages(self) -> None:
+        if self.instance and self._successor and self._successor.block.epoch == self.instance.log.epoch:
+            proposal, self._successor = self._successor, None
+            self.instance.accept_proposal(proposal)
+        early_messages, self._early_messages = self._early_messages, {}
+        self._is_replaying = True
+        for sender, messages in early_messages.items():
+            for message in messages:
+                self._route_message(sender, message)
+        self._is_replaying = False
+
+    def _handle_certificate(self, certificate: Certificate) -> None:
+        topic, now = certificate.topic, self._outbox.time()
+        if topic.kind != Kind.COMMIT:
+            self._lock_time = now if topic.kind == Kind.PREPARE and not self._is_replaying else None
+            self._schedule_status(0)
+            return
+        self._latest_certificate = certificate
+        self._timers.cancel("status")
+        phase_seconds = None if self._lock_time is None else now - self._lock_time
+        self._outbox.emit(BlockCommitted(certificate, not self._is_replaying, phase_seconds))
+        self._send_heartbeat(topic.epoch)
+
+    # Heartbeats
+
+    def _estimate_heartbeat_spread(self) -> float:
+        return self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
+
+    def _open_heartbeats(self) -> None:
+        local, state, assignment = self._local, self._local.state, self._local.state.assignments[0]
+        # Near a bare quorum, heartbeats that are lost at silent aggregators would prevent every eviction.
+        is_degraded = state.has_many_absent_nodes or state.epoch - state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
+        self._heartbeats[assignment.epoch] = Aggregation(
+            self._outbox,
+            local,
+            Topic(Kind.HEARTBEAT, assignment.epoch),
+            assignment.registry,
+            self._relays,
+            TrafficAccount.CONSENSUS,
+            spread_seconds=self._estimate_heartbeat_spread(),
+            set_count=2 if is_degraded else 1,
+        )
+
+    def _send_heartbeat(self, epoch: int) -> None:
+        if aggregation := self._heartbeats.get(epoch):
+            aggregation.cast_vote(b"")
+            level_seconds = self._estimate_heartbeat_spread() + 4 * self._local.timing.hop_seconds
+            submit = functools.partial(self._submit_heartbeats, epoch)
+            self._timers.schedule(epoch, aggregation.tree.root_level * level_seconds, submit)
+
+    def _submit_heartbeats(self, epoch: int) -> None:
+        aggregation = self._heartbeats.pop(epoch)
+        aggregation.close()
+        if aggregate := aggregation.build_root_aggregate(b""):
+            self._outbox.emit(SubmitOperation(Attendance(epoch, aggregate)))
+
+    # Recovery
+
+    def _schedule_status(self, attempt: int) -> None:
+        if self.instance is None:
+            return
+        timing = self._local.timing
+        seconds = 2 * timing.estimate_phase_seconds(len(self._local.state.registry)) + timing.hop_seconds
+        if self._lock_time is None:
+            seconds += self.instance.estimate_spread_seconds()
+        if not (self.instance.is_ready or self._lock_time):
+            seconds = max(seconds, OVERDUE_EPOCH_COUNT * timing.epoch_seconds)
+        self._timers.cancel("status")
+        send = functools.partial(self._send_status, attempt)
+        self._timers.schedule("status", timing.compute_backoff_seconds(seconds, attempt), send)
+
+    def _send_status(self, attempt: int) -> None:
+        """No certificate has arrived for too long. Ask other relays than the sources, which may all be silent."""
+        if self.instance and (node_id := self._local.node_id) is not None:
+            offsets = itertools.islice(self._status_count, STATUS_RECEIVER_COUNT)
+            receivers = [self._relays[(node_id + offset) % len(self._relays)] for offset in offsets]
+            self._outbox.send_message(receivers, self.instance.create_status(), TrafficAccount.POLLING)
+            if attempt % 2:
+                self.broadcast.renew_subscriptions()
+            self._schedule_status(attempt + 1)
+
+    def _answer_status(self, sender: int, status: ViewStatus) -> None:
+        latest = self._latest_certificate
+        messages: list[Announcement | Certificate | Proposal] = []
+        if latest and status.epoch <= latest.topic.epoch:
+            messages.append(latest)  # If it is of a later epoch, it tells the sender to catch up.
+        elif self.instance and status.epoch == self.instance.log.epoch:
+            messages += self.instance.list_missing_messages(status)
+        for message in messages:
+            self._reply_counts[sender, message] += 1
+            if self._reply_counts[sender, message].bit_count() == 1:  # Replies can be lost, so they back off.
+                self._outbox.send_message([sender], message, TrafficAccount.POLLING)

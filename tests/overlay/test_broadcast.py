@@ -1,0 +1,114 @@
+import functools
+import itertools
+import random
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
+from loom_mesh.chain.state import Roster
+from loom_mesh.network.messages import Announcement, BroadcastRequest, BroadcastSubscription, DeliveryMode
+from loom_mesh.overlay.broadcast import (
+    CORE_SIZE,
+    MAX_OPEN_ANNOUNCEMENTS,
+    MIN_FAN_OUT,
+    SOURCE_COUNT,
+    Broadcast,
+    rank_nodes,
+)
+
+
+class BroadcastMesh:
+    """Nodes that only broadcast one certificate per epoch."""
+
+    def __init__(self, create_network, relay_count, leaf_count=0):
+        self.roster = Roster(tuple(range(relay_count + leaf_count)), tuple(range(relay_count)))
+        self.network = create_network(len(self.roster.nodes), self.deliver_message)
+        self.epoch, self.era_seed, self.reached_nodes = 0, b"first", set()
+        outboxes = enumerate(self.network.outboxes)
+        self.broadcasts = [Broadcast(outbox, self._create_local_state(node)) for node, outbox in outboxes]
+        self.start_epoch()
+
+    def _create_local_state(self, node_id):
+        assignment = SimpleNamespace(era=SimpleNamespace(seed=self.era_seed))
+        state = SimpleNamespace(epoch=self.epoch, roster=self.roster, assignments=[assignment])
+        return self.network.create_local_state(node_id, state=state)
+
+    def deliver_message(self, sender, receiver, message):
+        if not isinstance(message, Certificate):
+            self.broadcasts[receiver].handle_message(sender, message)
+            return
+        self.reached_nodes.add(receiver)
+        self.broadcasts[receiver].record_delivery(sender, message)
+        self.broadcasts[receiver].publish_message(message, sender)
+
+    def start_epoch(self):
+        for node, broadcast in enumerate(self.broadcasts):
+            self.network.schedule_event(node, 0, broadcast.handle_finalization, self._create_local_state(node))
+        self.network.scheduler.advance_time(1)
+
+    def run_epoch(self, origin):
+        """Return how many nodes the certificate reached."""
+        self.reached_nodes.clear()
+        self.network.sent_messages.clear()
+        certificate = Certificate(Topic(Kind.COMMIT, self.epoch + 1), b"", Aggregate(b"\1", bytes(48)))
+        self.network.schedule_event(origin, 0, self.deliver_message, None, origin, certificate)
+        self.network.scheduler.advance_time(30)
+        self.epoch += 1
+        self.start_epoch()
+        return len(self.reached_nodes | self.network.silent_nodes)
+
+    def count_messages(self, message_type):
+        return Counter(sender for sender, _, item in self.network.sent_messages if isinstance(item, message_type))
+
+
+@pytest.fixture
+def create_mesh(create_overlay_network):
+    return functools.partial(BroadcastMesh, create_overlay_network)
+
+
+@pytest.mark.parametrize(("relay_count", "leaf_count"), [(4, 1), (32, 1), (100, 300)])
+def test_each_member_receives_one_copy_from_an_origin_behind_nat(create_mesh, relay_count, leaf_count):
+    mesh = create_mesh(relay_count, leaf_count)
+    assert mesh.run_epoch(origin=relay_count) == relay_count + leaf_count
+    copy_counts = mesh.count_messages(Certificate)
+    assert copy_counts.total() <= relay_count + leaf_count and not mesh.count_messages(BroadcastRequest)
+    assert copy_counts.pop(relay_count) <= CORE_SIZE and max(copy_counts.values(), default=0) <= MIN_FAN_OUT
+
+
+@pytest.mark.parametrize("leaf_count", [0, 9])
+@pytest.mark.parametrize("relay_count", [2, 3, 4, 8, 13])
+def test_broadcast_reaches_every_member_although_any_one_relay_is_silent(create_mesh, relay_count, leaf_count):
+    for origin, silent_node in itertools.permutations(range(relay_count), 2):
+        mesh = create_mesh(relay_count, leaf_count)
+        mesh.network.silent_nodes = {silent_node}
+        assert mesh.run_epoch(origin) == relay_count + leaf_count, (origin, silent_node)
+
+
+def test_tree_loses_its_silent_relays_and_survives_a_new_era(create_mesh):
+    mesh = create_mesh(140, 360)
+    mesh.network.silent_nodes = set(random.Random(0).sample(range(140), 50))
+    reached_counts = [mesh.run_epoch(origin=499) for _ in range(6)]
+    assert reached_counts[0] > 425 and reached_counts[-1] == 500
+    assert mesh.count_messages(BroadcastRequest).total() < 50  # A third of the first parents are silent.
+    mesh.era_seed = b"second"
+    assert min(mesh.run_epoch(origin=499) for _ in range(4)) >= 490
+
+
+def test_distant_subscribers_neither_displace_near_ones_nor_raise_the_traffic_of_a_relay(create_mesh):
+    mesh = create_mesh(100, 300)
+    ranking = rank_nodes(mesh.roster, mesh.era_seed)
+    for sender, relay in itertools.product(list(ranking.ranks)[-100:], ranking.relays[:CORE_SIZE]):
+        mesh.deliver_message(sender, relay, BroadcastSubscription(DeliveryMode.PUSH, 1))
+    assert mesh.run_epoch(origin=399) == 400
+    assert max(mesh.count_messages(Certificate).values()) <= 2.5 * MIN_FAN_OUT
+
+
+def test_false_announcements_cause_few_requests(create_mesh):
+    mesh = create_mesh(32)
+    for sender, index in itertools.product(range(1, 32), range(100)):
+        announcement = Announcement(Topic(Kind.PROPOSE, 1), bytes([index]))
+        mesh.network.schedule_event(0, 0, mesh.deliver_message, sender, 0, announcement)
+    mesh.network.scheduler.advance_time(100)
+    assert 0 < mesh.count_messages(BroadcastRequest).total() <= SOURCE_COUNT * MAX_OPEN_ANNOUNCEMENTS
