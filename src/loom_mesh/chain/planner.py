@@ -7,6 +7,7 @@ import functools
 import math
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.records import COMMITMENT_BYTES, PROOF_NODE_BYTES, Record
@@ -58,6 +59,7 @@ class ExchangePlan(Record, frozen=True, dict=True):
     topology: Topology
     payload_bytes: int  # One sketch plus the delta; in a direct exchange, all sketches.
     relay_factor: float = 1.0  # The nodes that each public node must supply, if others cannot.
+    spare_bytes: int = 0  # Further uploads of a node that is not public, and so aggregates no votes.
 
     @functools.cached_property
     def slice_bytes(self) -> tuple[int, int, int]:
@@ -207,10 +209,15 @@ def _count_groups(node_count: int, mesh: MeshConfig) -> int:
     )
 
 
+def estimate_aggregator_bytes(node_count: int) -> int:
+    return 200 * min(node_count, MAX_ATTESTER_COUNT) + node_count
+
+
 def list_control_bytes(node_count: int, body_bytes: int) -> dict[str, int]:
     """Return the worst node's bytes besides parts. A typical body is half as large as its bound."""
     return {
-        "votes, attestations and certificates": 6000 + 200 * min(node_count, MAX_ATTESTER_COUNT) + 2 * node_count,
+        "votes, attestations and certificates": 6000 + node_count,
+        "aggregation at a public node": estimate_aggregator_bytes(node_count),
         "block operations": (1 + BODY_COPY_COUNT) * body_bytes // 2,
     }
 
@@ -260,7 +267,8 @@ def plan_exchange(config: RunConfig, body_bytes: int, node_count: int, relay_fac
     group_count = min(_count_groups(node_count, mesh), max(mesh.max_fan_in**2, mesh.max_direct_group_count))
     while group_count:
         if plan := _fit_exchange(config, group_count, free_bytes, relay_factor):
-            return plan
+            spare_bytes = (free_bytes - plan.max_traffic_bytes) // 2 + estimate_aggregator_bytes(node_count)
+            return replace(plan, spare_bytes=min(spare_bytes, plan.max_upload_bytes))
         group_count //= 2
     return ExchangePlan(Topology(1, 1, 0), MIN_SLICE_BYTES, relay_factor)
 

@@ -21,6 +21,7 @@ from loom_mesh.chain.state import Era
 
 FORWARDING_DELAY = 0.5  # In transmissions of one chunk at the planned rate, like all times in a tree.
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
+PUBLIC_SLOWDOWN = 1.3  # A public node also aggregates, relays certificates and serves most repairs.
 ROOT_COUNT = 3
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
@@ -95,9 +96,9 @@ class TrafficSchedule:
                 receivers = [share + others for share in shares]
             else:
                 receivers = [self._order_receivers(self._list_members(topology.get_consumer(item))) for item in outputs]
-            trees = self._build_trees(
-                sources, receivers, self._plan.count_max_uploads(topology.get_stage(role)), is_delta
-            )
+            max_count = self._plan.count_max_uploads(topology.get_stage(role))
+            spare_count = self._plan.spare_bytes // self.get_part_bytes(output) if is_delta else 0
+            trees = self._build_trees(sources, receivers, max_count, spare_count, is_delta)
             self._output_trees.update(zip(outputs, trees, strict=True))
         return self._output_trees[output]
 
@@ -119,12 +120,15 @@ class TrafficSchedule:
 
     @functools.cached_property
     def _hubs(self) -> list[int]:
-        public_nodes = [node for node in self._nodes if is_public(get_reachability(self._links[node]))]
+        public_nodes = [node for node in self._nodes if self._is_public(node)]
         fast_nodes = list(filter(self._can_relay, public_nodes))
         return fast_nodes if len(fast_nodes) >= COLLECTOR_COUNT else public_nodes or list(self._nodes)
 
     def _list_members(self, role: int) -> tuple[int, ...]:
         return self._era.groups[self._role_groups[role]]
+
+    def _is_public(self, node_id: int) -> bool:
+        return is_public(get_reachability(self._links[node_id]))
 
     def _can_relay(self, node_id: int) -> bool:
         reachability = get_reachability(self._links[node_id])
@@ -133,7 +137,7 @@ class TrafficSchedule:
     def _order_receivers(self, nodes: Sequence[int]) -> list[int]:
         """Bias the random order `nodes` towards fast ones. A strict order would put false declarations first."""
         keys = {
-            node: (not self._can_relay(node), position / get_weight(self._links[node]))
+            node: (get_weight(self._links[node]) < MIN_RELAY_WEIGHT, position / get_weight(self._links[node]))
             for position, node in enumerate(nodes, 1)
         }
         return sorted(keys, key=keys.__getitem__)
@@ -141,14 +145,26 @@ class TrafficSchedule:
     def _build_broadcast_tree(self, nodes: Sequence[int], max_child_count: int) -> Tree:
         """The sources are the roots, to which the origin of a chunk sends it."""
         order = self._order_receivers(nodes)
-        roots = sorted(order, key=lambda node: not is_public(get_reachability(self._links[node])))[:ROOT_COUNT]
-        return self._build_trees([roots], [order], round(max_child_count * self._plan.relay_factor), True)[0]
+        roots = sorted(order, key=lambda node: not self._is_public(node))[:ROOT_COUNT]
+        return self._build_trees([roots], [order], round(max_child_count * self._plan.relay_factor), 0, True)[0]
 
     def _build_trees(
-        self, sources: Sequence[Sequence[int]], receivers: Sequence[list[int]], max_child_count: int, has_relays: bool
+        self,
+        sources: Sequence[Sequence[int]],
+        receivers: Sequence[list[int]],
+        max_child_count: int,
+        spare_count: int,
+        has_relays: bool,
     ) -> list[Tree]:
-        """Build trees that use the uplinks at the same time. `max_child_count` bounds a node's children in all."""
+        """Build trees that use the uplinks at the same time.
+
+        A node has at most `max_child_count` children in all of them, and `spare_count` more unless it is public.
+        """
         links, trees = self._links, [Tree(nodes, dict.fromkeys(nodes, 0.0)) for nodes in sources]
+        durations = {
+            link: (PUBLIC_SLOWDOWN if is_public(get_reachability(link)) else 1) / get_weight(link)
+            for link in set(self._era.links)
+        }
         idle_times: dict[int, float] = {}
         child_counts: Counter[int] = Counter()
         # By tree and reachability class: each holder, under a lower bound on the time of its next delivery.
@@ -156,7 +172,7 @@ class TrafficSchedule:
 
         def compute_delivery_time(index: int, holder: int) -> float:
             start_time = max(idle_times.get(holder, 0.0), trees[index].arrival_times[holder] + FORWARDING_DELAY)
-            return start_time + 1 / get_weight(links[holder])
+            return start_time + durations[links[holder]]
 
         def add_holder(index: int, holder: int) -> None:
             heap = heaps[index].setdefault(get_reachability(links[holder]), [])
@@ -167,7 +183,7 @@ class TrafficSchedule:
             usable = [heap for other, heap in heaps[index].items() if can_connect(reachability, other)]
             while heap := min(filter(None, usable), key=lambda heap: heap[0], default=None):
                 time, parent = heapq.heappop(heap)
-                if child_counts[parent] >= max_child_count:
+                if child_counts[parent] >= max_child_count + spare_count * (not self._is_public(parent)):
                     continue
                 if time < compute_delivery_time(index, parent):
                     add_holder(index, parent)
@@ -181,6 +197,9 @@ class TrafficSchedule:
                 return True
             return False
 
+        for index, nodes in enumerate(sources):
+            for source in nodes:
+                add_holder(index, source)
         orders = [
             [(index, node) for node in dict.fromkeys(nodes) if node not in trees[index].arrival_times]
             for index, nodes in enumerate(receivers)

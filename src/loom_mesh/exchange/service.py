@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import TypeGuard
 
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Operation
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.epoch_exchange import EpochExchange
@@ -120,11 +121,13 @@ class Exchange:
                 channel.resolver.handle_message(sender, message)
 
     def _count_max_upload_bytes(self) -> int:
-        return self._channel.local.state.assignments[-1].era.exchange.max_upload_bytes
+        state = self._channel.local.state
+        plan, profile = state.assignments[-1].era.exchange, state.accounts[self._channel.node_id].profile
+        return plan.max_upload_bytes + plan.spare_bytes * (not is_public(profile.reachability))
 
     def _update_quota(self) -> None:
         channel, plan = self._channel, self._channel.local.state.assignments[-1].era.exchange
-        outbound_bytes = min(channel.count_leased_bytes(), plan.max_upload_bytes)
+        outbound_bytes = min(channel.count_leased_bytes(), self._count_max_upload_bytes())
         outbound_bytes += CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count)
         inbound_bytes = sum(route.max_bytes for _, route in channel.list_parents())
         self._transport.budget.set_quota(TrafficAccount.EXCHANGE, outbound_bytes, DELTAS_PER_WINDOW * inbound_bytes)

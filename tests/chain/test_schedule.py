@@ -1,0 +1,77 @@
+"""Seeded property tests of the traffic schedule."""
+
+import itertools
+import random
+
+import pytest
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability, get_weight
+from loom_mesh.chain.planner import create_plan, estimate_aggregator_bytes, list_control_bytes, plan_exchange
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
+from loom_mesh.chain.records import Profile
+from loom_mesh.chain.schedule import TrafficSchedule
+from loom_mesh.chain.state import Era
+from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
+from loom_mesh.learning.model_config import MODEL_PRESETS
+
+HOME_SHARES = (0.16, 0.64, 0.2)
+
+
+def draw_era(generator, config, node_count, class_shares, uplink_sigma):
+    plan = create_plan(config, node_count)
+    classes = [PUBLIC, *generator.choices((OUTBOUND_ONLY, PUNCHABLE, PUBLIC), class_shares, k=node_count - 1)]
+    links = bytes(
+        encode_link(Profile(item, int(1000 * generator.lognormvariate(0, uplink_sigma))), 1000) for item in classes
+    )
+    exchange = plan_exchange(config, plan.body_bytes, node_count, compute_relay_factor(links))
+    group_count = exchange.topology.group_count
+    bounds = [node_count * group // group_count for group in range(group_count + 1)]
+    groups = tuple(tuple(range(*pair)) for pair in itertools.pairwise(bounds))
+    return plan, Era(1, generator.randbytes(32), groups, 1, node_count, exchange, links)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_scheduled_bytes_of_every_node_fit_the_cap_and_every_edge_can_connect(seed):
+    generator = random.Random(seed)
+    mesh = MeshConfig(
+        payload_share=1, max_direct_group_count=generator.choice((0, 4)), max_fan_in=generator.choice((4, 16))
+    )
+    config = RunConfig(model=MODEL_PRESETS[generator.choice(("1m", "1m", "10m", "1.3b"))], mesh=mesh)
+    node_count = 4000 if seed == 0 else int(2 ** generator.uniform(0, 10))
+    shares = generator.choice((HOME_SHARES, HOME_SHARES, (0.8, 0, 0.2), (0, 0, 1)))
+    plan, era = draw_era(generator, config, node_count, shares, generator.choice((0, 0.5, 1.5)))
+    topology = era.exchange.topology
+    mergers = topology.list_initial_mergers()
+    for merge in generator.choices(range(topology.merge_count), k=topology.merge_count):
+        mergers = topology.replace_mergers(mergers, {merge: MAX_MERGER_MISS_COUNT})
+    schedule = TrafficSchedule(era, mergers)
+    # One window can also hold the next delta.
+    other_bytes = sum(list_control_bytes(node_count, plan.body_bytes).values()) + era.exchange.delta_inbound_bytes
+    for node, link in enumerate(era.links):
+        unused_bytes = 0 if get_reachability(link) == PUBLIC else estimate_aggregator_bytes(node_count)
+        assert sum(schedule.count_traffic(node)) + other_bytes - unused_bytes <= plan.traffic_cap_bytes
+    assert max(era.exchange.part_bytes) <= plan.delta_part_bytes
+    for tree in (schedule.body_tree, *map(schedule.get_output_tree, range(topology.output_count))):
+        for child, parent in tree.parents.items():
+            assert can_connect(get_reachability(era.links[child]), get_reachability(era.links[parent]))
+            assert tree.arrival_times[parent] < tree.arrival_times[child]
+
+
+@pytest.mark.parametrize("node_count", [128, 512, 2000])
+def test_nearly_all_home_links_get_parents_and_fast_ones_send_more(node_count):
+    _, era = draw_era(random.Random(node_count), RunConfig(), node_count, HOME_SHARES, 0.8)
+    topology = era.exchange.topology
+    schedule = TrafficSchedule(era, topology.list_initial_mergers())
+    trees = list(map(schedule.get_output_tree, range(topology.output_count)))
+    receiver_count = sum(len(tree.arrival_times) - len(tree.sources) for tree in trees)
+    assert sum(len(tree.parents) for tree in trees) >= 0.99 * receiver_count
+    slow, fast = (
+        [
+            schedule.count_traffic(node).outbound_bytes
+            for node in range(node_count)
+            if low <= get_weight(era.links[node]) <= high
+        ]
+        for low, high in ((0, 0.4), (1.2, 1.5))
+    )
+    assert sum(fast) / len(fast) > 3 * sum(slow) / len(slow)
