@@ -19,7 +19,7 @@ def list_imported_names(path):
         elif isinstance(node, ast.ImportFrom):
             assert node.level == 0, f"{path} has a relative import"
             names |= {node.module, *(f"{node.module}.{alias.name}" for alias in node.names)}
-    return names - {"loom_mesh.__version__"}
+    return names - {"loom_mesh.__version__", "loom_mesh.PROTOCOL_VERSION"}
 
 
 def get_package(module):

@@ -90,8 +90,9 @@ class ChainBuilder:
     def create_commitment(self, epoch, group):
         return self.get_change_hash(epoch, group)[:COMMITMENT_BYTES]
 
-    def create_entry(self, body=(), signer_count=None, is_empty=False):
-        state, epoch, groups = self.state, self.state.epoch + 1, range(self.state.assignments[0].era.group_count)
+    def create_entry(self, body=(), signer_count=None, is_empty=False, omitted_groups=()):
+        state, epoch = self.state, self.state.epoch + 1
+        groups = [group for group in range(state.assignments[0].era.group_count) if group not in omitted_groups]
         bitmap = encode_mask(build_mask(groups))
         manifest = (
             SliceEntry(0, bytes(32), bitmap, tuple((group, self.create_commitment(epoch, group)) for group in groups)),
@@ -115,8 +116,8 @@ class ChainBuilder:
         certificate = self.create_certificate(topic, hash_block(block), state.registry, signers)
         return LedgerEntry(block, certificate, body, manifest)
 
-    def append_block(self, *operations, is_empty=False):
-        entry = self.create_entry(operations, is_empty=is_empty)
+    def append_block(self, *operations, **options):
+        entry = self.create_entry(operations, **options)
         self.rules.verify_entry(self.state, entry)
         self.state = self.rules.apply_entry(self.state, entry)
         return self.state

@@ -25,3 +25,13 @@ def test_invalid_member_list_is_refused(chain, edit_members, message):
     genesis = chain.genesis
     with pytest.raises(ValueError, match=message):
         create_genesis(genesis.config, genesis.admission_key, edit_members(genesis.members), b"", chain.scheme)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("chunk_bytes", 2**64), ("body_bytes", 0), ("uplink_bytes_per_second", -1)]
+)
+def test_damaged_plan_is_refused(chain, name, value):
+    document = msgspec.to_builtins(chain.genesis)
+    document["plan"][name] = value
+    with pytest.raises(msgspec.ValidationError, match="damaged"):
+        msgspec.convert(document, Genesis)

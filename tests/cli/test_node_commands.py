@@ -14,14 +14,20 @@ import pytest
 TIMEOUT_SECONDS = 240
 
 
+def get_program(protocol_version):
+    """Return the command line of a build that implements `protocol_version`."""
+    setup = f"import loom_mesh, runpy; loom_mesh.PROTOCOL_VERSION = {protocol_version}"
+    return [sys.executable, "-c", f"{setup}; runpy.run_module('loom_mesh', run_name='__main__')"]
+
+
 @pytest.fixture
 def start_node():
     with contextlib.ExitStack() as cleanup:
 
-        def start(name, options):
-            command = f"-m loom_mesh node --device numpy --api 127.0.0.1:0 --data-directory {name} {options}"
+        def start(name, options, protocol_version=1):
+            command = f"node --device numpy --api 127.0.0.1:0 --data-directory {name} {options}"
             with open(f"{name}.log", "w") as log:
-                process = subprocess.Popen([sys.executable, *command.split()], stderr=log)
+                process = subprocess.Popen([*get_program(protocol_version), *command.split()], stderr=log)
             cleanup.enter_context(process)
             cleanup.callback(process.kill)
             return process
@@ -64,3 +70,53 @@ def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start
         volunteer.terminate()
         assert volunteer.wait(TIMEOUT_SECONDS) == 0
     assert run_loom("verify --device numpy --workers 1 ada").exit_status == 0
+
+
+@pytest.fixture
+def founder(run_loom, start_node):
+    run_loom(f"keygen --name ada --advertise 127.0.0.1:{find_free_udp_port()} --data-directory ada")
+    assert run_loom("init run.toml ada/member.json").exit_status == 0
+    process = start_node("ada", "--genesis genesis.json")
+    wait_for_log(process, "ada", "credited updates: [1-9]")
+    return process
+
+
+def submit_change(run_loom, change):
+    Path("change.json").unlink(missing_ok=True)
+    assert run_loom(f"steer {change} --source ada --output change.json").exit_status == 0
+    return run_loom(f"steer submit change.json --data-directory ada --timeout {TIMEOUT_SECONDS}")
+
+
+def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody_else(run_loom, start_node, founder):
+    used, revoked = run_loom("invite --count 2 --source ada").stdout.split()
+    Path("mail.txt").write_text(f"{used[:70]}\n{used[70:]}\n", encoding="utf-8-sig", newline="\r\n")
+    wait_for_log(start_node("bob", "--invitation mail.txt --name bob"), "bob", "2 nodes; credited updates: [1-9]")
+    assert "bob (node 1, registered)" in run_loom("status --data-directory bob").stdout
+    assert submit_change(run_loom, f"revoke {revoked}").exit_status == 0
+    for name, process in [
+        (name, start_node(name, f"--invitation {line}")) for name, line in [("cyd", used), ("dan", revoked)]
+    ]:
+        wait_for_log(process, name, "invitation")
+    assert "2 nodes" in Path("ada.log").read_text().splitlines()[-1]
+    assert "damaged" in run_loom(f"node --invitation {used[:-9]}").stderr
+
+
+def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_node, founder):
+    keys = [run_loom(f"steer keygen {index}.key").stdout.strip() for index in range(3)]
+    Path("new.toml").write_text("[data]\nseed = 7")
+    rotation = f"rotate --admission-key {keys[0]} --steering-keys {' '.join(keys)} --threshold 2"
+    for change in ("pause", "train --learning-rate-scale 0.5 --sequence-count 6 --data new.toml", "resume", rotation):
+        assert (result := submit_change(run_loom, change)).exit_status == 0, result.stderr
+    assert "sequence_count=6, learning_rate_scale=0.5" in run_loom("steer show ada").stdout
+    assert "out of sequence" in run_loom("steer submit change.json --data-directory ada").stderr
+    assert "learning_rate_scale=0.0 is invalid" in run_loom("steer train --learning-rate-scale 0 --number 9").stderr
+
+    assert "it has 1 signatures, but threshold=2" in submit_change(run_loom, "upgrade 2 9.1 --key 1.key").stderr
+    assert run_loom("steer sign change.json --key 2.key").exit_status == 0
+    assert "0 of 1" in run_loom("steer submit change.json --data-directory ada").stdout
+    founder.terminate()
+    assert founder.wait(TIMEOUT_SECONDS) == 0
+    upgraded = start_node("ada", "", protocol_version=2)
+    wait_for_log(upgraded, "ada", r"(credited updates(.|\n)*){6}")
+    assert "install loom-mesh 9.1 or later" in run_loom("steer show ada").stderr
+    subprocess.run([*get_program(2), *["verify", "--device", "numpy", "--workers", "1", "ada"]], check=True)

@@ -22,6 +22,7 @@ class Ticket(Struct, frozen=True, forbid_unknown_fields=True):
     trusted_hash: Digest
     version: Literal[1] = 1
     invitation: InvitationProof | None = None  # If set, `admission` covers the invitation instead of the node's keys.
+    issuer: PublicKey | None = None  # The admission key that signed it; by default that of the genesis.
 
 
 class Invitation(Record, frozen=True):
@@ -48,7 +49,7 @@ def create_ticket(
     run_id: bytes, admission_key: NodeKey, identity: Identity, trusted_epoch: int, trusted_hash: bytes
 ) -> Ticket:
     admission = admission_key.sign_message(build_admission_message(run_id, identity))
-    return Ticket(run_id, identity.public_key, admission, trusted_epoch, trusted_hash)
+    return Ticket(run_id, identity.public_key, admission, trusted_epoch, trusted_hash, issuer=admission_key.public_key)
 
 
 def create_invitation(run_id: bytes, admission_key: NodeKey, secret: bytes, expiry_epoch: int) -> Invitation:

@@ -47,13 +47,18 @@ def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
     order = shuffle_nodes(select_candidates(state).nodes, "groups", seed)
     profiles = (state.accounts[node_id].profile for node_id in order if node_id in registry)
     links = bytes(encode_link(profile, genesis.plan.uplink_bytes_per_second) for profile in profiles)
-    exchange = plan_exchange(genesis.config, genesis.plan.body_bytes, len(links), compute_relay_factor(links))
-    group_count = exchange.topology.group_count
-    bounds = [len(order) * group // group_count for group in range(group_count + 1)]
-    groups = tuple(tuple(filter(registry.__contains__, order[start:end])) for start, end in itertools.pairwise(bounds))
-    attester_count = min(MAX_ATTESTER_COUNT, max(map(len, groups)))
-    threshold = compute_frozen_threshold(order, registry, attester_count, genesis.config.mesh)
-    return Era(start_epoch, seed, groups, threshold, len(order), exchange, links)
+    config, relay_factor = genesis.config, compute_relay_factor(links)
+    while True:
+        exchange = plan_exchange(config, genesis.plan.body_bytes, len(links), relay_factor)
+        group_count = exchange.topology.group_count
+        bounds = itertools.pairwise(len(order) * group // group_count for group in range(group_count + 1))
+        groups = tuple(tuple(filter(registry.__contains__, order[start:end])) for start, end in bounds)
+        sizes = [min(MAX_ATTESTER_COUNT, len(members)) for members in groups]
+        threshold = compute_frozen_threshold(order, registry, max(sizes), config.mesh)
+        # Departures make the groups uneven and raise the threshold, so fewer groups may have to serve.
+        if len(links) == len(order) or group_count == 1 or min(sizes) >= min(MAX_ATTESTER_COUNT, threshold * 9 // 8):
+            return Era(start_epoch, seed, groups, threshold, len(order), exchange, links)
+        config = replace(config, mesh=replace(config.mesh, group_count=group_count * 3 // 4))
 
 
 def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bool:
@@ -118,6 +123,7 @@ def _derive_settings(genesis: Genesis, era: Era, controls: TrainingControls) -> 
         sequence_count=controls.sequence_count,
         learning_rate_scale=controls.learning_rate_scale,
         final_epoch=controls.final_epoch or None,
+        data=controls.data,
     )
 
 

@@ -8,7 +8,8 @@ from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.training_config import TrainingConfig
 
-PositiveInt = Annotated[int, Meta(gt=0)]
+PositiveInt = Annotated[int, Meta(gt=0, lt=2**31)]
+TaskSeconds = Annotated[float, Meta(gt=0, le=86_400)]
 
 
 class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -28,10 +29,10 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 4
     # Most groups that one gossip round joins.
     max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 16
-    # Epochs in flight. With 2, an epoch trains while its predecessor is exchanged and finalized.
+    # Epochs in flight. With 3, one trains while the previous one is exchanged and the one before it is finalized.
     pipeline_depth: Annotated[int, Meta(ge=1, le=3)] = 2
     # Epochs between two draws of the groups, each of which resets the residuals.
-    era_epochs: Annotated[int, Meta(ge=4)] = 32
+    era_epochs: Annotated[int, Meta(ge=4, lt=2**31)] = 256
     # Consecutive missed heartbeats, under distinct leaders, that evict a node. Use 4 if epochs take minutes.
     eviction_miss_count: Annotated[int, Meta(ge=4, le=16)] = 8
     snapshot_interval_epochs: PositiveInt = 32
@@ -39,7 +40,9 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     max_forgery_probability: Annotated[float, Meta(ge=0, lt=1)] = 1e-9
     audit_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.01
     # The run ends with this epoch, and its nodes keep serving the chain. By default it has no end.
-    final_epoch: PositiveInt | None = None
+    final_epoch: Annotated[int, Meta(gt=0, lt=2**31)] | None = None
+    # If set, the task size follows the members' speeds, so that three quarters of them finish in this time.
+    task_seconds: TaskSeconds | None = None
 
 
 class RunConfig(Struct, frozen=True, forbid_unknown_fields=True):

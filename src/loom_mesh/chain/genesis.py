@@ -61,6 +61,10 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     version: Literal[3] = 3  # Also the version of every record and message of the run.
     predecessor: Predecessor | None = None
 
+    def __post_init__(self) -> None:
+        if not self.members or self.plan != create_plan(self.config, len(self.members)):
+            raise ValueError("the plan is not the one that the settings and members give, so the genesis is damaged")
+
     @functools.cached_property
     def run_id(self) -> bytes:
         """The hash of checkpoint 0. Every signature of the run is bound to it."""

@@ -7,8 +7,10 @@ import msgspec
 from msgspec import Meta, Struct
 
 from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.config import TaskSeconds
 from loom_mesh.chain.reachability import PUBLIC, Reachability
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.learning.data.config import DataConfig
 
 MAX_BITMAP_BYTES = 4096
 RECOVERY_NONCE_BYTES = 8
@@ -20,7 +22,6 @@ INVITATION_ID_BYTES = 8
 MAX_PERIOD_EPOCHS = 40
 MAX_TALLY_LENGTH = 24
 MAX_STEERING_KEY_COUNT = 7
-PROTOCOL_VERSION = 1  # The latest that this build implements. A run activates a later one with an Upgrade.
 
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -56,7 +57,8 @@ class Profile(Record, frozen=True):
 
     reachability: Reachability = PUBLIC
     uplink_bytes_per_second: Index = 0  # 0 stands for the planned rate.
-    protocol_version: Index = PROTOCOL_VERSION
+    protocol_version: Index = 1  # The latest that the node implements.
+    tokens_per_second: Index = 0  # 0 until the node has measured it, and in a run with a fixed task size.
 
 
 class Kind(IntEnum):
@@ -213,6 +215,19 @@ class ChangeTraining(Record, frozen=True, tag=0):
     learning_rate_scale: Annotated[float, Meta(ge=1e-3, le=10)] | None = None
     final_epoch: Index | None = None  # 0: the run has no end.
     is_paused: bool | None = None
+    task_seconds: TaskSeconds | None = None
+    data: DataConfig | None = None
+
+    def __post_init__(self) -> None:
+        if self.sequence_count and self.task_seconds:
+            raise ValueError("sequence_count conflicts with task_seconds; set one")
+        data = self.data
+        if (
+            data
+            and data.source != "synthetic"
+            and not all([item.content_hash for item in data.mixture] or [data.content_hash])
+        ):
+            raise ValueError("data without a content_hash cannot be replayed")
 
 
 class RemoveKey(Record, frozen=True, tag=1):

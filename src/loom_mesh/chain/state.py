@@ -24,6 +24,7 @@ from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.crypto.mountain_range import hash_peaks
+from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.epoch_settings import EpochSettings
 
 DEGRADED_ABSENT_FRACTION = 0.2
@@ -73,6 +74,8 @@ class TrainingControls(Record, frozen=True):
     learning_rate_scale: float = 1.0
     final_epoch: int = 0  # The last epoch with a task; 0 if the run has no end.
     is_paused: bool = False
+    task_seconds: float = 0.0  # If positive, `sequence_count` follows the members' speeds.
+    data: DataConfig | None = None  # By default that of the genesis.
 
 
 class Roster(NamedTuple):

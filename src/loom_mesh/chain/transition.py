@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.assignment import (
     advance_candidates,
     append_assignment,
@@ -42,6 +43,7 @@ from loom_mesh.chain.state import (
     Roster,
     TrainingControls,
 )
+from loom_mesh.chain.steering import adapt_task_size
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
@@ -115,6 +117,7 @@ class ChainRules:
             controls=TrainingControls(
                 config.training.get_sequence_count(),
                 final_epoch=config.mesh.final_epoch or 0,
+                task_seconds=config.mesh.task_seconds or 0.0,
             ),
             upgrade=Upgrade(1, "0"),
         )
@@ -174,7 +177,12 @@ class ChainRules:
         return cached[2]
 
     def _compute_state(self, parent: ChainState, content: BlockContent) -> ChainState:
-        block, mesh = content.block, self.genesis.config.mesh
+        block, mesh, upgrade = content.block, self.genesis.config.mesh, parent.upgrade
+        if upgrade.protocol_version > PROTOCOL_VERSION:
+            raise ValueError(
+                f"epoch {block.epoch} needs protocol {upgrade.protocol_version}, but this build has protocol "
+                f"{PROTOCOL_VERSION}; install loom-mesh {upgrade.release} or later"
+            )
         state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
         by_group = {group: commitment for item in content.manifest for group, commitment in item.commitments}
         commitments = tuple(map(by_group.get, range(parent.assignments[0].era.group_count)))
@@ -200,5 +208,5 @@ class ChainRules:
             merged_token_count=parent.merged_token_count + len(merged_groups) * task_token_count,
             is_finished=has_ended and all(is_settled(period, block.epoch) for period in periods),
         )
-        state = replace(state, audits=advance_audits(state, mesh))
+        state = replace(state, audits=advance_audits(state, mesh), controls=adapt_task_size(state, self.genesis.config))
         return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

@@ -10,7 +10,7 @@ from loom_mesh.chain.genesis import Genesis, Member
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.files import read_json, write_json
-from loom_mesh.cli.formatting import print_fields
+from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.node_files import PeerList, TicketFile
 from loom_mesh.cli.options import parse_path
@@ -26,6 +26,7 @@ from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.network_setup import read_network_state
 
 MAX_TICKET_PEER_COUNT = 64
+TICKET_SUFFIX = ".ticket.json"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,32 +37,44 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="MEMBER",
         help="file from `loom keygen`; the ticket for NAME.json is written beside it as NAME.ticket.json",
     )
+    add_issuer_options(parser)
+
+
+def add_issuer_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--source",
         metavar="SOURCE",
         help="a node's URL or data directory, for the recent hash and peers (default: those of the genesis)",
     )
+    add_run_directory_option(parser)
+
+
+def add_run_directory_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--run-directory", type=parse_path, default=".", metavar="DIR", help="output of `loom init` (default: .)"
     )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    genesis = read_json(arguments.run_directory / GENESIS_FILE_NAME, Genesis)
-    key_path = arguments.run_directory / ADMISSION_KEY_FILE_NAME
-    key = NodeKey(read_key_file(key_path)) if key_path.exists() else None
-    if key is None or key.public_key != genesis.admission_key:
-        raise ValueError(f"{key_path} is missing or is not the admission key of run {genesis.run_id.hex()}")
-    members = {path: read_json(path, Member) for path in arguments.members}
-    state = _read_latest_state(genesis, arguments.source)
-    peers = list_ticket_peers(genesis, state, arguments.source)
+    genesis, state, key = read_issuer(arguments)
+    peers, errors = list_ticket_peers(genesis, state, arguments.source), []
     fields = [("Trusted epoch", f"{state.epoch}, hash {state.block_hash.hex()}"), ("Peers", str(len(peers.entries)))]
-    for path, member in members.items():
-        ticket = create_ticket(genesis.run_id, key, member.identity, state.epoch, state.block_hash)
-        ticket_path = path.with_suffix(".ticket.json")
-        write_json(ticket_path, TicketFile(ticket, peers, genesis))
-        fields.append(("Ticket", f"{ticket_path} (send it to {member.identity.name})"))
-    print_fields(fields)
+    for path in arguments.members:
+        if path.name.endswith(TICKET_SUFFIX):
+            fields.append(("Skipped", f"{path} is a ticket"))
+            continue
+        try:
+            identity = read_json(path, Member).identity
+            ticket = create_ticket(genesis.run_id, key, identity, state.epoch, state.block_hash)
+            write_json(path.with_suffix(TICKET_SUFFIX), TicketFile(ticket, peers, genesis))
+        except (ValueError, OSError) as error:
+            errors.append(describe_error(error))
+        else:
+            fields.append(("Ticket", f"{path.with_suffix(TICKET_SUFFIX)} (send it to {identity.name})"))
+    if len(errors) < len(arguments.members):
+        print_fields(fields)
+    if errors:
+        raise ValueError(f"{len(errors)} of {len(arguments.members)} files got no ticket: {'; '.join(errors)}")
     return 0
 
 
@@ -82,8 +95,19 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
     return PeerList(tuple(entry for entry in entries if entry[0] in state.peer_table.entries)[:MAX_TICKET_PEER_COUNT])
 
 
-def _read_latest_state(genesis: Genesis, location: str | None) -> ChainState:
-    if location is None:
-        return ChainRules(genesis).create_initial_state()
-    with open_source(location, genesis.run_id.hex()) as source:
+def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, NodeKey]:
+    """Return the run, its latest known state, and the admission key of that state."""
+    genesis = read_json(arguments.run_directory / GENESIS_FILE_NAME, Genesis)
+    key_path, run_id = arguments.run_directory / ADMISSION_KEY_FILE_NAME, genesis.run_id.hex()
+    key = NodeKey(read_key_file(key_path)) if key_path.exists() else None
+    state = (
+        read_latest_state(arguments.source, run_id) if arguments.source else ChainRules(genesis).create_initial_state()
+    )
+    if key is None or key.public_key != state.authority.admission_key:
+        raise ValueError(f"{key_path} is missing or is not the admission key of run {run_id} at epoch {state.epoch}")
+    return genesis, state, key
+
+
+def read_latest_state(location: str, run_id: str | None) -> ChainState:
+    with open_source(location, run_id) as source:
         return load_verified_state(source, source.read_latest_epoch())

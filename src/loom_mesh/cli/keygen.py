@@ -3,12 +3,13 @@
 import argparse
 import secrets
 
-from loom_mesh.chain.genesis import create_member
+from loom_mesh.chain.genesis import Member, create_member
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.node_files import get_member_path, parse_advertised_address
 from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
+from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import derive_default_name
@@ -28,18 +29,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_data_directory_option(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    directory = DataDirectory(arguments.data_directory.absolute())
+def create_identity(
+    directory: DataDirectory, name: str | None, address: Address | None = None, reuses_key: bool = False
+) -> Member:
     if directory.genesis_path.exists() and not directory.key_path.exists():
         # A new identity would reset the vote log, which the old key needs if it is restored later.
         raise FileNotFoundError(
             f"{directory.path} holds a run, but {directory.key_path.name} is missing; restore the key from a backup, "
             "or pass another --data-directory for a new identity"
         )
-    secret = read_key_file(directory.key_path) if arguments.reuse_key else secrets.token_bytes(SECRET_BYTES)
+    secret = read_key_file(directory.key_path) if reuses_key else secrets.token_bytes(SECRET_BYTES)
     key = NodeKey(secret)
-    member = create_member(key, arguments.name or derive_default_name(key), arguments.advertise)
-    if not arguments.reuse_key:
+    member = create_member(key, name or derive_default_name(key), address)
+    if not reuses_key:
         try:
             create_key_file(directory.key_path, secret)
         except FileExistsError as error:
@@ -47,6 +49,12 @@ def run_command(arguments: argparse.Namespace) -> int:
         with directory.hold_lock(), directory.open_store() as store:
             create_initial_log(store)
     write_json(get_member_path(directory), member)
+    return member
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    directory = DataDirectory(arguments.data_directory.absolute())
+    member = create_identity(directory, arguments.name, arguments.advertise, arguments.reuse_key)
     print_fields(
         [
             ("Name", member.identity.name),

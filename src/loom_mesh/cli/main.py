@@ -9,7 +9,7 @@ import signal
 import sys
 from collections.abc import Sequence
 
-from loom_mesh import __version__
+from loom_mesh import PROTOCOL_VERSION, __version__
 from loom_mesh.cli.formatting import describe_error
 
 # Each command is the module `loom_mesh.cli.<name>`, with `add_arguments` and `run_command`. Only one is imported.
@@ -20,6 +20,8 @@ COMMANDS = {
     "keygen": "create a node identity",
     "init": "create the genesis of a run",
     "admit": "create an admission ticket for a volunteer",
+    "invite": "print single-use invitations, with which volunteers join in one command",
+    "steer": "change the training, the members, the keys or the protocol of a running run",
     "doctor": "check this machine before it joins a run",
     "node": "run one node",
     "status": "report a node's progress, credit and the reason for a stall",
@@ -79,7 +81,7 @@ def _dispatch_command(argv: Sequence[str]) -> int:
     parser = create_parser(argv[0] if argv else None)
     arguments = parser.parse_args(expand_wildcards(argv) if sys.platform == "win32" else argv)
     if arguments.version:
-        print(f"loom {__version__}")
+        print(f"loom {__version__} (protocol {PROTOCOL_VERSION})")
         return 0
     if "run_command" not in arguments:
         parser.print_help(sys.stderr)

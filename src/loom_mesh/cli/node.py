@@ -1,4 +1,4 @@
-"""Run one node until Ctrl-C or SIGTERM, then leave the mesh. The first start needs --ticket or --genesis."""
+"""Run one node until Ctrl-C or SIGTERM. The first start needs --invitation, --ticket or --genesis."""
 
 import argparse
 import contextlib
@@ -14,6 +14,8 @@ from logging.handlers import QueueHandler, QueueListener
 
 from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus
 from loom_mesh.cli.formatting import escape_text, format_bytes
+from loom_mesh.cli.invitations import InvitationLine, parse_line, redeem_invitation
+from loom_mesh.cli.keygen import create_identity
 from loom_mesh.cli.node_files import (
     add_node_options,
     check_admission,
@@ -41,6 +43,10 @@ MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still h
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_options(parser)
+    parser.add_argument(
+        "--invitation", metavar="LINE", help="from `loom invite`, or a file with it; creates a missing key"
+    )
+    parser.add_argument("--name", help="public name of a key that --invitation creates (default: derived from the key)")
     add_training_options(parser)
     parser.add_argument(
         "--api",
@@ -94,15 +100,30 @@ def run_command(arguments: argparse.Namespace) -> int:
         return _run_node(arguments)
 
 
+def _read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> InvitationLine | None:
+    invitation = parse_line(arguments.invitation) if arguments.invitation else None
+    if invitation and not directory.key_path.exists():
+        create_identity(directory, arguments.name)
+    elif arguments.name and not invitation:
+        raise ValueError("--name needs --invitation; otherwise `loom keygen --name` sets the name")
+    return invitation
+
+
 def _run_node(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
+    invitation = _read_invitation(arguments, directory)
     key = NodeKey(read_key_file(directory.key_path))
     hour_ranges = () if arguments.hours is None else parse_hour_ranges(arguments.hours)
     participation = Participation(hour_ranges, arguments.daily_traffic, directory.path / "traffic.json")
     with directory.hold_lock():
         files = read_run_files(arguments, directory)
+        if invitation and files and files.genesis.run_id != invitation.run_id:
+            raise ValueError(f"the invitation is for run {invitation.run_id.hex()}; use another --data-directory")
+        files = redeem_invitation(invitation, key, files) if invitation else files
         if files is None:
-            raise ValueError(f"{directory.path} holds no run yet; pass --ticket FILE or --genesis FILE")
+            raise ValueError(
+                f"{directory.path} holds no run yet; pass --ticket FILE or --genesis FILE, or --invitation LINE"
+            )
         check_admission(files, key)
         options = dataclasses.replace(
             create_node_options(arguments, directory, key),
@@ -166,6 +187,8 @@ class ProgressLog:
         self._logged_keys: set[object] = set()
 
     def log_event(self, name: str, fields: dict[str, object]) -> None:
+        if name == "admission_refused":
+            logger.warning("this node cannot join: %s; ask the run's operator", fields["reason"])
         if name == "started":
             advertised = fields["advertised_address"]
             reachability = f"peer address {self._transport_key.hex()}@{advertised}" if advertised else "outbound-only"

@@ -132,7 +132,9 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
             f"ticket.public_key={ticket.public_key[:8].hex()}... differs from this node's {key.public_key[:8].hex()}"
             "...; check --data-directory, or get a ticket for this node's member.json"
         )
-    elif not key.scheme.verify_signature([genesis.admission_key], admission_message, ticket.admission):
+    elif not ticket.invitation and not key.scheme.verify_signature(
+        [ticket.issuer or genesis.admission_key], admission_message, ticket.admission
+    ):
         raise ValueError("ticket.admission is not a signature of the run's admission key; get a new ticket")
 
 

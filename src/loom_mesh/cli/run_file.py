@@ -4,7 +4,7 @@ from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import create_plan
@@ -43,7 +43,10 @@ def read_run_config(path: Path, *, member_count: int | None = None, node_count: 
     stated_names, derived = sorted(settings.keys() & {"local_step_count", "sequence_count"}), {}
     if not stated_names:
         tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
-        token_count = tokens_per_second * create_plan(config, planned_count).roofline_epoch_seconds
+        task_seconds = config.mesh.task_seconds or create_plan(config, planned_count).roofline_epoch_seconds
+        token_count = tokens_per_second * task_seconds
+        if not node_tokens_per_second:  # Measured speeds correct the estimate.
+            config = replace(config, mesh=replace(config.mesh, task_seconds=task_seconds))
         derived["sequence_count"] = max(1, int(token_count / config.model.sequence_length))
     elif node_tokens_per_second:
         raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.{stated_names[0]}; remove one")

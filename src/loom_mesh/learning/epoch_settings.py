@@ -2,6 +2,8 @@
 
 import msgspec
 
+from loom_mesh.learning.data.config import DataConfig
+
 # Sizes of whole messages as shares of the payload, by the number of merge rounds: sketch, partial average, delta.
 _PAYLOAD_SHARES = {1: (0.53, 0.0, 0.47), 2: (0.43, 0.84, 0.52)}
 
@@ -17,6 +19,7 @@ class EpochSettings(msgspec.Struct, frozen=True, array_like=True):
     sequence_count: int  # Per task, including the shared batch.
     learning_rate_scale: float = 1.0
     final_epoch: int | None = None  # The learning rate reaches zero there.
+    data: DataConfig | None = None  # Replaces the data of the genesis for tasks, but not for shared batches.
 
 
 def split_payload(payload_bytes: int, group_count: int, slice_count: int, round_count: int) -> tuple[int, int, int]:

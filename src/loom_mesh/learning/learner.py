@@ -19,6 +19,8 @@ from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.learning import hyperparameters as rules
 from loom_mesh.learning.averaging import compute_robust_average
 from loom_mesh.learning.checkpoint import CheckpointCodec
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.factors import compute_factors, create_factor
@@ -63,9 +65,11 @@ class SketchLearner:
         recompute_activations: bool = False,  # See `Decoder`.
         thread_count: int = 1,  # For the work on different matrices and slices. It does not change the bits.
         load_initial_weights: Callable[[], Mapping[str, FloatArray]] | None = None,  # By default they are random.
+        open_task_data: Callable[[DataConfig], Dataset] | None = None,  # Opens `EpochSettings.data`.
     ) -> None:
         self.model, self.training, self.pipeline_depth = model, training, pipeline_depth
         self.dataset, self.backend = dataset, backend
+        self._open_task_data = open_task_data or (lambda data: open_dataset(data, model.vocabulary_size))
         self._matrices, self._codec = list_matrices(model), CheckpointCodec(model, pipeline_depth)
         self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
         self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
@@ -187,7 +191,8 @@ class SketchLearner:
         shared_count = rules.has_shared_batch(task.epoch) * rules.count_shared_sequences(self.model, self.training)
         count = max(1, task.settings.sequence_count - shared_count)
         step_count = rules.derive_hyperparameters(self.model, self.training, task.settings).local_step_count
-        tokens = self.dataset.sample_batch(task.batch_seed, count, self.model.sequence_length)
+        dataset = self._open_task_data(task.settings.data) if task.settings.data else self.dataset
+        tokens = dataset.sample_batch(task.batch_seed, count, self.model.sequence_length)
         return np.array_split(tokens, min(count, step_count))
 
     def _add_first_factors(self, checkpoint: Checkpoint) -> Checkpoint:

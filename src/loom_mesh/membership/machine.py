@@ -6,6 +6,8 @@ A leader may omit any operation, so each is repeated in every epoch until it no 
 import functools
 import math
 import random
+import statistics
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -31,7 +33,12 @@ from loom_mesh.chain.registry import MIN_REGISTRY_SIZE
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
 from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
-from loom_mesh.membership.registration import Applicant, create_departure, create_registration
+from loom_mesh.membership.registration import (
+    Applicant,
+    create_departure,
+    create_registration,
+    explain_refused_admission,
+)
 from loom_mesh.membership.relay import RegistrationFilter, list_departure_collectors
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.messages import Claim, LeaveRequest, MembershipMessage, Submission
@@ -42,6 +49,9 @@ from loom_mesh.overlay.timers import Timers
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
 ENTRY_RELAY_COUNT = 2
+REFUSAL_INTERVAL_EPOCHS = 32
+SPEED_SAMPLE_COUNT = 7
+SPEED_TOLERANCE = 0.25
 COLLECTION_HOP_COUNT = 6  # A collector waits this long for further claims or departures.
 CONSENSUS_HOP_COUNT = 32  # From a proposal to its finalization.
 # A leaver stops waiting for its removal once no block has been finalized for this long.
@@ -80,7 +90,8 @@ class Membership:
         self._held: dict[object, tuple[float, Operation]] = {}  # By subject, with the epoch after which it is dropped.
         self._departures: dict[int, Departure] = {}  # Collected but not yet aggregated, by sender.
         self._sent: dict[Operation, None] = {}  # To leaders, in this epoch.
-        self._view, self._registration_epoch = 0, -1
+        self._speeds: deque[float] = deque(maxlen=SPEED_SAMPLE_COUNT)
+        self._view, self._registration_epoch, self._overdue_epoch = 0, -1, -1
         self._is_leaving = self._is_released = self.has_left = False
 
     def update_profile(self, **changes: int) -> None:
@@ -118,6 +129,8 @@ class Membership:
         """A leader of `epoch` has published `body`."""
         if epoch > self._local.state.epoch and self._bodies.get(epoch) != body:
             self._bodies[epoch], self._pending_state = body, None
+            if self._overdue_epoch == epoch + 1:
+                self._publish_body(epoch + 1)
 
     def select_body(self, epoch: int) -> Body:
         local = self._local
@@ -136,7 +149,10 @@ class Membership:
         """Send at most one registration per epoch. `state` may be ahead of the finalized tip."""
         if self._is_leaving or state.epoch <= self._registration_epoch:
             return
-        if registration := create_registration(self._local, state, self._applicant, nonce, self._log.departure_epoch):
+        if reason := explain_refused_admission(self._local, self._applicant.ticket):
+            self._registration_epoch = state.epoch + REFUSAL_INTERVAL_EPOCHS
+            self._outbox.record_event("admission_refused", reason=reason)
+        elif registration := create_registration(self._local, state, self._applicant, nonce, self._log.departure_epoch):
             self._registration_epoch, relays = state.epoch, state.assignments[-1].relays
             # Hostile nodes can exhaust only the relays.
             is_direct = self._random.random() < EXPECTED_SENDER_COUNT / registration.author_count
@@ -155,6 +171,19 @@ class Membership:
         self._write_log(replace(self._log, results=results | {epoch: TaskResult(group, change_hash)}))
         if epoch <= state.epoch:
             self._timers.schedule("claims", self._get_collection_seconds(), self._send_claims)
+
+    def record_task_duration(self, epoch: int, seconds: float) -> None:
+        """Declare the median speed of the latest tasks, if the task size follows it and it has changed."""
+        local, assignment = self._local, self._local.state.find_assignment(epoch)
+        if not (assignment and assignment.controls.task_seconds and seconds > 0) or local.node_id is None:
+            return
+        self._speeds.append(
+            assignment.controls.sequence_count * local.rules.genesis.config.model.sequence_length / seconds
+        )
+        speed, declared = statistics.median(self._speeds), local.state.accounts[local.node_id].profile.tokens_per_second
+        if len(self._speeds) == SPEED_SAMPLE_COUNT and abs(speed - declared) > SPEED_TOLERANCE * declared:
+            self.update_profile(tokens_per_second=min(math.ceil(speed), 2**30))
+            self._speeds.clear()
 
     def leave_mesh(self) -> None:
         """`has_left` becomes true once the registry without this node has finalized a block, or cannot."""
@@ -205,9 +234,14 @@ class Membership:
         for count, assignment in enumerate(local.state.assignments[:2], 1):
             if assignment.leader == local.node_id:
                 delay = max(count * timing.epoch_seconds - lead_seconds, (count - 1) * timing.epoch_seconds / 2)
-                self._timers.schedule(
-                    assignment.epoch, delay, functools.partial(self._outbox.emit, PublishBody(assignment.epoch))
-                )
+                self._timers.schedule(assignment.epoch, delay, functools.partial(self._publish_body, assignment.epoch))
+
+    def _publish_body(self, epoch: int) -> None:
+        """Wait for the previous body, whose operations this one would otherwise repeat."""
+        if epoch - 1 <= self._local.state.epoch or epoch - 1 in self._bodies:
+            self._outbox.emit(PublishBody(epoch))
+        else:
+            self._overdue_epoch = epoch
 
     def _write_log(self, log: MembershipLog) -> None:
         self._log = log

@@ -3,7 +3,10 @@
 import math
 from typing import NamedTuple
 
-from loom_mesh.chain.admission import Ticket
+from msgspec.structs import replace
+
+from loom_mesh import PROTOCOL_VERSION
+from loom_mesh.chain.admission import Ticket, explain_unusable_invitation
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import (
     Aggregate,
@@ -15,6 +18,7 @@ from loom_mesh.chain.records import (
     Profile,
     Topic,
     build_possession_message,
+    hash_public_key,
 )
 from loom_mesh.chain.state import ChainState
 from loom_mesh.overlay.local_state import LocalState
@@ -39,6 +43,7 @@ def create_registration(
     `departure_epoch` is that of the latest Departure that this node signed before it restarted.
     """
     key, (name, ticket, profile) = local.key, applicant
+    profile = replace(profile, protocol_version=PROTOCOL_VERSION)
     node_id = state.find_node_id(key.transport_key)
     if node_id in state.banned:
         return None
@@ -49,6 +54,7 @@ def create_registration(
         join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
         return Registration(local.sign_operation(join), math.inf)
     account, miss_limit = state.accounts[node_id], local.config.eviction_miss_count // 2
+    profile = replace(profile, tokens_per_second=profile.tokens_per_second or account.profile.tokens_per_second)
     departed = state.find_assignment(departure_epoch)
     if node_id not in state.registry:
         author_count = len(state.removal_epochs)
@@ -64,3 +70,15 @@ def create_registration(
 def create_departure(local: LocalState, registry_index: int) -> Departure:
     epoch = local.state.assignments[-1].epoch
     return Departure(epoch, Aggregate(encode_mask(1 << registry_index), local.sign_vote(Topic(Kind.LEAVE, epoch), b"")))
+
+
+def explain_refused_admission(local: LocalState, ticket: Ticket | None) -> str | None:
+    """Return why the chain would refuse every Join of this node."""
+    state = local.state
+    if local.node_id is not None:
+        return None
+    if expired := state.find_expired_account(hash_public_key(local.key.public_key)):
+        return "its key is banned, or its ticket was revoked" if expired.is_banned else None
+    if ticket is None or (ticket.issuer or local.rules.genesis.admission_key) != state.authority.admission_key:
+        return "it has no ticket or invitation from the current admission key"
+    return explain_unusable_invitation(state, ticket.invitation) if ticket.invitation else None

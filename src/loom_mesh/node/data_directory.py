@@ -32,6 +32,7 @@ class DataDirectory:
         self.genesis_path = path / "genesis.json"
         self.key_path = path / "node.key"
         self.ticket_path = path / "ticket.json"  # Absent on a node that the genesis registers.
+        self.steering_path = path / "steering.json"  # Written by `loom steer submit`.
         self.store_path = path / "store"
         self.mirror_cache_path = path / "mirror-cache"
         self.event_log_path = path / "events.jsonl"

@@ -7,8 +7,9 @@ from threadpoolctl import threadpool_limits
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.exact.backends import select_backend
-from loom_mesh.learning.data.config import DataError
+from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
 from loom_mesh.learning.data.dataset import open_dataset
+from loom_mesh.learning.data.sampling import Dataset
 from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.memory import estimate_memory
@@ -17,6 +18,7 @@ from loom_mesh.node.machine_limits import count_usable_cores, measure_available_
 
 MIN_THREADED_WIDTH = 512  # The operations of narrower models are too short to repay the synchronization.
 MAX_LEARNER_THREAD_COUNT = 4  # Each holds several copies of one weight matrix while it applies a delta.
+NEW_DATA_RETRY_SECONDS = 30
 
 
 def create_learner(
@@ -48,6 +50,16 @@ def create_learner(
     load_weights = None
     if weights_hash := config.initial_weights_hash:
         load_weights = functools.partial(load_exported_weights, config.model, config.data, weights_hash, data_location)
+
+    @functools.lru_cache(maxsize=2)
+    def open_task_data(data: DataConfig) -> Dataset:
+        """A mistake in steered data must cost tasks only, so that the mesh can finalize its correction."""
+        location = data_location if data.location == config.data.location else None
+        try:
+            return open_dataset(data, config.model.vocabulary_size, location, cache_directory)
+        except (DataError, OSError) as error:
+            raise DataUnavailableError(f"cannot use the run's new data: {error}", NEW_DATA_RETRY_SECONDS) from error
+
     return SketchLearner(
         config.model,
         config.training,
@@ -57,4 +69,5 @@ def create_learner(
         recompute_activations=estimate.needs_recomputation(free_bytes),
         thread_count=min(cpu_thread_count, MAX_LEARNER_THREAD_COUNT),
         load_initial_weights=load_weights,
+        open_task_data=open_task_data,
     )

@@ -12,10 +12,13 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any, cast
 
+import msgspec
+
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.admission import Ticket
+from loom_mesh.chain.records import Steering
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.interface import Learner
@@ -222,7 +225,19 @@ class _NodeProcess:
         if name == "finalized":
             self._handle_finalization(cast(int, fields["epoch"]))
 
+    def _submit_steering(self) -> None:
+        try:
+            steering = msgspec.json.decode(self._directory.steering_path.read_bytes(), type=Steering)
+        except FileNotFoundError:
+            return
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            logger.warning("cannot submit %s: %s", self._directory.steering_path, error)
+            return
+        self._core.membership.submit_operations([steering])
+        self._core.apply_effects()
+
     def _handle_finalization(self, epoch: int) -> None:
+        asyncio.get_running_loop().call_soon(self._submit_steering)
         self._has_logged_storage_error = False
         # A finished epoch's state machines form reference cycles that hold its checkpoint. The collector's thresholds
         # count objects, not bytes, so by itself it would keep several checkpoints alive.

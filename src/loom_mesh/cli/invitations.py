@@ -1,0 +1,63 @@
+"""The one-line form of an invitation, and its redemption for a node's key."""
+
+import base64
+import os
+import zlib
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from loom_mesh.api.http_client import MAX_JSON_BYTES, fetch_json
+from loom_mesh.chain.admission import Invitation, Ticket
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.records import Digest, Identity, Index, PublicKey, Record
+from loom_mesh.cli.node_files import PeerList, RunFiles
+from loom_mesh.cli.options import parse_path
+from loom_mesh.crypto.keys import NodeKey
+
+LINE_PREFIX = "loom1-"  # The digit is the version of the format.
+
+
+class InvitationLine(Record, frozen=True):
+    run_id: Digest
+    invitation: Invitation
+    issuer: PublicKey
+    trusted_epoch: Index
+    trusted_hash: Digest
+    peers: PeerList
+    genesis: Genesis | Annotated[str, Meta(max_length=2000)]  # Or the URL of a node that serves it.
+
+
+def format_line(line: InvitationLine) -> str:
+    return LINE_PREFIX + base64.urlsafe_b64encode(zlib.compress(msgspec.msgpack.encode(line))).decode().rstrip("=")
+
+
+def parse_line(text: str) -> InvitationLine:
+    """`text` is an invitation, which a mail program may have wrapped, or the path of a file with one."""
+    if os.path.isfile(path := parse_path(text)):
+        text = path.read_text(encoding="utf-8-sig", errors="replace")
+    if (count := (text := "".join(text.split())).count(LINE_PREFIX)) != 1 or not text.startswith(LINE_PREFIX):
+        raise ValueError(f"expected one invitation that starts with {LINE_PREFIX!r}, or a file with one; found {count}")
+    decompressor = zlib.decompressobj()
+    try:
+        data = decompressor.decompress(base64.urlsafe_b64decode(text.removeprefix(LINE_PREFIX) + "=="), MAX_JSON_BYTES)
+        if not decompressor.eof:
+            raise ValueError("it is truncated")
+        return msgspec.msgpack.decode(data, type=InvitationLine)
+    except (ValueError, zlib.error, msgspec.DecodeError) as error:
+        raise ValueError(f"the invitation is damaged ({error}); copy the whole line again") from None
+
+
+def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | None) -> RunFiles:
+    """With the `stored` files of the same run, a restart does not depend on the invitation's URL."""
+    genesis = stored.genesis if stored else line.genesis
+    if isinstance(genesis, str):
+        genesis = fetch_json(genesis, "/v1/genesis", Genesis)
+    if genesis.run_id != line.run_id:
+        raise ValueError(
+            f"the invitation is for run {line.run_id.hex()}, but its URL serves run {genesis.run_id.hex()}"
+        )
+    proof = line.invitation.sign_identity(line.run_id, Identity(key.public_key, key.transport_key, ""))
+    fields = line.run_id, key.public_key, line.invitation.admission, line.trusted_epoch, line.trusted_hash
+    return RunFiles(genesis, Ticket(*fields, invitation=proof, issuer=line.issuer), line.peers)

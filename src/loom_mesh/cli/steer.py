@@ -1,0 +1,150 @@
+"""Change a running run. Create and sign a change where the keys are kept, then submit its file through any node."""
+
+import argparse
+import time
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.records import Digest, PublicKey, Signature, Steering, Upgrade
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.steering import build_steering_message, count_ready_nodes, explain_refusal
+from loom_mesh.cli.admit import add_run_directory_option, read_latest_state
+from loom_mesh.cli.files import read_json, write_json
+from loom_mesh.cli.formatting import print_fields
+from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
+from loom_mesh.cli.options import add_data_directory_option, add_source_options, parse_count, parse_index, parse_path
+from loom_mesh.cli.sources import open_source
+from loom_mesh.cli.steering_changes import add_change_parsers, describe_change
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.crypto.signatures import BLS
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.key_file import create_key_file, read_key_file
+
+POLL_INTERVAL_SECONDS = 0.5
+
+
+class SteeringFile(Struct, frozen=True, forbid_unknown_fields=True):
+    run_id: Digest
+    steering: Steering
+    signatures: tuple[tuple[PublicKey, Signature], ...] = ()  # An offline signer does not know the index of its key.
+    version: Literal[1] = 1
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    commands = parser.add_subparsers(required=True, metavar="COMMAND", dest="steer_command")
+
+    def add_command(name: str, summary: str) -> argparse.ArgumentParser:
+        return commands.add_parser(name, help=summary, description=summary)
+
+    for change in add_change_parsers(add_command):
+        change.set_defaults(run_subcommand=_create_file)
+        numbering = change.add_mutually_exclusive_group(required=True)
+        numbering.add_argument("--number", type=parse_count, metavar="N", help="as `loom steer show` prints it")
+        numbering.add_argument("--source", metavar="SOURCE", help="a node's URL or data directory, for the number")
+        change.add_argument("--epoch", type=parse_index, default=0, help="takes effect there (default: at once)")
+        change.add_argument("--output", type=parse_path, metavar="FILE", help="default: steering-NUMBER.json")
+        add_run_directory_option(change)
+        _add_key_option(change, f"a steering key; repeatable (default: {ADMISSION_KEY_FILE_NAME} of the run directory)")
+    sign = add_command("sign", "add the signature of another steering key to a change")
+    sign.set_defaults(run_subcommand=_sign_file)
+    sign.add_argument("file", type=parse_path, metavar="FILE")
+    _add_key_option(sign, "a steering key; repeatable", is_required=True)
+    submit = add_command("submit", "hand a signed change to a running node, and wait until the chain holds it")
+    submit.set_defaults(run_subcommand=_submit_file)
+    submit.add_argument("file", type=parse_path, metavar="FILE")
+    submit.add_argument("--timeout", type=parse_count, default=1800, metavar="SECONDS", help="default: 1800")
+    add_data_directory_option(submit)
+    show = add_command("show", "print the current settings, keys and scheduled changes")
+    show.set_defaults(
+        run_subcommand=lambda arguments: _print_state(read_latest_state(arguments.source, arguments.run_id))
+    )
+    add_source_options(show)
+    keygen = add_command("keygen", "create a steering or admission key if FILE is missing, and print its public key")
+    keygen.set_defaults(run_subcommand=_print_public_key)
+    keygen.add_argument("file", type=parse_path, metavar="FILE")
+
+
+def _add_key_option(parser: argparse.ArgumentParser, summary: str, is_required: bool = False) -> None:
+    parser.add_argument("--key", type=parse_path, action="append", required=is_required, metavar="FILE", help=summary)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    arguments.run_subcommand(arguments)
+    return 0
+
+
+def _print_public_key(arguments: argparse.Namespace) -> None:
+    print(NodeKey((read_key_file if arguments.file.exists() else create_key_file)(arguments.file)).public_key.hex())
+
+
+def _create_file(arguments: argparse.Namespace) -> None:
+    genesis = read_json(arguments.run_directory / GENESIS_FILE_NAME, Genesis)
+    number = arguments.number or read_latest_state(arguments.source, genesis.run_id.hex()).steering_count + 1
+    if max(number, arguments.epoch) >= 2**31:
+        raise ValueError(f"{number=} and epoch={arguments.epoch} must be below {2**31}")
+    file = SteeringFile(genesis.run_id, Steering(number, arguments.epoch, arguments.create_change(arguments, genesis)))
+    if (path := arguments.output or Path(f"steering-{number}.json")).exists():
+        raise FileExistsError(f"{path} already exists; submit or delete it, or pass another --output")
+    _add_signatures(path, file, arguments.key or [arguments.run_directory / ADMISSION_KEY_FILE_NAME])
+
+
+def _sign_file(arguments: argparse.Namespace) -> None:
+    _add_signatures(arguments.file, read_json(arguments.file, SteeringFile), arguments.key)
+
+
+def _add_signatures(path: Path, file: SteeringFile, key_paths: list[Path]) -> None:
+    message, keys = build_steering_message(file.run_id, file.steering), map(NodeKey, map(read_key_file, key_paths))
+    signatures = dict(file.signatures) | {key.public_key: key.sign_message(message) for key in keys}
+    write_json(path, replace(file, signatures=tuple(signatures.items())))
+    fields = [("Run id", file.run_id.hex()), _describe_steering(file.steering), ("Signatures", str(len(signatures)))]
+    print_fields([*fields, ("File", f"{path} (pass it to `loom steer sign` or `loom steer submit`)")])
+
+
+def _submit_file(arguments: argparse.Namespace) -> None:
+    file, directory = read_json(arguments.file, SteeringFile), DataDirectory(arguments.data_directory)
+    location = str(directory.path), file.run_id.hex()
+    state, signatures = read_latest_state(*location), dict(file.signatures)
+    indexed = [(index, signatures[key]) for index, key in enumerate(state.authority.steering_keys) if key in signatures]
+    steering = replace(file.steering, signatures=tuple(indexed[: state.authority.threshold]))
+    if reason := explain_refusal(file.run_id, BLS, state, steering):
+        raise ValueError(f"the chain would refuse {arguments.file}: {reason}")
+    write_json(directory.steering_path, steering)
+    deadline, epoch = time.monotonic() + arguments.timeout, state.epoch
+    included: list[Steering] = []
+    while not included:
+        if time.monotonic() > deadline:
+            advice = f"the node keeps submitting it until {directory.steering_path} is deleted"
+            raise TimeoutError(f"no block holds the change after {arguments.timeout} seconds; {advice}")
+        time.sleep(POLL_INTERVAL_SECONDS)
+        if (state := read_latest_state(*location)).steering_count >= steering.number:
+            with open_source(*location) as source:
+                bodies = [source.read_entry(index + 1).body for index in range(epoch, state.epoch)]
+            included = [operation for body in bodies for operation in body if isinstance(operation, Steering)]
+    directory.steering_path.unlink(missing_ok=True)
+    if file.steering not in (replace(operation, signatures=()) for operation in included):
+        raise ValueError(f"another change took number={steering.number}; create this one again")
+    _print_state(state)
+
+
+def _describe_steering(steering: Steering) -> tuple[str, str]:
+    timing = f"from epoch {steering.epoch}" if steering.epoch else "as soon as possible"
+    return f"Change {steering.number}", f"{describe_change(steering.change)}, {timing}"
+
+
+def _print_state(state: ChainState) -> None:
+    fields = [
+        ("Finalized epoch", str(state.epoch)),
+        ("Next number", str(state.steering_count + 1)),
+        (f"Epoch {state.assignments[-1].epoch}", describe_change(state.controls)),
+        ("Keys", describe_change(state.authority)),
+        ("Protocol version", str(state.upgrade.protocol_version)),
+    ]
+    for steering in state.pending_steering:
+        fields.append(_describe_steering(steering))
+        if isinstance(steering.change, Upgrade):
+            fields.append(("Ready nodes", f"{count_ready_nodes(state, steering.change)} of {len(state.registry)}"))
+    print_fields(fields)

@@ -1,0 +1,153 @@
+"""The subcommands of `loom steer` that each define one kind of change."""
+
+import argparse
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from loom_mesh.chain.genesis import Genesis, Member
+from loom_mesh.chain.records import (
+    INVITATION_ID_BYTES,
+    Authority,
+    ChangeTraining,
+    Record,
+    RemoveKey,
+    RevokeInvitation,
+    Upgrade,
+    hash_public_key,
+)
+from loom_mesh.cli.files import convert_document, parse_toml, read_json
+from loom_mesh.cli.invitations import parse_line
+from loom_mesh.cli.options import parse_count, parse_index, parse_path
+from loom_mesh.crypto.keys import derive_update_key
+from loom_mesh.crypto.signatures import decode_public_key
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import load_tokenizer_definition, open_dataset, pin_data_config
+
+Value = TypeVar("Value", bound=Record)
+
+
+def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser]) -> list[argparse.ArgumentParser]:
+    """Each parser sets `create_change`, which takes the arguments and the genesis."""
+    parsers: list[argparse.ArgumentParser] = []
+
+    def add_parser(
+        name: str, summary: str, create_change: Callable[[argparse.Namespace, Genesis], Record]
+    ) -> argparse.ArgumentParser:
+        parsers.append(add_command(name, summary))
+        parsers[-1].set_defaults(create_change=create_change)
+        return parsers[-1]
+
+    train = add_parser(
+        "train", "change the learning rate, the task size, the final epoch or the data", _change_training
+    )
+    train.add_argument("--learning-rate-scale", type=float, metavar="FACTOR", help="times the rate of the genesis")
+    train.add_argument("--sequence-count", type=parse_count, metavar="N", help="sequences per task")
+    train.add_argument(
+        "--task-seconds", type=float, metavar="SECONDS", help="let the task size follow the members' speeds"
+    )
+    train.add_argument(
+        "--data", type=parse_path, dest="data_path", metavar="FILE", help="a TOML file with a [data] table"
+    )
+    train.add_argument("--final-epoch", type=parse_index, metavar="EPOCH", help="also ends the rate's decay; 0: no end")
+    add_parser(
+        "pause", "stop training; the mesh keeps finalizing empty blocks", lambda *_: ChangeTraining(is_paused=True)
+    )
+    add_parser("resume", "continue training after a pause", lambda *_: ChangeTraining(is_paused=False))
+    remove = add_parser("remove", "ban a node, or revoke the ticket of a key; earned credit stays", _remove_key)
+    remove.add_argument("node", metavar="KEY", help="a public key as /v1/credits lists it, or a member file")
+    revoke = add_parser("revoke", "revoke an unused invitation", _revoke_invitation)
+    revoke.add_argument("invitation", metavar="LINE")
+    rotate = add_parser("rotate", "replace the admission key and the steering keys", _rotate_keys)
+    rotate.add_argument(
+        "--admission-key",
+        type=parse_public_key,
+        required=True,
+        metavar="HEX",
+        help="a new one revokes all unused tickets and invitations",
+    )
+    rotate.add_argument("--steering-keys", type=parse_public_key, nargs="+", required=True, metavar="HEX")
+    rotate.add_argument(
+        "--threshold", type=parse_count, required=True, metavar="K", help="signatures that a change needs"
+    )
+    upgrade = add_parser("upgrade", "activate a protocol version once 85 percent of the nodes have it", _create_upgrade)
+    upgrade.add_argument("protocol_version", type=parse_count, metavar="PROTOCOL", help="as `loom --version` prints it")
+    upgrade.add_argument("release", metavar="RELEASE", help="the version of loom-mesh that outdated nodes must install")
+    return parsers
+
+
+def parse_public_key(text: str) -> bytes:
+    """A mistyped key is almost never a point of the group, so a rotation cannot lock its authors out."""
+    try:
+        decode_public_key(bytes.fromhex(text))
+    except ValueError:
+        raise argparse.ArgumentTypeError(f"{text[:200]!r} is not a public key in hexadecimal") from None
+    return bytes.fromhex(text)
+
+
+def describe_change(change: Record) -> str:
+    def format_value(value: object) -> str:
+        if isinstance(value, tuple):
+            return f"[{', '.join(map(format_value, value))}]"
+        return value.hex() if isinstance(value, bytes) else repr(value)
+
+    fields = (
+        f"{name}={format_value(value)}" for name, value in msgspec.structs.asdict(change).items() if value is not None
+    )
+    return f"{type(change).__name__}({', '.join(fields)})"
+
+
+def _convert_arguments(arguments: argparse.Namespace, change_type: type[Value]) -> Value:
+    """Check each argument against the bounds that nodes enforce when they decode the change."""
+    values = {}
+    for field in msgspec.structs.fields(change_type):
+        value = getattr(arguments, field.name, None)
+        try:
+            values[field.name] = msgspec.convert(value, field.type)
+        except msgspec.ValidationError as error:
+            raise ValueError(f"{field.name}={value!r} is invalid: {error}") from None
+    return change_type(**values)
+
+
+def _read_data_config(path: Path, genesis: Genesis) -> DataConfig:
+    """Verify the new data, and check that the run's model can train on it."""
+    model, table = genesis.config.model, parse_toml(path).get("data")
+    if table is None:
+        raise ValueError(f"{path} has no [data] table")
+    data = pin_data_config(convert_document(table, DataConfig, path), show_progress=True)
+    open_dataset(data, model.vocabulary_size).sample_batch(b"", 1, model.sequence_length)
+    new, old = (load_tokenizer_definition(item, model.vocabulary_size) for item in (data, genesis.config.data))
+    if new != old:
+        raise ValueError(f"the data in {path} has another tokenizer than the run")
+    if (size := len(msgspec.msgpack.encode(data))) > (limit := genesis.plan.body_bytes // 2):
+        raise ValueError(f"the [data] table in {path} takes {size} bytes, but a block has room for {limit}")
+    return data
+
+
+def _change_training(arguments: argparse.Namespace, genesis: Genesis) -> ChangeTraining:
+    arguments.data = arguments.data_path and _read_data_config(arguments.data_path, genesis)
+    if (change := _convert_arguments(arguments, ChangeTraining)) == ChangeTraining():
+        raise ValueError("no option names a setting to change; see `loom steer train --help`")
+    return change
+
+
+def _remove_key(arguments: argparse.Namespace, genesis: Genesis) -> RemoveKey:
+    if re.fullmatch("[0-9a-fA-F]{192}", arguments.node):
+        return RemoveKey(hash_public_key(bytes.fromhex(arguments.node)))
+    return RemoveKey(hash_public_key(read_json(parse_path(arguments.node), Member).identity.public_key))
+
+
+def _revoke_invitation(arguments: argparse.Namespace, genesis: Genesis) -> RevokeInvitation:
+    invitation = parse_line(arguments.invitation).invitation
+    return RevokeInvitation(derive_update_key(invitation.secret)[:INVITATION_ID_BYTES], invitation.expiry_epoch)
+
+
+def _rotate_keys(arguments: argparse.Namespace, genesis: Genesis) -> Authority:
+    return _convert_arguments(arguments, Authority)
+
+
+def _create_upgrade(arguments: argparse.Namespace, genesis: Genesis) -> Upgrade:
+    return _convert_arguments(arguments, Upgrade)
