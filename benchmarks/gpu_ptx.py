@@ -157,11 +157,10 @@ class ThreadBlock:
         self.write_vector(target, self.read_vector(source, "b32")[partners])
 
     def execute_redux(self, fields, target, source, member_mask):
-        if fields[2] != "add":
-            raise NotImplementedError(f"unsupported instruction {fields=}")
+        function, identity = {"add": (np.add, 0), "max": (np.maximum, -(2**31))}[fields[2]]
         is_member = self.read_vector(member_mask, "u32") >> np.arange(WARP_SIZE) & 1
         values = self.read_vector(source, "s32").reshape(-1, WARP_SIZE).repeat(WARP_SIZE, 0)
-        self.write_vector(target, (values * is_member).sum(1))
+        self.write_vector(target, function.reduce(np.where(is_member, values, identity), 1))
 
     def execute_ld(self, fields, target, address):
         values = np.zeros((self.thread_count, len(target)), TYPES[fields[-1]])

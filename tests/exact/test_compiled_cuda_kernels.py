@@ -13,7 +13,7 @@ def test_emulated_ptx_equals_the_reference(pytestconfig):
     pytest.importorskip("triton")
     command = [sys.executable, "-m", "benchmarks.gpu_emulate", "tests/exact/test_cuda_backend.py", "-k"]
     result = subprocess.run(
-        [*command, "swiglu or adamw"],
+        [*command, "(swiglu or adamw or test_norm) and not large"],
         cwd=pytestconfig.rootpath,
         env=os.environ | {"TRITON_INTERPRET": "0", "PYTEST_ADDOPTS": ""},
         capture_output=True,
@@ -21,4 +21,4 @@ def test_emulated_ptx_equals_the_reference(pytestconfig):
         check=False,
     )
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "2 passed" in result.stdout
+    assert "4 passed" in result.stdout
