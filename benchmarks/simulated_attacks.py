@@ -49,7 +49,7 @@ def run_attack(name, seed, options):
         seed=seed,
         node_count=options.node_count,
         epoch_count=options.epoch_count,
-        run=RunConfig(mesh=MeshConfig(audit_fraction=AUDIT_FRACTION)),
+        run=RunConfig(mesh=MeshConfig(audit_fraction=AUDIT_FRACTION, audit_run_epochs=1)),
         real_learner=True,
         hostile_fraction=0.0 if name == "none" else 0.1,
         adversary=AdversaryConfig((name,) if name in BEHAVIOR_NAMES else (), seed),

@@ -19,7 +19,7 @@ def run_mesh(seed, is_slow, options):
         seed=seed,
         node_count=options.node_count,
         epoch_count=options.epoch_count,
-        run=RunConfig(mesh=MeshConfig(audit_fraction=options.audit_fraction)),
+        run=RunConfig(mesh=MeshConfig(audit_fraction=options.audit_fraction, audit_run_epochs=1)),
         training_seconds=options.training_seconds,
         slow_fraction=0.2,
         slow_factor=10 if is_slow else 1,

@@ -9,6 +9,7 @@ from loom_mesh.chain.records import (
     FalseResult,
     Forgery,
     Kind,
+    Mismatch,
     Receipt,
     Statement,
     Topic,
@@ -33,20 +34,27 @@ def create_equivocation(chain, topic, digests):
     return Equivocation(3, topic, digests, tuple(chain.sign_vote(3, topic, digest) for digest in digests))
 
 
+def create_mismatch(chain, case):
+    merged = chain.state.find_merged_epoch(case.epoch)
+    return Mismatch(case.epoch, merged.assignment.task_id, merged.commitments[case.group])
+
+
 def create_verdicts(chain, case, is_valid):
-    return [chain.sign_operation(Verdict(node_id, case.epoch, case.group, is_valid, b"")) for node_id in case.auditors]
+    mismatch = None if is_valid else create_mismatch(chain, case)
+    return [chain.sign_operation(Verdict(node_id, case.epoch, case.group, mismatch, b"")) for node_id in case.auditors]
 
 
 def create_forgery(chain, case):
-    statement = Statement(bytes(32), b"\1", case.commitment)
+    mismatch = create_mismatch(chain, case)
+    statement = Statement(bytes(32), b"\1", mismatch.commitment)
     topic, digest = Topic(Kind.ATTEST, case.epoch, 0, case.group), hash_statement(statement)
-    return Forgery(statement, chain.create_certificate(topic, digest, case.members, case.members[:4], case.task_id))
+    return Forgery(statement, chain.create_certificate(topic, digest, case.members, case.members[:4], mismatch.task_id))
 
 
 @pytest.fixture
 def chain_with_jury(create_chain):
     """One auditor has called the first pending case invalid."""
-    chain = create_chain(audit_fraction=1.0)
+    chain = create_chain(audit_fraction=1.0, audit_run_epochs=1)
     chain.append_block()
     case = chain.append_block().audits.pending[0]
     chain.append_block(create_verdicts(chain, case, is_valid=False)[0])
@@ -147,6 +155,24 @@ def test_jury_raises_an_alarm_at_its_threshold_and_the_signers_are_banned(chain_
     assert set(chain.append_block(create_forgery(chain, case)).banned) == (set(case.members[:4]))
 
 
+def test_verdicts_that_name_different_updates_raise_no_alarm(chain_with_jury):
+    chain, case = chain_with_jury, chain_with_jury.state.audits.pending[0]
+    verdicts = [
+        chain.sign_operation(Verdict(node_id, case.epoch, case.group, Mismatch(node_id, bytes(32), bytes(8)), b""))
+        for node_id in case.auditors
+    ]
+    audits = chain.append_block(*verdicts).audits
+    assert (len(audits.pending[0].mismatches), audits.alarms) == (len(verdicts), ())
+
+
+def test_audits_cover_every_update_once_in_runs_that_end_with_the_era(create_chain):
+    chain = create_chain(audit_fraction=1, audit_run_epochs=4, era_epochs=6)
+    for _ in range(13):
+        state = chain.append_block()
+    runs = [(case.first_epoch, case.epoch) for case in state.audits.pending if case.group == 0]
+    assert runs == [(1, 4), (5, 6), (7, 10), (11, 12)]
+
+
 def test_jury_dismisses_a_false_accusation(chain_with_jury):
     chain, case = chain_with_jury, chain_with_jury.state.audits.pending[0]
     state = chain.append_block(*create_verdicts(chain, case, is_valid=True), create_forgery(chain, case))
@@ -154,7 +180,7 @@ def test_jury_dismisses_a_false_accusation(chain_with_jury):
 
 
 def test_audit_backlog_is_bounded_without_any_verdict(create_chain):
-    chain = create_chain(audit_fraction=1.0, era_epochs=4)
+    chain = create_chain(audit_fraction=1.0, audit_run_epochs=1, era_epochs=4)
     pending_counts = [len(chain.append_block().audits.pending) for _ in range(80)]
     assert max(pending_counts) == MAX_PENDING_CASES
     assert chain.state.audits.dropped_count > 0

@@ -1,3 +1,5 @@
+import pytest
+
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -5,8 +7,11 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 
-def test_audit_of_a_captured_group_raises_an_alarm_and_bans_its_signers():
-    simulation = Simulation(create_small_config({"audit_fraction": 0.5, "era_epochs": 1000}))
+@pytest.mark.parametrize("run_epoch_count", [1, 12])
+def test_audit_of_a_captured_group_raises_an_alarm_and_bans_its_signers(run_epoch_count):
+    simulation = Simulation(
+        create_small_config({"audit_run_epochs": run_epoch_count, "audit_fraction": 0.5, "era_epochs": 1000})
+    )
     members = simulation.monitor.latest_state.assignments[0].era.groups[0]
     for node_id in members:
         # They are also the whole jury of the other group, so their verdicts would ban honest nodes.
@@ -25,7 +30,9 @@ def test_audit_of_a_captured_group_raises_an_alarm_and_bans_its_signers():
 
 def test_false_accusation_reaches_a_jury_that_dismisses_it():
     adversary = AdversaryConfig(("accuse_falsely",))
-    simulation = Simulation(create_small_config({"audit_fraction": 0.5}, hostile_fraction=0.15, adversary=adversary))
+    simulation = Simulation(
+        create_small_config({"audit_fraction": 0.5, "audit_run_epochs": 1}, hostile_fraction=0.15, adversary=adversary)
+    )
 
     def list_jury_cases():
         return {(case.epoch, case.group) for case in simulation.monitor.latest_state.audits.pending if case.is_jury}
@@ -38,7 +45,9 @@ def test_false_accusation_reaches_a_jury_that_dismisses_it():
 
 
 def test_stalled_audits_neither_block_finalization_nor_accumulate():
-    config = create_small_config({"audit_fraction": 1.0}, node_count=6, epoch_count=45, stall_audits=True)
+    config = create_small_config(
+        {"audit_fraction": 1.0, "audit_run_epochs": 1}, node_count=6, epoch_count=45, stall_audits=True
+    )
     simulation = run_simulation(config)
     assert simulation.monitor.records.violations == []
     assert len(simulation.monitor.latest_state.audits.pending) == MAX_PENDING_CASES

@@ -58,7 +58,7 @@ def splice_records(record, donors, generator):
 def test_handlers_survive_mutations_of_all_traffic(seed):
     generator, fuzzed_types, donors = random.Random(seed), set(), collections.deque(maxlen=30)
     config = create_small_config(
-        {"audit_fraction": 1.0},
+        {"audit_fraction": 1.0, "audit_run_epochs": 1},
         seed=seed,
         hostile_fraction=0.1,
         adversary=AdversaryConfig(("forge", "equivocate", "accuse_falsely"), start_epoch=3),
@@ -107,7 +107,9 @@ def count_reachable_objects(root, boundary):
 
 
 def test_memory_of_the_core_levels_off():
-    simulation = Simulation(create_small_config({"audit_fraction": 0.2}, node_count=5, loss_fraction=0.02))
+    simulation = Simulation(
+        create_small_config({"audit_fraction": 0.2, "audit_run_epochs": 1}, node_count=5, loss_fraction=0.02)
+    )
     cores, object_counts = [host.process.core for host in simulation.hosts], []
     for epoch in range(24, 121, 8):
         assert simulation.run_to_epoch(epoch)

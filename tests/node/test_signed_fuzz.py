@@ -18,7 +18,12 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch):
     generator, mutated_types, signed_payloads = random.Random(seed), set(), bytearray()
     config = create_small_config(
-        {"audit_fraction": 1.0, "pipeline_depth": 1 + seed % 2, "max_direct_group_count": 4 * (seed % 3 > 0)},
+        {
+            "audit_fraction": 1.0,
+            "audit_run_epochs": 1,
+            "pipeline_depth": 1 + seed % 2,
+            "max_direct_group_count": 4 * (seed % 3 > 0),
+        },
         seed=seed,
         node_count=8,
         hostile_fraction=0.125,

@@ -1,14 +1,15 @@
 """Replays the tasks of groups in order, and passes each group's residual on until its era ends."""
 
 import dataclasses
-import functools
 from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
 
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.records import Mismatch, get_commitments
 from loom_mesh.chain.state import AuditCase
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
+from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.archive import Archive
 
 Result = TypeVar("Result")  # An update, or the future of one.
@@ -49,17 +50,15 @@ class TipCursor:
 
     def __init__(self, archive: Archive, learner: Learner) -> None:
         self._archive, self._learner = archive, learner
-        self._tip: Tip | None = None
+        self.tip: Tip | None = None
 
     def read_tip(self, epoch: int) -> Tip:
-        if self._tip is None or self._tip.state.epoch > epoch:
-            self._tip = self._archive.read_nearest_snapshot(self._learner, epoch)
-        while self._tip.state.epoch < epoch:
-            self._tip = self._archive.advance_tip(self._learner, self._tip)
-        return self._tip
-
-    def release_tip(self) -> None:
-        self._tip = None
+        snapshot_epoch = max((stored for stored in self._archive.store.list_snapshots() if stored <= epoch), default=0)
+        if self.tip is None or not snapshot_epoch - 1 <= self.tip.state.epoch <= epoch:
+            self.tip = self._archive.read_nearest_snapshot(self._learner, epoch)
+        while self.tip.state.epoch < epoch:
+            self.tip = self._archive.advance_tip(self._learner, self.tip)
+        return self.tip
 
 
 def compute_next_update(
@@ -69,10 +68,16 @@ def compute_next_update(
     return learner.compute_update(base, task, previous.residual if previous else None)
 
 
-def replay_case(archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]) -> bool:
-    """Return whether the update of `case` is valid. Raises ChainError if the archive lacks a base checkpoint."""
-    genesis, cursor = archive.rules.genesis, TipCursor(archive, learner)
-    replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
-    for epoch in range(case.residual_start_epoch, case.epoch + 1):
-        updates = dict(replayer.iterate_updates(epoch, case.group))
-    return case.group in updates and create_commitment(updates[case.group]) == case.commitment
+def replay_case(
+    archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]
+) -> Mismatch | None:
+    """Return the earliest update of `case` that fails replay. Raises ChainError if the archive lacks a base."""
+    genesis, cursor, residual = archive.rules.genesis, TipCursor(archive, learner), None
+    for epoch in range(find_sketch_start(case.first_epoch, case.group, case.residual_start_epoch), case.epoch + 1):
+        state, checkpoint = cursor.read_tip(get_base_epoch(genesis, epoch))
+        update = learner.compute_update(checkpoint, create_task(state, epoch, case.group, is_cancelled), residual)
+        assignment, residual = state.get_assignment(epoch), update.residual
+        commitment = get_commitments(archive.read_entry(epoch).manifest).get(case.group)
+        if epoch in case.epochs and commitment and commitment != create_commitment(update):
+            return Mismatch(epoch, assignment.task_id, commitment)
+    return None

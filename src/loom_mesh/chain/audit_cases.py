@@ -8,11 +8,13 @@ from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.records import Verdict
 from loom_mesh.chain.state import AuditCase, AuditState, ChainState
 from loom_mesh.chain.thresholds import compute_frozen_threshold
+from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS
 
 AUDITOR_COUNT = 2
 JURY_SIZE = 32
 MAX_PENDING_CASES = 32
 MAX_DRAW_COUNT = 3
+MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
 SAMPLING_RESOLUTION = 10**9
 
 
@@ -23,8 +25,8 @@ def record_verdict(audits: AuditState, verdict: Verdict) -> AuditState | None:
             updated = replace(
                 case,
                 auditors=tuple(node_id for node_id in case.auditors if node_id != verdict.node_id),
-                valid_count=case.valid_count + verdict.is_valid,
-                invalid_count=case.invalid_count + (not verdict.is_valid),
+                valid_count=case.valid_count + (verdict.mismatch is None),
+                mismatches=(*case.mismatches, *filter(None, [verdict.mismatch])),
             )
             return replace(audits, pending=(*audits.pending[:index], updated, *audits.pending[index + 1 :]))
     return None
@@ -43,36 +45,37 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         is_jury=is_jury,
         threshold=max(1, threshold),
         valid_count=0,
-        invalid_count=0,
-        deadline_epoch=state.epoch + 2 * config.era_epochs,
+        mismatches=(),
+        deadline_epoch=state.epoch + 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS),
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
     )
 
 
 def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
-    """Sample updates of the previous block, which was final before this beacon value was published."""
-    merged = state.find_merged_epoch(state.epoch - 1)
-    if merged is None:
+    """Sample the runs that ended with the previous block, which was final before this beacon value was published."""
+    assignment, following = state.find_assignment(state.epoch - 1), state.recent[-1].assignment
+    if assignment is None or not assignment.has_task:
         return []
-    assignment, start_epochs = merged.assignment, merged.assignment.residual_start_epochs
-    limit = config.audit_fraction * SAMPLING_RESOLUTION
-    return [
-        AuditCase(
-            assignment.epoch, group, start_epochs[group], assignment.task_id, commitment, assignment.groups[group]
-        )
-        for group, commitment in enumerate(merged.commitments)
-        if commitment and draw_integer(SAMPLING_RESOLUTION, "audit", state.beacon, group) < limit
-    ]
+    cases, epoch, limit = [], assignment.epoch, config.audit_fraction * SAMPLING_RESOLUTION
+    for group, start_epoch in enumerate(assignment.residual_start_epochs):
+        first_epoch = epoch - (epoch - start_epoch) % config.audit_run_epochs
+        is_continued = following.has_task and following.residual_start_epochs[group : group + 1] == (start_epoch,)
+        has_ended = epoch + 1 - first_epoch == config.audit_run_epochs or not is_continued
+        if has_ended and draw_integer(SAMPLING_RESOLUTION, "audit", state.beacon, group) < limit:
+            cases.append(AuditCase(first_epoch, epoch, group, start_epoch, assignment.groups[group]))
+    return cases
 
 
 def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
     pending: list[AuditCase] = []
     alarms, passed_count, dropped_count = state.audits.alarms, state.audits.passed_count, state.audits.dropped_count
     for case in (*state.audits.pending, *_sample_cases(state, config)):
-        if case.invalid_count and not case.is_jury:
+        confirmed = [mismatch for mismatch in case.mismatches if case.mismatches.count(mismatch) >= case.threshold]
+        if case.mismatches and not case.is_jury:
             pending.append(_draw_auditors(case, state, config, is_jury=True))
-        elif case.is_jury and case.invalid_count >= case.threshold:
-            alarms = (*alarms, case)[-MAX_PENDING_CASES:]
+        elif case.is_jury and confirmed:
+            alarm = replace(case, first_epoch=confirmed[0].epoch, epoch=confirmed[0].epoch, mismatches=(confirmed[0],))
+            alarms = (*alarms, alarm)[-MAX_PENDING_CASES:]
         elif case.draw_count and case.valid_count >= case.threshold:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:

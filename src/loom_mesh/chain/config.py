@@ -39,6 +39,8 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     max_hostile_fraction: Annotated[float, Meta(ge=0, lt=1 / 3)] = 0.15
     max_forgery_probability: Annotated[float, Meta(ge=0, lt=1)] = 1e-9
     audit_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.01
+    # An audit covers up to this many consecutive updates of a group, so that its replay rarely starts in mid-era.
+    audit_run_epochs: Annotated[int, Meta(gt=0, le=1024)] = 256
     # The run ends with this epoch, and its nodes keep serving the chain. By default it has no end.
     final_epoch: Annotated[int, Meta(gt=0, lt=2**31)] | None = None
     # If set, the task size follows the members' speeds, so that three quarters of them finish in this time.

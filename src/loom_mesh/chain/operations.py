@@ -183,9 +183,9 @@ class StateEditor:
         attestation, mask = evidence.attestation, decode_mask(evidence.attestation.aggregate.signers)
         return any(
             attestation.topic == Topic(Kind.ATTEST, case.epoch, 0, case.group)
-            and evidence.statement.commitments == case.commitment
+            and evidence.statement.commitments == case.mismatches[0].commitment
             and attestation.digest == hash_statement(evidence.statement)
-            and self._verifier.verify_certificate(bind_task(attestation, case.task_id), case.members, 1)
+            and self._verifier.verify_certificate(bind_task(attestation, case.mismatches[0].task_id), case.members, 1)
             and self._registry.ban_nodes(select_members(mask, case.members), "forgery")
             for case in self._audits.alarms
         )

@@ -193,11 +193,19 @@ class FalseResult(Record, frozen=True, tag=5):
     attestation: Certificate
 
 
+class Mismatch(Record, frozen=True):
+    """A merged update that does not replay to its commitment."""
+
+    epoch: Index
+    task_id: Digest
+    commitment: Commitment
+
+
 class Verdict(Record, frozen=True, tag=6):
     node_id: Index
     epoch: Index
     group: Index
-    is_valid: bool
+    mismatch: Mismatch | None  # The earliest one of the case.
     signature: Signature
 
 
@@ -320,6 +328,11 @@ def hash_block(block: Block) -> bytes:
 def list_part_digests(manifest: Manifest) -> list[bytes]:
     """Return the digests of the blobs that make up the delta."""
     return [entry.digest for entry in manifest]
+
+
+def get_commitments(manifest: Manifest) -> dict[int, Commitment]:
+    """Return the commitment of each merged group."""
+    return {group: commitment for entry in manifest for group, commitment in entry.commitments}
 
 
 def list_merged_groups(manifest: Manifest) -> tuple[int, ...]:

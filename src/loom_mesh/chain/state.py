@@ -14,6 +14,7 @@ from loom_mesh.chain.records import (
     Commitment,
     ExpiredAccount,
     Identity,
+    Mismatch,
     Profile,
     Record,
     Steering,
@@ -207,19 +208,24 @@ class CreditPeriod(Record, frozen=True):
 
 
 class AuditCase(Record, frozen=True):
+    """The merged updates of one group from `first_epoch` to `epoch`. An alarm covers only its `mismatches[0]`."""
+
+    first_epoch: int
     epoch: int
     group: int
     residual_start_epoch: int
-    task_id: bytes
-    commitment: Commitment
     members: tuple[int, ...]
     auditors: tuple[int, ...] = ()  # Those that have given no verdict yet.
     is_jury: bool = False
     threshold: int = 0
     valid_count: int = 0
-    invalid_count: int = 0
+    mismatches: tuple[Mismatch, ...] = ()  # One for each verdict that reports one.
     deadline_epoch: int = 0
     draw_count: int = 0
+
+    @property
+    def epochs(self) -> range:
+        return range(self.first_epoch, self.epoch + 1)
 
 
 class AuditState(Record, frozen=True):

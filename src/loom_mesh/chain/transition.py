@@ -29,6 +29,7 @@ from loom_mesh.chain.records import (
     Manifest,
     Topic,
     Upgrade,
+    get_commitments,
     hash_block,
     hash_public_key,
     list_merged_groups,
@@ -184,8 +185,7 @@ class ChainRules:
                 f"{PROTOCOL_VERSION}; install loom-mesh {upgrade.release} or later"
             )
         state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
-        by_group = {group: commitment for item in content.manifest for group, commitment in item.commitments}
-        commitments = tuple(map(by_group.get, range(parent.assignments[0].era.group_count)))
+        commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))
         periods = advance_periods(state.credit_periods, merged.assignment, merged_groups)

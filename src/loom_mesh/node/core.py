@@ -10,8 +10,10 @@ import functools
 from collections.abc import Callable, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from loom_mesh.api.status import NodeStatus
+from loom_mesh.audit.auditor import Auditor
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import (
@@ -43,6 +45,7 @@ from loom_mesh.exchange.epoch_exchange import DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
+from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.learning.interface import Update, count_checkpoint_bytes
 from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
@@ -58,12 +61,11 @@ from loom_mesh.network.messages import (
 )
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.assembler import AssembledBlock, BlockAssembler, StorageFailed
-from loom_mesh.node.auditor import Auditor
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.resync import Resync
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.traffic_window import TrafficWindow
-from loom_mesh.node.trainer import Trainer
+from loom_mesh.node.trainer import TaskFinished, TaskMeasured, Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import (
     CancelMessages,
@@ -124,15 +126,8 @@ class NodeCore:
         applicant = Applicant(settings.name, settings.ticket, profile)
         membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
         self.membership = Membership(self.outbox, context.local, applicant, membership_log)
-        self._trainer = Trainer(
-            context,
-            environment,
-            self.archive,
-            self._is_base_current,
-            self._submit_update,
-            self.membership.record_result,
-        )
-        self._auditor = Auditor(context, environment, self.archive)
+        self._trainer = Trainer(self.outbox, context.local, environment.learner, self.archive, self._is_base_current)
+        self._auditor = Auditor(self.outbox, context.local, environment.learner, self.archive)
         self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
         self.consensus = ConsensusService(self.outbox, context.local)
         self._window = TrafficWindow(self.outbox, environment.transport.budget, context.plan, self.tip.state.epoch)
@@ -142,7 +137,7 @@ class NodeCore:
         self._is_finalizing = False
 
     def start(self) -> None:
-        self._trainer.add_tip(self.tip)
+        self._trainer.add_tip(self.context.local, self.tip)
         if epoch := self.tip.state.epoch:
             self.consensus.handle_finalization(self.context.local, self.archive.read_entry(epoch).certificate)
         self._start_next_epoch()
@@ -167,11 +162,12 @@ class NodeCore:
         self.apply_effects()
 
     def get_status(self) -> NodeStatus:
-        is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch)
+        is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
         idle_seconds = self.context.get_idle_seconds()
-        return self._reporter.build_status(
+        status = self._reporter.build_status(
             self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes
         )
+        return replace(status, data_error=self._trainer.data_error, task_seconds=self._trainer.task_seconds)
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
         self._run_event(self._route_message, peer, payload)
@@ -197,8 +193,16 @@ class NodeCore:
                     )
             case RecordEvent(name, fields):
                 outside.record_event(name, fields)
-            case SubmitJob(queue, job, on_done):
-                outside.jobs.submit_job(queue, job, functools.partial(self._run_event, on_done))
+            case SubmitJob():
+                self._submit_job(effect)
+            case TaskMeasured(seconds):
+                self.context.estimator.record_task(seconds)
+                self._update_timing()
+            case TaskFinished(epoch, group, update, is_signable):
+                self.membership.record_result(epoch, group, update.change_hash)
+                self._reporter.record_task(epoch, update if is_signable else None)
+                if is_signable:
+                    self._submit_update(epoch, group, update)
             case WriteMembershipLog(log):
                 self._try_write(lambda: self.archive.write_values({MEMBERSHIP_LOG_KEY: log}))
             case PublishBody(epoch):
@@ -234,6 +238,19 @@ class NodeCore:
             case _:
                 raise TypeError(f"NodeCore has no handler for {effect=}")
 
+    def _submit_job(self, effect: SubmitJob) -> None:
+        """A job that cannot read its training data runs again later."""
+
+        def run_job() -> Callable[[], object]:
+            try:
+                return functools.partial(effect.on_done, effect.job())
+            except DataUnavailableError as error:
+                return functools.partial(
+                    self.outbox.call_later, error.retry_after_seconds, lambda: self._submit_job(effect)
+                )
+
+        self._outside.jobs.submit_job(effect.queue, run_job, self._run_event)
+
     def _apply_block_effect(self, assembler: BlockAssembler, effect: BlockEffect) -> None:
         match effect:
             case AddBlock(block):
@@ -254,6 +271,7 @@ class NodeCore:
 
     def _update_timing(self) -> None:
         local = self.context.local
+        self._trainer.update_local_state(local)
         self.consensus.update_local_state(local)
         self._poller.update_local_state(local)
         self.exchange.update_local_state(local)
@@ -470,7 +488,7 @@ class NodeCore:
         self.consensus.handle_finalization(context.local, certificate)
         self._poller.handle_finalization(context.local)
         self.exchange.handle_finalization(context.local)
-        self._trainer.add_tip(tip)
+        self._trainer.add_tip(context.local, tip)
         self._reporter.handle_finalization()
         self._start_next_epoch()
 
@@ -504,7 +522,9 @@ class NodeCore:
 
     def _submit_operations(self) -> None:
         previous = self.exchange.epochs.get(self.tip.state.epoch - 1)
-        operations = self._auditor.handle_finalization(previous.list_training_attestations() if previous else [])
+        operations = self._auditor.handle_finalization(
+            self.context.local, previous.list_training_attestations() if previous else []
+        )
         self.membership.submit_operations(operations + self.exchange.list_evidence())
         self._submit_registration(self.tip.state)
 
@@ -516,7 +536,5 @@ class NodeCore:
             self.membership.submit_registration(state, self._votes.get_recovery_nonce(self.context.random) or b"")
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
-        self._reporter.record_task(epoch, update)
-        self._update_timing()
         if exchange := self.exchange.epochs.get(epoch):
             exchange.submit_update(group, update)

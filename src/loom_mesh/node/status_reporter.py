@@ -22,8 +22,8 @@ class StatusReporter:
         self._sync_start = context.clock.time(), context.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
 
-    def record_task(self, epoch: int, update: Update) -> None:
-        self._credit_log.record_result(epoch, create_commitment(update))
+    def record_task(self, epoch: int, update: Update | None) -> None:
+        self._credit_log.record_result(epoch, create_commitment(update) if update else None)
 
     def handle_finalization(self) -> None:
         tip_epoch = self._context.state.epoch
@@ -67,7 +67,7 @@ class StatusReporter:
             payload_bytes=payload_bytes,
             credit=0 if node_id is None else state.credits[node_id],
             network=context.transport.get_network_status(),
-            credit_refusals=dict(self._credit_log.refusals),
+            credit_refusals={} if phase == "syncing" else dict(self._credit_log.refusals),
             pending_audit_count=len(state.audits.pending),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             has_task=state.assignments[0].has_task,

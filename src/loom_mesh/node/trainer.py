@@ -1,31 +1,56 @@
-"""Runs this node's tasks in order, and recomputes its group's residual after it has missed some.
+"""Runs this node's tasks in order, and keeps or recomputes its group's private state.
 
-A task may start on a predicted or proposed checkpoint, so that training overlaps consensus. Its result is neither used
-nor signed until that checkpoint is final, and it is discarded if the finalized block assigns another task.
+A task may start on a proposed block, so that training overlaps consensus. Its result is used only once a block with the
+same task id is final. A task whose epoch is already final is a replay: it keeps the private state and can earn credit,
+but its sketch is never signed. See journal/private-state.md.
 """
 
 import math
+import statistics
 import threading
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
+from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.gossip.context import NodeContext
-from loom_mesh.learning.interface import Residual, TaskCancelledError, Update
-from loom_mesh.node.environment import Environment, JobQueue
+from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.learning.interface import Learner, Residual, TaskCancelledError, Update
+from loom_mesh.learning.window import RESIDUAL_WINDOW_EPOCHS, find_change_start, find_sketch_start
+from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
 
-ELAPSED_TIME_REPORT_INTERVAL = 0.15  # Share of the epoch latency.
+MAX_UNCONDITIONAL_BACKLOG = 4  # So few replays run even without spare time, since one slow epoch makes up for them.
+DURATION_SAMPLE_COUNT = 5
+TICKS_PER_EPOCH = 3
 MIN_SUSPENSION_SECONDS = 60  # A busy event loop can delay a timer by less, while the task keeps running.
 
 
-class _Step(NamedTuple):
-    residual_start_epoch: int
+@dataclass(frozen=True)
+class TaskFinished(Effect):
+    """`update.change_hash` is the group's. So are the slices if `is_signable`."""
+
     epoch: int
     group: int
+    update: Update
+    is_signable: bool
+
+
+@dataclass(frozen=True)
+class TaskMeasured(Effect):
+    seconds: float  # The usual duration of a task, or the elapsed time of the first one.
+
+
+class _Step(NamedTuple):
+    first_epoch: int  # The task of this epoch started without a residual, and none has been skipped since.
+    epoch: int
+    group: int
+    is_sketch_exact: bool
 
 
 @dataclass
@@ -33,35 +58,41 @@ class _Computation:
     """A task that has been submitted. `update` is None while it runs."""
 
     step: _Step
-    tentative_base: Tip | None  # None once the base is finalized.
-    is_replay: bool
+    tentative_task_id: bytes | None  # None once the base is finalized.
     start_time: float
     cancellation: threading.Event = field(default_factory=threading.Event)
     update: Update | None = None
+    tick_time: float = math.inf
 
 
 class Trainer:
     def __init__(
         self,
-        context: NodeContext,
-        environment: Environment,
+        outbox: Outbox,
+        local: LocalState,
+        learner: Learner,
         archive: Archive,
         is_base_current: Callable[[int], bool],
-        on_update: Callable[[int, int, Update], None],
-        on_result: Callable[[int, int, bytes], None],
     ) -> None:
-        """`on_update` receives the epoch, group and update of each task that was started before its finalization."""
-        self._context, self._environment = context, environment
-        self._is_base_current, self._on_update = is_base_current, on_update
-        self._on_result = on_result
-        self._tips: dict[int, Tip] = {}
-        self._old_tips = TipCursor(archive, environment.learner)
-        self._finished_epoch = 0
+        self._outbox, self._local, self._learner, self._is_base_current = outbox, local, learner, is_base_current
+        self._timers = Timers(outbox)
+        self._tips: dict[int, Tip] = {}  # The bases of the open epochs, the proposed one included.
+        self._old_tips = TipCursor(archive, learner)
+        self._first_replayable_epoch = 0  # A node that joined from a snapshot lacks the earlier bases.
+        self._finished: _Step | None = None
         self._residual: Residual | None = None
         self._current: _Computation | None = None
-        self._tentative_tip: Tip | None = None
-        self._task_seconds = 0.0
-        self._is_stopped = False
+        self._durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        self._is_prefetching = self._is_retry_pending = self._is_stopped = False
+        self.data_error: str | None = None  # Why the latest task could not read its batch.
+
+    @property
+    def task_seconds(self) -> float:
+        return statistics.median_low(self._durations or [0.0])
+
+    @property
+    def is_replaying(self) -> bool:
+        return self._current is not None and self._current.step.epoch <= self._local.state.epoch
 
     def stop(self) -> None:
         self._is_stopped = True
@@ -69,95 +100,105 @@ class Trainer:
             self._current.cancellation.set()
 
     def is_training(self, epoch: int) -> bool:
-        return self._current is not None and self._context.state.epoch < self._current.step.epoch <= epoch
+        return self._current is not None and self._local.state.epoch < self._current.step.epoch <= epoch
 
-    def estimate_remaining_seconds(self, epoch: int) -> float:
-        if self._current is None or not self.is_training(epoch):
-            return math.inf
-        end_time = self._current.start_time + (epoch - self._current.step.epoch + 1) * self._task_seconds
-        return end_time - self._context.clock.time()
+    def update_local_state(self, local: LocalState) -> None:
+        self._local = local
 
-    def add_tip(self, tip: Tip) -> None:
-        first_epoch = tip.state.epoch + 1 - self._context.config.pipeline_depth
-        self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= first_epoch}
-        self._tips[tip.state.epoch] = tip
-        self._tentative_tip = None
-        self._cancel_conflicting_task(tip)
+    def add_tip(self, local: LocalState, tip: Tip) -> None:
+        self._local, epoch = local, tip.state.epoch
+        self._tips = {key: kept for key, kept in self._tips.items() if 0 < epoch - key < local.config.pipeline_depth}
+        self._set_latest_tip(tip)
         if current := self._current:
-            current.tentative_base = None
-            if current.step.residual_start_epoch < tip.state.assignments[0].era.start_epoch:
+            current.tentative_task_id = None
+            if self.is_replaying and self._has_reset_after(current.step.epoch):
                 current.cancellation.set()
+        if not self._is_prefetching:
+            self._is_prefetching = True
+            self._outbox.submit_job(
+                JobQueue.DATA, lambda: self._learner.prefetch_batches(tip.checkpoint), self._handle_prefetch
+            )
 
     def add_tentative_tip(self, tip: Tip) -> None:
         """`tip` follows the finalized tip, and this node has verified its delta."""
-        self._tentative_tip = tip
-        self._cancel_conflicting_task(tip)
+        self._set_latest_tip(tip)
         self.start_next_task()
 
     def start_next_task(self) -> None:
-        context = self._context
         self._collect_result()
-        if self._is_stopped or self._current or (step := self._select_step()) is None:
+        if self._is_stopped or self._current or self._is_retry_pending:
             return
-        base_epoch = max(0, step.epoch - context.config.pipeline_depth)
-        is_replay = step.epoch <= context.state.epoch
-        if not self._is_base_current(context.state.epoch if is_replay else base_epoch):
+        if (step := self._select_step()) is None:
             return
-        if not is_replay:
-            context.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
-        tip = self._tentative_tip if base_epoch > context.state.epoch else self._tips.get(base_epoch)
-        residual = self._residual if step.epoch > step.residual_start_epoch else None
-        computation = self._current = _Computation(
-            step, tip if tip is self._tentative_tip else None, is_replay, context.clock.time()
-        )
-        if tip:
-            self._old_tips.release_tip()
+        tip_epoch, base_epoch = self._local.state.epoch, max(0, step.epoch - self._local.config.pipeline_depth)
+        if not self._is_base_current(base_epoch if step.epoch > tip_epoch else tip_epoch):
+            return
+        if step.epoch > tip_epoch:
+            self._outbox.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
+        if step.epoch == step.first_epoch:
+            self._residual = None
+        tip, residual = self._tips.get(base_epoch), self._residual
+        task_id = tip.state.get_assignment(step.epoch).task_id if tip and base_epoch > tip_epoch else None
+        computation = self._current = _Computation(step, task_id, self._outbox.time())
 
-        def run_job() -> Update | None:
+        def run_job() -> Update | Exception:
             try:
                 base = tip or self._old_tips.read_tip(base_epoch)
+                self._old_tips.tip = None if task_id else base  # If the next task is late, its base costs one delta.
                 task = create_task(base.state, step.epoch, step.group, computation.cancellation.is_set)
-                return self._environment.learner.compute_update(base.checkpoint, task, residual)
-            except (TaskCancelledError, ChainError):
-                self._old_tips.release_tip()
-                return None
+                return self._learner.compute_update(base.checkpoint, task, residual)
+            except (TaskCancelledError, ChainError, DataUnavailableError) as error:
+                return error.with_traceback(None)
 
-        def handle_result(update: Update | None) -> None:
-            computation.update = update
-            if update:
-                self._task_seconds = context.clock.time() - computation.start_time
-            else:
-                self._current = None
-            if update or computation.cancellation.is_set():
-                self.start_next_task()
+        self._outbox.submit_job(JobQueue.TRAINING, run_job, lambda result: self._handle_result(computation, result))
+        self._schedule_tick(computation)
 
-        self._environment.jobs.submit_job(JobQueue.TRAINING, run_job, handle_result)
-        self._schedule_elapsed_time_report(computation)
+    def _handle_prefetch(self, _: None) -> None:
+        self._is_prefetching = False
 
-    def _schedule_elapsed_time_report(self, computation: _Computation) -> None:
-        """Faster groups start this node's deadlines, which must allow for a first task that is still running."""
-        clock, timing = self._context.clock, self._context.timing
-        latency = timing.latency_seconds
-        due_time = clock.time() + ELAPSED_TIME_REPORT_INTERVAL * latency
+    def _set_latest_tip(self, tip: Tip) -> None:
+        self._tips[tip.state.epoch] = tip
+        if self._current and self._current.tentative_task_id not in (None, tip.state.assignments[-1].task_id):
+            self._current.cancellation.set()
 
-        def report_elapsed_time() -> None:
-            if self._current is not computation or computation.update:
-                return
-            if (delay := clock.time() - due_time) > max(latency / 2, MIN_SUSPENSION_SECONDS):
-                computation.start_time += delay  # The process was suspended. Deadlines must not grow by that time.
-            if not self._task_seconds:
-                timing.record_training(clock.time() - computation.start_time)
-            self._schedule_elapsed_time_report(computation)
+    def _handle_result(self, computation: _Computation, result: Update | Exception) -> None:
+        self._timers.cancel("tick")
+        if isinstance(result, Update):
+            computation.update, self.data_error = result, None
+            self._durations.append(self._measure_running_seconds(computation))
+            self._outbox.emit(TaskMeasured(self.task_seconds))
+        else:
+            self._current = None
+        if isinstance(result, ChainError):
+            self._first_replayable_epoch = computation.step.epoch + 1
+        elif isinstance(result, DataUnavailableError):
+            self.data_error, self._is_retry_pending = str(result), True
+            self._outbox.record_event("data_error", reason=self.data_error)
+            self._timers.schedule("retry", result.retry_after_seconds, self._retry_task)
+        self.start_next_task()
 
-        clock.call_later(ELAPSED_TIME_REPORT_INTERVAL * latency, report_elapsed_time)
+    def _retry_task(self) -> None:
+        self._is_retry_pending = False
+        self.start_next_task()
 
-    def _cancel_conflicting_task(self, tip: Tip) -> None:
-        """Blocks with the same parent and delta share one checkpoint object."""
-        if (current := self._current) and current.tentative_base:
-            base = current.tentative_base
-            seeds = {other.state.assignments[-1].derive_batch_seed(current.step.group) for other in (base, tip)}
-            if tip.checkpoint is not base.checkpoint or len(seeds) > 1:
-                current.cancellation.set()
+    def _measure_running_seconds(self, computation: _Computation) -> float:
+        """A tick that is long overdue shows that the process was suspended, and that time is no work."""
+        now = self._outbox.time()
+        if now - computation.tick_time > MIN_SUSPENSION_SECONDS:
+            computation.start_time += now - computation.tick_time
+        return now - computation.start_time
+
+    def _schedule_tick(self, computation: _Computation) -> None:
+        delay_seconds = self._local.timing.epoch_seconds / TICKS_PER_EPOCH
+        computation.tick_time = self._outbox.time() + delay_seconds
+
+        def handle_tick() -> None:
+            running_seconds = self._measure_running_seconds(computation)
+            if not self._durations:  # Faster groups start this node's deadlines, which must allow for its first task.
+                self._outbox.emit(TaskMeasured(running_seconds))
+            self._schedule_tick(computation)
+
+        self._timers.schedule("tick", delay_seconds, handle_tick)
 
     def _collect_result(self) -> None:
         current = self._current
@@ -165,40 +206,56 @@ class Trainer:
             return
         if current.cancellation.is_set():
             self._current = None
-        elif current.tentative_base is None:
-            self._current, self._finished_epoch, self._residual = None, current.step.epoch, current.update.residual
-            self._report_update(current.step, current.update, current.is_replay)
+        elif current.tentative_task_id is None:
+            step, is_in_time = current.step, not self.is_replaying
+            self._current, self._finished, self._residual = None, step, current.update.residual
+            self._outbox.record_event(
+                "task_finished", epoch=step.epoch, group=step.group, seconds=self._durations[-1], in_time=is_in_time
+            )
+            self._outbox.emit(TaskFinished(step.epoch, step.group, current.update, is_in_time and step.is_sketch_exact))
 
-    def _report_update(self, step: _Step, update: Update, is_replay: bool) -> None:
-        context, seconds = self._context, self._task_seconds
-        context.timing.record_training(seconds, context.state.degraded_epoch_count > 1)
-        self._on_result(step.epoch, step.group, update.change_hash)
-        if is_replay:
-            context.record_event("residual_replayed", epoch=step.epoch)
-            return
-        in_time = step.epoch > context.state.epoch
-        context.record_event("task_finished", epoch=step.epoch, group=step.group, seconds=seconds, in_time=in_time)
-        self._on_update(step.epoch, step.group, update)
+    def _list_open_assignments(self) -> list[tuple[Assignment, int]]:
+        """Return the assignments in which this node has a task, each with its group."""
+        state = self._local.state
+        tentative = self._tips.get(state.epoch + 1)
+        return [
+            (assignment, group)
+            for assignment in (*state.assignments, *(tentative.state.assignments[-1:] if tentative else ()))
+            if assignment.has_task and (group := assignment.find_group(self._local.node_id)) is not None
+        ]
+
+    def _has_reset_after(self, epoch: int) -> bool:
+        return any(
+            assignment.residual_start_epochs[group] > epoch for assignment, group in self._list_open_assignments()
+        )
 
     def _select_step(self) -> _Step | None:
-        """Return the next task towards the first open epoch that this node can still contribute to."""
-        context, config = self._context, self._context.config
-        spare_seconds = context.timing.epoch_seconds - self._task_seconds
-        assignments = context.state.assignments + (
-            self._tentative_tip.state.assignments[-1:] if self._tentative_tip else ()
-        )
-        last_era = assignments[-1].era
-        for assignment in assignments:
-            era, group = assignment.era, assignment.find_group(context.node_id)
-            if group is None or assignment.epoch <= self._finished_epoch or not assignment.has_task:
+        """Return the next task towards the first open epoch that this node can reach.
+
+        Continuing is preferred to a replay of the sketch's window, and that to a replay which only earns credit.
+        """
+        finished = self._finished
+        for assignment, group in self._list_open_assignments():
+            if finished and assignment.epoch <= finished.epoch:
                 continue
-            epoch = max(assignment.residual_start_epochs[group], self._finished_epoch + 1)
-            is_last_era = era.start_epoch == last_era.start_epoch
-            end_epoch = era.start_epoch + config.era_epochs if is_last_era else last_era.start_epoch
-            backlog_seconds = (assignment.epoch - epoch) * self._task_seconds
-            remaining_count = max(0, end_epoch - config.pipeline_depth - assignment.epoch)
-            # After an incomplete block the era may be about to end, which resets the residual anyway.
-            is_worthwhile = backlog_seconds < remaining_count * spare_seconds and not context.state.degraded_epoch_count
-            if epoch == assignment.epoch or is_worthwhile:
-                return _Step(assignment.residual_start_epochs[group], epoch, group)
+            reset_epoch = assignment.residual_start_epochs[group]
+            sketch_start = find_sketch_start(assignment.epoch, group, reset_epoch)
+            change_start = find_change_start(assignment.epoch, group, reset_epoch)
+            options = [(change_start, change_start)]
+            if self._local.node_id in assignment.era.get_attesters(group):
+                options.insert(0, (sketch_start, sketch_start))
+            if finished and self._residual and finished.group == group and finished.epoch >= sketch_start:
+                options.insert(0, (finished.first_epoch, finished.epoch + 1))
+            for first_epoch, epoch in options:
+                if self._can_catch_up(epoch, assignment):
+                    return _Step(first_epoch, epoch, group, first_epoch <= find_sketch_start(epoch, group, reset_epoch))
         return None
+
+    def _can_catch_up(self, epoch: int, target: Assignment) -> bool:
+        """Return whether replays from `epoch` reach the mesh before waiting would restore the private state anyway."""
+        backlog_count, local = target.epoch - epoch, self._local
+        if backlog_count and (epoch < self._first_replayable_epoch or self._has_reset_after(epoch)):
+            return False
+        remaining_count = min(RESIDUAL_WINDOW_EPOCHS, target.era.start_epoch + local.config.era_epochs - target.epoch)
+        spare_seconds = remaining_count * (local.timing.epoch_seconds - self.task_seconds)
+        return backlog_count <= MAX_UNCONDITIONAL_BACKLOG or backlog_count * self.task_seconds < spare_seconds

@@ -24,6 +24,7 @@ class JobQueue(Enum):
     MERGING = "merging"  # Short jobs on the finalization path.
     STORAGE = "storage"  # Synced writes, for which votes wait.
     SNAPSHOT = "snapshot"
+    DATA = "data"  # Downloads of training data ahead of its use.
     AUDIT = "audit"  # At low priority.
 
 

@@ -2,7 +2,17 @@
 
 from collections.abc import Iterator
 
-from loom_mesh.chain.records import Certificate, Equivocation, FalseResult, Kind, Operation, Verdict
+from loom_mesh.chain.records import (
+    COMMITMENT_BYTES,
+    Certificate,
+    Equivocation,
+    FalseResult,
+    Kind,
+    Mismatch,
+    Operation,
+    Verdict,
+)
+from loom_mesh.chain.state import AuditCase
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Contribution, Message
 from loom_mesh.node.environment import JobQueue
@@ -23,7 +33,15 @@ class ApproveEveryUpdate(OperationSender, StallAudits):
     def create_operations(self, node_id: int) -> Iterator[Operation]:
         for case in self.context.state.audits.pending:
             if node_id in case.auditors:
-                yield self.context.sign_operation(Verdict(node_id, case.epoch, case.group, self.verdict_is_valid, b""))
+                mismatch = None if self.verdict_is_valid else self._frame_update(case)
+                yield self.context.sign_operation(Verdict(node_id, case.epoch, case.group, mismatch, b""))
+
+    def _frame_update(self, case: AuditCase) -> Mismatch:
+        """Name the real task and commitment, so that a jury of liars could ban the signers."""
+        merged = self.core.archive.read_state(case.epoch).recent[-1]
+        return Mismatch(
+            case.epoch, merged.assignment.task_id, merged.commitments[case.group] or bytes(COMMITMENT_BYTES)
+        )
 
 
 class AccuseFalsely(ApproveEveryUpdate):

@@ -1,0 +1,66 @@
+"""Works through the audit cases that the chain assigns to this node, one at a time and at low priority."""
+
+from loom_mesh.audit.replay import replay_case
+from loom_mesh.chain.records import Forgery, Operation, Verdict
+from loom_mesh.chain.state import AuditCase
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.interface import Learner, TaskCancelledError
+from loom_mesh.overlay.effects import JobQueue, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.storage.archive import Archive
+
+
+class Auditor:
+    def __init__(self, outbox: Outbox, local: LocalState, learner: Learner, archive: Archive) -> None:
+        self._outbox, self._local, self._learner, self._archive = outbox, local, learner, archive
+        # Both by epoch and group. A verdict is None if this node could not replay the case.
+        self._verdicts: dict[tuple[int, int], Verdict | None] = {}
+        self._attestations: dict[tuple[int, int], Forgery] = {}
+        self._is_running = self._is_stopped = False
+
+    def stop(self) -> None:
+        self._is_stopped = True
+
+    def handle_finalization(self, local: LocalState, attestations: list[Forgery]) -> list[Operation]:
+        """Return the verdicts and evidence to submit. `attestations` are those of the previous epoch's updates."""
+        self._local, audits = local, local.state.audits
+        cases = (*audits.alarms, *audits.pending)
+        first_unsampled_epoch = local.state.epoch - 1 - local.config.audit_run_epochs
+        self._attestations |= {
+            (item.attestation.topic.epoch, item.attestation.topic.group): item for item in attestations
+        }
+        self._attestations = {
+            (epoch, group): item
+            for (epoch, group), item in self._attestations.items()
+            if epoch >= first_unsampled_epoch or any(group == case.group and epoch in case.epochs for case in cases)
+        }
+        keys = {(case.epoch, case.group) for case in audits.pending}
+        self._verdicts = {key: verdict for key, verdict in self._verdicts.items() if key in keys}
+        self._start_next_case()
+        evidence = (self._attestations.get((case.epoch, case.group)) for case in audits.alarms)
+        return [*filter(None, self._verdicts.values()), *filter(None, evidence)]
+
+    def _list_own_cases(self) -> dict[tuple[int, int], AuditCase]:
+        pending = () if self._is_stopped else self._local.state.audits.pending
+        return {(case.epoch, case.group): case for case in pending if self._local.node_id in case.auditors}
+
+    def _start_next_case(self) -> None:
+        cases = [item for item in self._list_own_cases().items() if item[0] not in self._verdicts]
+        node_id = self._local.node_id
+        if self._is_running or not cases or node_id is None:
+            return
+        key, case = cases[0]
+
+        def run_job() -> Verdict | None:
+            try:
+                mismatch = replay_case(self._archive, self._learner, case, lambda: key not in self._list_own_cases())
+            except (ChainError, TaskCancelledError):
+                return None
+            return Verdict(node_id, case.epoch, case.group, mismatch, b"")
+
+        def handle_result(verdict: Verdict | None) -> None:
+            self._is_running = False
+            self._verdicts[key] = verdict and self._local.sign_operation(verdict)
+
+        self._is_running = True
+        self._outbox.submit_job(JobQueue.AUDIT, run_job, handle_result)
