@@ -198,8 +198,9 @@ class NodeCore:
             case TaskMeasured(seconds):
                 self.context.estimator.record_task(seconds)
                 self._update_timing()
-            case TaskFinished(epoch, group, update, is_signable):
+            case TaskFinished(epoch, group, update, is_signable, seconds):
                 self.membership.record_result(epoch, group, update.change_hash)
+                self.membership.record_task_duration(epoch, seconds)
                 self._reporter.record_task(epoch, update if is_signable else None)
                 if is_signable:
                     self._submit_update(epoch, group, update)

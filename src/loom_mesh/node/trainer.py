@@ -39,6 +39,7 @@ class TaskFinished(Effect):
     group: int
     update: Update
     is_signable: bool
+    seconds: float
 
 
 @dataclass(frozen=True)
@@ -207,12 +208,14 @@ class Trainer:
         if current.cancellation.is_set():
             self._current = None
         elif current.tentative_task_id is None:
-            step, is_in_time = current.step, not self.is_replaying
+            step, is_in_time, seconds = current.step, not self.is_replaying, self._durations[-1]
             self._current, self._finished, self._residual = None, step, current.update.residual
             self._outbox.record_event(
-                "task_finished", epoch=step.epoch, group=step.group, seconds=self._durations[-1], in_time=is_in_time
+                "task_finished", epoch=step.epoch, group=step.group, seconds=seconds, in_time=is_in_time
             )
-            self._outbox.emit(TaskFinished(step.epoch, step.group, current.update, is_in_time and step.is_sketch_exact))
+            self._outbox.emit(
+                TaskFinished(step.epoch, step.group, current.update, is_in_time and step.is_sketch_exact, seconds)
+            )
 
     def _list_open_assignments(self) -> list[tuple[Assignment, int]]:
         """Return the assignments in which this node has a task, each with its group."""
