@@ -25,7 +25,7 @@ def iterate_fault_free_checkpoints(genesis, learner, states):
     for state in states[:-1]:
         epoch, assignment = state.epoch + 1, state.assignments[0]
         for group in groups:
-            task = Task(epoch, group, assignment.derive_batch_seed(group), assignment.settings)
+            task = Task(epoch, group, assignment.batch_seed, assignment.settings)
             residual = updates[group].residual if state.epoch % mesh.era_epochs else None
             updates[group] = learner.compute_update(checkpoints[0], task, residual)
         sketches = {group: update.slices for group, update in updates.items()}
@@ -41,7 +41,7 @@ def main():
     arguments = parser.parse_args()
     history = read_history(arguments.histories)
     chain, recorded_losses = build_chain(history), history.select_all(ChainEvaluated)[-1].validation_losses
-    learner, reference_losses = create_learner(history.genesis, device="cpu", thread_count=1), {}
+    learner, reference_losses = create_learner(history.genesis.config, device="cpu", thread_count=1), {}
     for epoch, checkpoint in iterate_fault_free_checkpoints(history.genesis, learner, chain.states):
         remaining_count = min(-epoch % arguments.interval_epochs, chain.last_epoch - epoch)
         if remaining_count < AVERAGED_EPOCH_COUNT:

@@ -68,7 +68,7 @@ class StoredChain:
         self.directory = DataDirectory(path)
         write_json(self.directory.genesis_path, self.genesis)
         self.archive = Archive(ChainRules(self.genesis), self.directory.open_store())
-        self.create_learner = functools.partial(create_learner, self.genesis, device="numpy")
+        self.create_learner = functools.partial(create_learner, self.genesis.config, device="numpy")
         self.learner = self.create_learner()
         self.tips = [Tip(self.archive.rules.create_initial_state(), self.learner.create_initial_checkpoint())]
         self.status_fields = {}

@@ -59,7 +59,7 @@ def test_assignments_partition_the_registry_and_change_with_the_era(create_chain
     assert [item.base_epoch for item in assignments] == [max(0, epoch - pipeline_depth) for epoch in range(1, 10)]
     assert assignments[3].era.groups != assignments[4].era.groups
     assert all(sorted(itertools.chain(*item.era.groups)) == list(range(16)) for item in assignments)
-    assert len({item.derive_batch_seed(group) for item in assignments for group in range(2)}) == 18
+    assert len({item.batch_seed for item in assignments}) == 9
 
 
 def test_removing_a_node_does_not_reorder_the_others():

@@ -80,7 +80,7 @@ def test_backends_and_threads_give_the_same_checkpoint(model):
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
-    assert hashlib.sha256(data).hexdigest()[:16] == "d81dd8c6c6fa055a"
+    assert hashlib.sha256(data).hexdigest()[:16] == "6233d3e63793712c"
 
 
 def test_worker_processes_give_the_same_checkpoint():

@@ -170,8 +170,9 @@ class Assignment(Record, frozen=True, dict=True):
         )
         return [tuple(filter(is_registered, itertools.islice(order, min(size, len(candidates))))) for _ in range(count)]
 
-    def derive_batch_seed(self, group: int) -> bytes:
-        return hash_values("batch", self.seed, group)
+    @functools.cached_property
+    def batch_seed(self) -> bytes:
+        return hash_values("batch", self.seed)
 
 
 class MergedEpoch(Record, frozen=True):

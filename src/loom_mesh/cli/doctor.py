@@ -148,7 +148,7 @@ class Doctor:
         return Finding("warn" if can_start else "FAIL", f"{text}; free some space or select another --data-directory")
 
     def _check_memory(self, genesis: Genesis) -> Finding:
-        needs = resources.estimate_memory_needs(genesis.config, genesis.plan)
+        needs = resources.estimate_memory_needs(genesis.config)
         host_bytes = measure_available_memory_bytes()
         pools = [("host", host_bytes, needs.cpu_node_bytes)]
         if self._device == "cuda":
@@ -172,7 +172,7 @@ class Doctor:
     def _check_speed(self, genesis: Genesis) -> Finding:
         config, epoch_seconds = genesis.config, genesis.plan.roofline_epoch_seconds
         learner = create_learner(
-            genesis, self._arguments.training_data, self._arguments.device, self._arguments.threads
+            genesis.config, self._arguments.training_data, self._arguments.device, self._arguments.threads
         )
         base, settings = learner.create_initial_checkpoint(), create_epoch_settings(config, genesis.plan.exchange)
 

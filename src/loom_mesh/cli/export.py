@@ -51,6 +51,6 @@ def _load_weights(
     if is_url(arguments.source) and epoch > 0:  # A download needs no training data, unlike applying the deltas.
         client = MeshClient(arguments.source, source.rules.genesis.run_id.hex())
         return client.fetch_weights(epoch), client.fetch_checkpoint(epoch).hash
-    learner = create_learner(source.rules.genesis, arguments.training_data, arguments.device)
+    learner = create_learner(source.rules.genesis.config, arguments.training_data, arguments.device)
     tip = load_verified_tip(source, learner, epoch, create_progress_bar)
     return learner.get_weights(tip.checkpoint), tip.state.block_hash.hex()

@@ -17,6 +17,7 @@ COMMANDS = {
     "demo": "train on a local mesh with hostile nodes and a crash, then verify the chain",
     "data": "prepare training data",
     "plan": "print the groups, byte budget, forgery bound and resource needs of a configuration",
+    "trial": "train a configuration on this machine, without a network, and print its losses",
     "keygen": "create a node identity",
     "init": "create the genesis of a run",
     "admit": "create an admission ticket for a volunteer",

@@ -74,6 +74,10 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
 def add_replay_options(parser: argparse.ArgumentParser) -> None:
     add_source_options(parser)
     add_training_options(parser)
+    add_workers_option(parser)
+
+
+def add_workers_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--workers", type=parse_count, metavar="N", help="training processes (default: one per core, as memory allows)"
     )

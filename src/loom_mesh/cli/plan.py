@@ -59,7 +59,7 @@ def compute_run_forgery_bound(
 
 def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
     mesh, group_count, model_bytes = config.mesh, plan.group_count, BYTES_PER_PARAMETER * config.model.parameter_count
-    cpu_memory, host_memory, gpu_memory = map(format_bytes, resources.estimate_memory_needs(config, plan))
+    cpu_memory, host_memory, gpu_memory = map(format_bytes, resources.estimate_memory_needs(config))
     epoch_count = resources.get_epoch_count(config)
     planned_bound, general_bound = (
         compute_run_forgery_bound(probability, group_count, epoch_count, mesh.max_hostile_fraction)

@@ -22,7 +22,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         genesis, epoch, group = source.rules.genesis, select_epoch(source, arguments.epoch), arguments.group
         if epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to replay")
-        worker_count = arguments.workers or select_worker_count(genesis, arguments.device, 1)
+        worker_count = arguments.workers or select_worker_count(genesis.config, arguments.device, 1)
         expected, replayed = replay_update(
             source,
             bind_learner(source, arguments, worker_count),

@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import Plan
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.memory import estimate_memory
@@ -28,7 +27,7 @@ class MemoryNeeds(NamedTuple):
     gpu_bytes: int
 
 
-def estimate_memory_needs(config: RunConfig, plan: Plan) -> MemoryNeeds:
+def estimate_memory_needs(config: RunConfig) -> MemoryNeeds:
     estimate = estimate_memory(config.model, config.training, config.mesh.pipeline_depth)
     host_bytes = _INTERPRETER_BYTES + estimate.host_bytes
     return MemoryNeeds(host_bytes + estimate.recomputing_task_bytes, host_bytes, estimate.recomputing_task_bytes)
@@ -42,9 +41,9 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     return _EVENT_LOG_BYTES + int(_DISK_OVERHEAD_FACTOR * (snapshot_bytes + epoch_count * epoch_bytes))
 
 
-def select_worker_count(genesis: Genesis, device: str, task_count: int) -> int:
+def select_worker_count(config: RunConfig, device: str, task_count: int) -> int:
     if select_backend(device).name == "cuda":
         return 1  # More workers would compete for the memory of one GPU.
-    worker_bytes = estimate_memory_needs(genesis.config, genesis.plan).cpu_node_bytes
+    worker_bytes = estimate_memory_needs(config).cpu_node_bytes
     process_count = measure_available_memory_bytes() // worker_bytes - 1
     return max(1, min(count_usable_cores(), task_count, process_count))

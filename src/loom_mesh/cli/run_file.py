@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import create_plan
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.cli.files import convert_document, parse_toml
 from loom_mesh.learning.model_config import ModelConfig
 
@@ -28,12 +29,21 @@ def estimate_tokens_per_second(model: ModelConfig) -> float:
     return speed / max(model.parameter_count, MIN_EFFECTIVE_PARAMETER_COUNT)
 
 
-def read_run_config(path: Path, *, member_count: int | None = None, node_count: int | None = None) -> RunConfig:
-    """`node_count` replaces `mesh.expected_node_count`, and `member_count` applies if neither is set."""
+def read_run_config(
+    path: Path, *, member_count: int | None = None, node_count: int | None = None, group_count: int | None = None
+) -> RunConfig:
+    """`node_count` replaces `mesh.expected_node_count`, and `member_count` applies if neither is set.
+
+    `group_count` replaces `mesh.group_count`. Without a `node_count`, it also selects a registry of full groups.
+    """
     document = parse_toml(path)
     values = asdict(convert_document(document, RunFile, path))
     node_tokens_per_second = values.pop("node_tokens_per_second")
     config = RunConfig(**values)
+    if group_count:
+        mesh = asdict(config.mesh) | {"group_count": group_count}
+        config = convert_document(values | {"mesh": mesh}, RunConfig, path)
+        node_count = node_count or group_count * MAX_ATTESTER_COUNT
     if node_count:
         config = replace_node_count(config, node_count, path)
     planned_count = config.mesh.expected_node_count or member_count

@@ -65,7 +65,7 @@ def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]
 def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_count: int) -> LearnerFactory:
     thread_count = None if worker_count == 1 else 1
     return functools.partial(
-        create_learner, source.rules.genesis, arguments.training_data, arguments.device, thread_count
+        create_learner, source.rules.genesis.config, arguments.training_data, arguments.device, thread_count
     )
 
 

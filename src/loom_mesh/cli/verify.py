@@ -30,7 +30,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         else:
             genesis = source.rules.genesis
             task_count = last_epoch * genesis.plan.group_count
-            worker_count = arguments.workers or select_worker_count(genesis, arguments.device, task_count)
+            worker_count = arguments.workers or select_worker_count(genesis.config, arguments.device, task_count)
             run_id, result = genesis.run_id, _verify_run(source, arguments, last_epoch, worker_count)
     print_fields(
         [

@@ -52,7 +52,7 @@ Delta: TypeAlias = Sequence[Sequence[WeightedSlice]]
 class Task:
     epoch: int
     group: int
-    batch_seed: bytes
+    batch_seed: bytes  # Divides the epoch's sequences among the groups.
     settings: EpochSettings
     is_cancelled: Callable[[], bool] = lambda: False
 

@@ -191,9 +191,10 @@ class SketchLearner:
         shared_count = rules.has_shared_batch(task.epoch) * rules.count_shared_sequences(self.model, self.training)
         count = max(1, task.settings.sequence_count - shared_count)
         step_count = rules.derive_hyperparameters(self.model, self.training, task.settings).local_step_count
+        shape = task.settings.group_count, task.settings.sequence_count, self.model.sequence_length
         dataset = self._open_task_data(task.settings.data) if task.settings.data else self.dataset
-        tokens = dataset.sample_batch(task.batch_seed, count, self.model.sequence_length)
-        return np.array_split(tokens, min(count, step_count))
+        tokens = dataset.sample_task_batch(task.batch_seed, task.epoch, task.group, *shape)
+        return np.array_split(tokens[:count], min(count, step_count))
 
     def _add_first_factors(self, checkpoint: Checkpoint) -> Checkpoint:
         """A checkpoint is created without training data, so it lacks its factors until its first step."""

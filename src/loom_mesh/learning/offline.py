@@ -45,7 +45,7 @@ class _Replica:
             self._residuals = {}
         sketches = {}
         for group in self._groups:
-            task = Task(epoch, group, b"offline/%d/%d/%d" % (self._run.seed, epoch, group), self._run.settings)
+            task = Task(epoch, group, b"offline/%d/%d" % (self._run.seed, epoch), self._run.settings)
             update = self.learner.compute_update(self.checkpoint, task, self._residuals.get(group))
             sketches[group], self._residuals[group] = update.slices, update.residual
         return sketches

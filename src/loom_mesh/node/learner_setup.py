@@ -5,7 +5,7 @@ from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
-from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.config import RunConfig
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
 from loom_mesh.learning.data.dataset import open_dataset
@@ -22,14 +22,13 @@ NEW_DATA_RETRY_SECONDS = 30
 
 
 def create_learner(
-    genesis: Genesis,
+    config: RunConfig,
     data_location: str | None = None,
     device: str = "auto",
     thread_count: int | None = None,
     cache_directory: Path | None = None,
 ) -> SketchLearner:
     """Raise ValueError if the device fails the self-test or the data differs. `thread_count` limits the process."""
-    config = genesis.config
     try:
         dataset = open_dataset(config.data, config.model.vocabulary_size, data_location, cache_directory)
     except (DataError, OSError) as error:

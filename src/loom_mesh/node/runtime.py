@@ -137,7 +137,7 @@ class _NodeProcess:
                 options.outbound_only,
             )
             learner = components.learner or create_learner(
-                rules.genesis,
+                rules.genesis.config,
                 options.data_location,
                 options.device,
                 options.thread_count,

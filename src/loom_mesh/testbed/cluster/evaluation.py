@@ -23,7 +23,7 @@ def evaluate_chain(image: NodeImage, url: str, last_epoch: int, worker_count: in
     genesis = image.population.genesis
     model = genesis.config.model
     losses, weights_failure = _compute_losses(image, url, last_epoch, worker_count)
-    learner_factory = functools.partial(create_learner, genesis, device="cpu", thread_count=1)
+    learner_factory = functools.partial(create_learner, genesis.config, device="cpu", thread_count=1)
     verification = verify_chain(
         RemoteArchive(url), learner_factory, last_epoch=last_epoch, worker_count=worker_count, stop_at_failure=False
     )

@@ -48,7 +48,7 @@ class NodeImage:
         self.audit_stalls = RawArray("B", population.slot_count)
         self.mirror_outages = RawArray("B", population.slot_count)
         self.rules = ChainRules(population.genesis)  # Creating the genesis has decoded and cached every public key.
-        self.learner = create_learner(population.genesis, device="cpu", thread_count=1)
+        self.learner = create_learner(population.genesis.config, device="cpu", thread_count=1)
         # Both values are immutable, so all nodes can share the pages of one copy.
         state, checkpoint = self.rules.create_initial_state(), self.learner.create_initial_checkpoint()
         self.rules.create_initial_state = lambda: state  # type: ignore[method-assign]

@@ -47,7 +47,7 @@ SHARDED_LEAVE_EPOCHS = 4
 
 def _create_learner(config: SimulationConfig, genesis: Genesis) -> Learner:
     if config.real_learner:
-        return create_learner(genesis, device="cpu")
+        return create_learner(genesis.config, device="cpu")
     return HashLearner(config.checkpoint_bytes)
 
 

@@ -35,7 +35,9 @@ class HashLearner:
     def compute_update(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
         changes, settings = residual.tensors["changes"] if residual else b"", task.settings
         offset = changes[-DIGEST_BYTES:] if window.get_offset_age(task.epoch, task.group) else b""
-        change_hash = hash_values("change", base.tensors["digest"].tobytes(), task.batch_seed, settings, offset)
+        change_hash = hash_values(
+            "change", base.tensors["digest"].tobytes(), task.batch_seed, task.group, settings, offset
+        )
         changes = (changes + change_hash)[-window.RESIDUAL_WINDOW_EPOCHS * DIGEST_BYTES :]
         slices = tuple(
             _expand_hash(settings.sketch_slice_bytes, "sketch", changes, index) for index in range(settings.slice_count)
