@@ -26,7 +26,7 @@ DEFAULTS = {
     "churn_per_hour": 0.3,
     "churn_replacement_fraction": 0.825,
 }
-SYNC_MESSAGE_PREFIXES = ("Batch", "Blob", "Subscription", "TicketProof", "Referral")
+SYNC_MESSAGE_PREFIXES = ("Chunk", "TicketProof")
 
 
 def count_replicas(simulation):

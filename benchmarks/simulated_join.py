@@ -24,17 +24,17 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.node.vote_store import LOG_KEY
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.memory import MemoryStore
-from loom_mesh.sync.budget import BATCH_LIMIT_SHARE
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.faults import FaultInjector
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 # An audit of a repeated manifest would fail.
-DEFAULTS = {"node_count": 31, "epoch_count": 300, "checkpoint_bytes": 5_000_000, "run": {"mesh": {"audit_fraction": 0}}}
+DEFAULTS = {"node_count": 31, "epoch_count": 300, "checkpoint_bytes": 3_300_000, "run": {"mesh": {"audit_fraction": 0}}}
 SIMULATED_EPOCH_COUNT = 8
 REPEATED_EPOCH_COUNT = 4
 WARM_UP_EPOCH_COUNT = 8
+USABLE_CAP_SHARE = 0.72  # The rest is reserved for failed views.
 TIMEOUT_SECONDS = 20_000
 
 
@@ -78,10 +78,10 @@ def extend_chain(simulation, last_epoch):
         entry, checkpoint = sign_successor(
             simulation, tip, archive.read_entry(epoch - REPEATED_EPOCH_COUNT), has_snapshot
         )
-        tip = Tip(simulation.rules.apply_entry(tip.state, entry), checkpoint)
-        archive.append_entry(entry, tip.state)
+        parent, tip = tip.state, Tip(simulation.rules.apply_entry(tip.state, entry), checkpoint)
+        archive.write_values(*archive.encode_entry(parent, entry, tip.state))
         monitor.record_entry(simulation.scheduler.now, entry)
-        if has_snapshot and archive.is_snapshot_due(tip.state):
+        if has_snapshot and archive.layout.is_snapshot_due(epoch, 0):
             archive.write_snapshot(simulation.learner, tip)
     archive.write_values({LOG_KEY: VoteLog(last_epoch + 1)})
     for host in simulation.hosts:
@@ -94,7 +94,7 @@ def measure_spare_rates(simulation, servers):
     start_time, start_counters = simulation.scheduler.now, [host.link.read_counters() for host in servers]
     simulation.run_to_epoch(simulation.monitor.latest_state.epoch + WARM_UP_EPOCH_COUNT)
     seconds, idle_bytes, spare_bytes = simulation.scheduler.now - start_time, 0, 0
-    limit_bytes = WARM_UP_EPOCH_COUNT * BATCH_LIMIT_SHARE * simulation.genesis.plan.traffic_cap_bytes
+    limit_bytes = WARM_UP_EPOCH_COUNT * USABLE_CAP_SHARE * simulation.genesis.plan.traffic_cap_bytes
     for host, start in zip(servers, start_counters, strict=True):
         end = host.link.read_counters()
         sent_bytes, received_bytes = end.sent_bytes - start.sent_bytes, end.received_bytes - start.received_bytes
@@ -119,7 +119,7 @@ def measure_phases(simulation, hosts):
             log = core.archive.read_value(LOG_KEY, VoteLog)
             conditions = (
                 core.ledger.state.epoch >= start_epoch,
-                core.tip.state.epoch >= start_epoch - 3,
+                core.tip.state.epoch > 0,
                 log and log.lock,
             )
             received_bytes = host.link.read_counters().received_bytes - start_bytes[host]

@@ -135,12 +135,12 @@ class StoredChain:
         self.updates[epoch] = updates
         tip = Tip(self.archive.rules.apply_entry(self.tip.state, entry), checkpoint)
         self.archive.write_values({}, payloads.values())
-        self.archive.append_entry(entry, tip.state)
+        self.archive.write_values(*self.archive.encode_entry(self.tip.state, entry, tip.state))
         if epoch % mesh.snapshot_interval_epochs == 0:
             self.archive.write_snapshot(self.learner, tip)
         self.tips.append(tip)
 
-    def fetch_delta(self, entry):
+    def fetch_epoch(self, epoch, needs_delta):
         """A stored chain has no peers."""
 
     def create_receipt(self, period):

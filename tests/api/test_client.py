@@ -21,7 +21,7 @@ def test_client_refuses_another_run_or_history(stored_chain, start_api):
     url = start_api(stored_chain)
     with pytest.raises(ChainError, match=f"serves run {stored_chain.run_id}"):
         MeshClient(url, "00" * 32)
-    with pytest.raises(ChainError, match=r"epoch 2: .*expected trusted_hash"):
+    with pytest.raises(ChainError, match=r"epoch 2: .*expected 0{64}"):
         MeshClient(url, stored_chain.run_id, (2, "00" * 32))
 
 

@@ -5,17 +5,26 @@ include joins, evictions, audits and bans. Their keys are for tests only.
 """
 
 import hashlib
+import itertools
 import json
+import os
 import shutil
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 import safetensors.numpy
 
+from loom_mesh.chain.records import hash_public_key
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.files import write_json
 from loom_mesh.cli.sources import open_any_source
 from loom_mesh.migration.records import Attendance, LedgerEntry
+from loom_mesh.migration.successor import list_all_accounts
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.learner_setup import create_learner
 
 ALL_RUNS = pytest.mark.parametrize("directory", ["direct_exchange", "gossip_rounds", "one_group"], indirect=True)
 
@@ -77,3 +86,78 @@ def test_verify_names_the_epoch_of_an_altered_entry(directory, run_loom, field):
         store.write_batch({"entry/6": msgspec.msgpack.encode(entry)})
     result = run_loom("verify --device numpy", directory.path)
     assert result.exit_status == 1 and "epoch 6: " in result.stderr
+
+
+def test_node_names_the_migration(directory, run_loom):
+    result = run_loom("node --data-directory", directory.path)
+    assert result.exit_status == 2 and "loom migrate" in result.stderr
+
+
+@ALL_RUNS
+def test_successor_keeps_weights_keys_and_credit_and_the_old_run_stays_whole(directory, expected, run_loom):
+    result = run_loom("migrate --device numpy", directory.path)
+    assert result.exit_status == 0, result.stderr
+    assert "needs no migration" in run_loom("migrate", directory.path).stdout
+    with open_any_source(str(directory.path), expected["run_id"]) as run:
+        old_keys = [account.identity[0] for account in run.load_ledger(run.read_latest_epoch()).accounts]
+    genesis = read_genesis(directory)
+    assert [member.identity.public_key for member in genesis.members] == [old_keys[i] for i in expected["registry"]]
+    accounts = list_all_accounts(ChainRules(genesis).create_initial_state())
+    assert {item.key_hash: (item.credit, item.is_banned) for item in accounts} == {
+        hash_public_key(key): (expected["credits"][i], i in expected["banned"]) for i, key in enumerate(old_keys)
+    }
+    assert export_weight_hash(run_loom, directory) == expected["weight_hashes"][-1]
+    old_weights = safetensors.numpy.load_file("model/model.safetensors")
+    export_weight_hash(run_loom, directory, f"--run-id {genesis.run_id.hex()}")
+    for name, weight in safetensors.numpy.load_file("model/model.safetensors").items():
+        assert np.abs(weight - old_weights[name]).max() <= np.abs(weight).max() / 2**11  # Rounding to 16 bits.
+
+
+def test_migration_that_crashes_at_any_sync_loses_nothing_and_can_be_repeated(
+    directory, expected, run_loom, monkeypatch
+):
+    run_ids = set()
+    for crash_index in itertools.count():
+        copy, sync_indices = (
+            DataDirectory(shutil.copytree(directory.path, Path(f"node{crash_index}"))),
+            itertools.count(),
+        )
+        crashed = DataDirectory(Path(f"crashed{crash_index}"))
+
+        def copy_at_crash(descriptor, copy=copy, crashed=crashed, sync_indices=sync_indices, crash_index=crash_index):
+            if next(sync_indices) == crash_index:
+                shutil.copytree(copy.path, crashed.path)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fsync", copy_at_crash)
+            assert run_loom("migrate --device numpy", copy.path).exit_status == 0
+        if not crashed.path.exists():
+            break
+        assert export_weight_hash(run_loom, crashed) == expected["weight_hashes"][-1]
+        assert run_loom("migrate --device numpy", crashed.path).exit_status == 0
+        run_id = read_genesis(crashed).run_id.hex()
+        run_ids.add((run_id, export_weight_hash(run_loom, crashed, f"--run-id {run_id}")))
+    assert crash_index >= 6 and len(run_ids) == 1
+
+
+def test_node_that_stopped_earlier_can_replace_its_own_successor(directory, run_loom):
+    behind = DataDirectory(shutil.copytree(directory.path, Path("behind")))
+    with behind.open_store() as store:
+        store.write_batch({"latest_epoch": msgspec.msgpack.encode(6), "entry/7": b""})
+    for item in (directory, behind):
+        assert run_loom("migrate --device numpy", item.path).exit_status == 0
+    assert read_genesis(behind) != read_genesis(directory)
+    result = run_loom("migrate --device numpy behind --genesis", directory.genesis_path)
+    assert "will download" in result.stdout and read_genesis(behind) == read_genesis(directory)
+
+
+def test_successor_after_a_lost_quorum_keeps_the_optimizer_state(stored_chain, run_loom):
+    for index, member in enumerate(stored_chain.genesis.members):
+        write_json(Path(f"{index}.json"), member)
+    result = run_loom("migrate --device numpy", stored_chain.directory.path, "--members", "0.json", "1.json")
+    assert result.exit_status == 0, result.stderr
+    genesis = read_genesis(stored_chain.directory)
+    assert genesis.members == stored_chain.genesis.members[:2]
+    with open_any_source(str(stored_chain.directory.path), genesis.run_id.hex()) as archive:
+        checkpoint = archive.read_latest_tip(create_learner(genesis.config, device="numpy")).checkpoint
+    np.testing.assert_equal(dict(checkpoint.tensors), dict(stored_chain.tip.checkpoint.tensors))

@@ -6,17 +6,18 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.audit.ledger import create_initial_tip
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
-from loom_mesh.chain.checkpoints import apply_manifest, compute_weights_root
+from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, Topic, hash_block
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import hash_manifest
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
+from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import BlobReply, BlobRequest, Contribution, Poll, PollReply, Proposal, decode_message
+from loom_mesh.network.messages import Contribution, Poll, PollReply, Proposal, decode_message
+from loom_mesh.sync.compression import compress_blob
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 
@@ -49,8 +50,8 @@ class ScriptedMesh(Mesh):
         message = decode_message(payload)
         if isinstance(message, Poll):
             self._schedule_reply(PollReply(message.nonce, message.latest_epoch, 0))
-        elif isinstance(message, BlobRequest):
-            self._schedule_reply(BlobReply(message.key, self.encoded_blocks.get(message.key)))
+        elif isinstance(message, ChunkRequest) and message.key.digest in self.encoded_blocks:
+            self._schedule_reply(Chunk(message.key, compress_blob(self.encoded_blocks[message.key.digest])))
         elif isinstance(message, Contribution):
             self.votes.add((message.topic, message.digest))
 
@@ -87,7 +88,9 @@ class ScriptedMesh(Mesh):
     def create_block(self, view):
         plan, run_id = self.genesis.plan, self.genesis.run_id
         manifest = ()
-        checkpoint = apply_manifest(self.learner, create_initial_tip(self.rules, self.learner), manifest, {})
+        checkpoint = apply_manifest(
+            self.learner, Tip(self.rules.create_initial_state(), self.learner.create_initial_checkpoint()), manifest, {}
+        )
         beacon = self.hosts[self.assignment.get_leader(view)].settings.key.sign_message(build_beacon_message(run_id, 1))
         weights_root = compute_weights_root(self.learner, checkpoint, plan.chunk_bytes)
         state = self.rules.create_initial_state()

@@ -189,8 +189,7 @@ def test_flipped_bit_after_a_crash_never_rolls_the_vote_log_back(tmp_path):
             directory = shutil.copytree(crashed, tmp_path / "trial" / "store")
             (directory / path.name).write_bytes(data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :])
             with DiskStore(directory) as store:
-                assert store.read_record(VOTE_LOG_KEY) in (b"third", None), (path.name, offset)
-                assert store.read_record(VOTE_LOG_KEY) or directory.with_name("store.corrupt-1").exists()
+                assert store.read_record(VOTE_LOG_KEY) == b"third", (path.name, offset)
             shutil.rmtree(directory.parent)
 
 

@@ -9,7 +9,6 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.messages import PollReply, decode_message
 from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.history import list_replica_nodes
 from loom_mesh.sync.ledger import UntrustedChainError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.campaign import run_seed
@@ -30,13 +29,6 @@ def wait_for_credit(simulation, host):
 def has_all_slices(simulation, host, last_epoch):
     manifests = (simulation.monitor.chain[epoch].entry.manifest for epoch in range(1, last_epoch + 1))
     return all(digest in host.disk.blobs for manifest in manifests for digest in list_part_digests(manifest))
-
-
-def has_assigned_slices(simulation, host, last_epoch):
-    core, state = host.process.core, simulation.monitor.latest_state
-    entries = [simulation.monitor.chain[epoch].entry for epoch in range(1, last_epoch + 1)]
-    assigned = [entry for entry in entries if core.context.node_id in list_replica_nodes(state, entry)]
-    return assigned and not any(map(core.archive.list_missing_parts, assigned))
 
 
 @pytest.mark.parametrize(
@@ -134,7 +126,7 @@ def test_joiner_resyncs_from_a_snapshot_despite_corrupt_chunks_and_backfills_his
     assert simulation.run_until(lambda: joiner.process.core.tip.state.epoch > 0)
     assert joiner.process.core.tip.state.epoch >= 16 and not has_all_slices(simulation, joiner, 16)
     assert wait_for_credit(simulation, joiner)
-    assert simulation.run_until(lambda: has_assigned_slices(simulation, joiner, 16))
+    assert simulation.run_until(lambda: has_all_slices(simulation, joiner, 16))
     assert simulation.monitor.records.violations == []
 
 

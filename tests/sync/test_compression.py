@@ -19,10 +19,10 @@ def test_round_trip_keeps_every_bit(blob):
 
 
 @pytest.mark.parametrize("deviation", [20, 200, 2000])
-def test_weights_on_a_grid_compress_to_within_a_bit_of_their_entropy(deviation):
-    levels = np.random.default_rng(0).normal(0, deviation, 1024).astype(int)
+def test_weight_codes_compress_to_within_a_bit_of_their_entropy(deviation):
+    levels = np.random.default_rng(0).normal(0, deviation, 2048).astype(int)
     entropy_bits = np.log2(deviation * np.sqrt(2 * np.pi * np.e))
-    assert 8 * len(compress_blob((levels / 2**13).astype("<f4").tobytes())) / len(levels) < entropy_bits + 1
+    assert 8 * len(compress_blob(levels.astype("<i2").tobytes())) / len(levels) < entropy_bits + 1
 
 
 @settings(derandomize=True, deadline=None, max_examples=500)

@@ -1,18 +1,20 @@
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.network.messages import BatchReply, decode_message
+from loom_mesh.sync.downloads import EntryDownload
 from loom_mesh.sync.entries import pack_entry, unpack_entry
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
 @pytest.fixture
-def simulation(request):
-    simulation = Simulation(create_small_config(node_count=5, seed=getattr(request, "param", 0)))
-    simulation.run_to_epoch(24)
+def simulation():
+    simulation = Simulation(create_small_config(node_count=5))
+    simulation.run_to_epoch(7)
     return simulation
 
 
@@ -27,34 +29,16 @@ def test_packed_entry_is_shorter_and_unpacks_only_unchanged_and_on_its_parent(si
             unpack_entry(rules, chain[parent_epoch].state, invalid_data)
 
 
-@pytest.mark.parametrize("simulation", range(6), indirect=True)
-def test_entries_after_a_missing_one_do_not_fill_the_traffic_window(simulation):
-    core, window_increments = simulation.admit_host().process.core, []
-    handle_message, ledger, transport = core.handle_message, core.ledger, core.context.transport
-
-    def drop_first_entry(peer, payload):
-        message = decode_message(payload)
-        # Servers hold different certificates of one block, so only the request identifies the entry.
-        batch = ledger.fetcher.subscriber._batches[message.nonce] if isinstance(message, BatchReply) else None
-        if batch and any(fetch.key == 1 for fetch in batch.fetches):
-            return
-        entry_count, window_index = len(ledger._downloads), transport.get_window_index()
-        handle_message(peer, payload)
-        if len(ledger._downloads) > entry_count:
-            window_increments.append(transport.get_window_index() - window_index)
-
-    core.handle_message = drop_first_entry
-    assert simulation.run_until(lambda: len(ledger._downloads) >= 12)
-    assert ledger.state.epoch == 0 and min(window_increments) > 0
-
-
-def test_invalid_entry_discards_the_unverified_entries_of_its_server(simulation):
-    core = simulation.admit_host().process.core
-    ledger, honest_peer, faulty_peer = core.ledger, core.context.get_peer(0), core.context.get_peer(1)
-    ledger.record_claims(honest_peer, 24, 24, 24)
-    for epoch, peer in [(3, faulty_peer), (2, honest_peer), (1, faulty_peer)]:
-        fetch = ledger._fetches[epoch]
-        fetch.source = peer
-        fetch.accept(pack_entry(simulation.monitor.chain[epoch].entry) if peer is honest_peer else b"invalid")
-    assert list(ledger._downloads) == [2]
-    assert ledger._fetches[1].source is ledger._fetches[3].source is None
+def test_invalid_entry_discards_the_unverified_entries_of_its_source(simulation):
+    chain, parent, channel = simulation.monitor.chain, simulation.rules.create_initial_state(), Mock()
+    download = EntryDownload(channel, simulation.rules, lambda: None)
+    download.request_entries(parent, 3)
+    for call, source in zip(channel.fetch_chunk.call_args_list, [b"faulty", b"honest", b"faulty"], strict=True):
+        epoch, _, _, accept = call.args
+        accept(source, pack_entry(chain[epoch].entry) if source == b"honest" else b"invalid")
+    assert download.take_successor(parent) is None
+    channel.exclude_source.assert_called_once_with(b"faulty")
+    channel.reset_mock()
+    download.request_entries(parent, 3)
+    assert [call.args[0] for call in channel.fetch_chunk.call_args_list] == [1, 3]
+    assert download.take_successor(chain[1].state) == chain[2].entry

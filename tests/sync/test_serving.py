@@ -8,10 +8,12 @@ from loom_mesh.chain.reachability import PeerTable
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
+from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BatchReply, Poll, Subscription, TicketProof
+from loom_mesh.network.messages import Poll, TicketProof
 from loom_mesh.node.environment import create_transport_limits
+from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.modelled_crypto import create_null_ciphers
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -24,7 +26,7 @@ def wait_for_registration(simulation, host):
 
 
 def exhaust_unregistered_quota(simulation, host):
-    """Before each datagram that `host` receives, new keys subscribe until its transport refuses them."""
+    """Before each datagram that `host` receives, new keys send requests until its transport refuses them."""
     clock, endpoint = host.process.clock, host.process.endpoint
     limits, peer = create_transport_limits(simulation.genesis.plan), Peer(endpoint.transport_key, host.link.address)
 
@@ -45,7 +47,12 @@ def exhaust_unregistered_quota(simulation, host):
                 create_ciphers=create_null_ciphers,
                 sequence_time=0,
             )
-            stranger.send_message(peer, msgspec.msgpack.encode(Subscription()), Priority.CONTROL, introduce=True)
+            stranger.send_message(
+                peer,
+                msgspec.msgpack.encode(ChunkRequest(ChunkKey(Stream.ENTRY, 1), ChunkAction.QUERY)),
+                Priority.CONTROL,
+                introduce=True,
+            )
         endpoint.receive_datagram(data, address)
 
     host.link.receiver = clock, receive_datagram
@@ -71,9 +78,11 @@ def test_ticket_of_another_key_gives_no_priority():
 def test_snapshot_is_retained_while_it_is_requested():
     simulation = Simulation(create_small_config(node_count=4))
     server, requester, bystander = simulation.hosts[:3]
-    for epoch in range(5, 26):
+    for epoch in range(5, 32):
         simulation.run_to_epoch(epoch)
-        requester.process.core.context.send_message([server.index], Subscription(snapshot_epoch=4))
+        key = ChunkKey(Stream.SNAPSHOT, 4, simulation.monitor.chain[4].entry.block.weights_root)
+        payload = msgspec.msgpack.encode(ChunkRequest(key, ChunkAction.QUERY))
+        server.process.core.handle_message(Peer(requester.settings.key.transport_key, None), payload)
     assert 4 in server.disk.list_snapshots() and 4 not in bystander.disk.list_snapshots()
     assert simulation.run_until(lambda: 4 not in server.disk.list_snapshots())
 
@@ -83,7 +92,7 @@ def test_outbound_only_nodes_serve_a_joiner():
     simulation.run_to_epoch(40)
 
     def record_server(host, message_type, message, byte_count):
-        if isinstance(message, BatchReply) and any(message.blobs):
+        if isinstance(message, Chunk) and message.key.stream == Stream.DELTA:
             servers.add(host)
 
     for host in simulation.hosts:

@@ -5,10 +5,11 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar, TypeVarTuple
 
-from loom_mesh.api.restoration import DeltaRestorer
+from loom_mesh.api.restoration import POLL_INTERVAL_SECONDS, DeltaRestorer, RestorationPendingError
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
 
@@ -30,24 +31,42 @@ class NodeView(Protocol):
 
     def get_status(self) -> NodeStatus: ...
 
-    def fetch_delta(self, entry: LedgerEntry) -> None:
-        """Start to download the missing parts of an old delta into the archive."""
+    def fetch_epoch(self, epoch: int, needs_delta: bool) -> bool:
+        """Start to download an old entry, and its delta if `needs_delta`. Return False if there is no peer."""
 
 
 class History:
     def __init__(self, node: NodeView, learner: Learner) -> None:
         self._node, self._learner = node, learner
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
+        self._ledger_executor = ThreadPoolExecutor(1, thread_name_prefix="api-ledger")
         self._cached_tip: Tip | None = None  # With it, reading the epochs in order costs one delta each.
-        self._restorer = DeltaRestorer(node.archive, learner, node.fetch_delta)
+        self._restorer = DeltaRestorer(node.archive, learner, node.fetch_epoch)
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
         self._restorer.close()
-        self._executor.shutdown(wait=False, cancel_futures=True)
+        for executor in (self._executor, self._ledger_executor):
+            executor.shutdown(wait=False, cancel_futures=True)
 
     async def run_job(self, job: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job, *arguments)
+
+    async def read_restored(self, epoch: int, read: Callable[[], Result]) -> Result:
+        """Return `read()`. While it raises ChainError, fetch the entry of `epoch` and its proof from peers."""
+        deadline = asyncio.get_running_loop().time() + RESTORATION_TIMEOUT_SECONDS
+        while True:
+            try:
+                return await asyncio.get_running_loop().run_in_executor(self._ledger_executor, read)
+            except ChainError:
+                if not self._node.fetch_epoch(epoch, False):
+                    raise
+            if asyncio.get_running_loop().time() > deadline:
+                raise RestorationPendingError(f"this node has asked its peers for {epoch=}; repeat the request")
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def restore_entry(self, epoch: int) -> LedgerEntry:
+        return await self.read_restored(epoch, lambda: self._node.archive.read_entry(epoch))
 
     async def restore_delta(self, entry: LedgerEntry, deadline: float | None = None) -> float:
         """Raise RestorationPendingError at the deadline. Return it, for the further deltas of the same request."""
@@ -57,12 +76,16 @@ class History:
 
     async def load_tip(self, epoch: int, may_restore: bool = True) -> Tip:
         """Return the tip of a finalized epoch. Each delta is a job of its own, so cancellation takes effect soon."""
-        if epoch == self._node.tip.state.epoch:
+        if 0 < epoch == self._node.tip.state.epoch:
             return self._node.tip
         archive, deadline = self._node.archive, None
+        if may_restore and archive.rules.genesis.predecessor and epoch < min(archive.store.list_snapshots(), default=0):
+            self._node.fetch_epoch(1, True)  # Its replicas hold the initial weights.
         tip = await self.run_job(self._load_nearest_tip, epoch, self._cached_tip)
         try:
             while tip.state.epoch < epoch:
+                if may_restore:
+                    await self.restore_entry(tip.state.epoch + 1)
                 entry = await self.run_job(archive.read_entry, tip.state.epoch + 1)
                 missing_parts = await self.run_job(archive.list_missing_parts, entry)
                 if may_restore and missing_parts:

@@ -25,14 +25,14 @@ class RestorationPendingError(Exception):
 
 
 class DeltaRestorer:
-    def __init__(self, archive: Archive, learner: Learner, fetch_delta: Callable[[LedgerEntry], None]) -> None:
-        self._archive, self._learner, self._fetch_delta = archive, learner, fetch_delta
+    def __init__(self, archive: Archive, learner: Learner, fetch_epoch: Callable[[int, bool], bool]) -> None:
+        self._archive, self._learner, self._fetch_epoch = archive, learner, fetch_epoch
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-replay")
         self._closed = threading.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
         # Only the executor's thread changes these.
         self._replay: Iterator[int] | None = None
-        self._restored_epoch = 0
+        self._restored_epoch, self._can_replay = 0, True
         self._budget_refill_time = -math.inf  # When the whole burst is available again.
 
     def close(self) -> None:
@@ -48,11 +48,11 @@ class DeltaRestorer:
             self._expiry_timer.cancel()
         expiry_time = deadline + REPLAY_IDLE_TIMEOUT_SECONDS
         self._expiry_timer = loop.call_at(expiry_time, self._executor.submit, self._discard_replay)
-        self._fetch_delta(entry)
+        self._fetch_epoch(entry.block.epoch, True)
         try:
             async with asyncio.timeout_at(deadline):
                 while not await loop.run_in_executor(self._executor, self._continue_replay, entry):
-                    await asyncio.sleep(min(POLL_INTERVAL_SECONDS, self._get_throttle_seconds()))
+                    await asyncio.sleep(POLL_INTERVAL_SECONDS * (not self._can_replay))
         except TimeoutError:
             raise RestorationPendingError(
                 f"this node lacks the delta of epoch {entry.block.epoch}, has asked its peers for it, and has "
@@ -66,7 +66,9 @@ class DeltaRestorer:
         """Return True if the delta of `entry` is stored. Otherwise run one task or delta, if the budget allows it."""
         if not self._archive.list_missing_parts(entry):
             return True
-        if self._get_throttle_seconds():
+        next_epoch = self._restored_epoch + 1 if self._replay and self._restored_epoch < entry.block.epoch else 1
+        self._can_replay = not self._get_throttle_seconds() and self._archive.find_entry(next_epoch) is not None
+        if not self._can_replay:
             return False
         start_time, replay, self._replay = time.monotonic(), self._replay, None  # A failed replay starts again.
         if replay is None or self._restored_epoch >= entry.block.epoch:  # A part may have been damaged since.

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import functools
 import re
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import parse_qsl
+
+import msgspec
 
 from loom_mesh.api import views
 from loom_mesh.api.history import History
@@ -23,7 +26,7 @@ from loom_mesh.network.interface import Address
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
 MAX_HISTORY_REQUEST_COUNT = 16  # Transfers and waiting requests together.
-_QUERY_DEFAULTS = {"/v1/credits": {"epoch": "latest"}}
+_QUERY_DEFAULTS = {"credits": {"epoch": "latest"}, "weights": {"offset": "0"}}  # By the end of the path.
 _DASHBOARD_FILES = {
     "": ("index.html", "text/html; charset=utf-8"),
     "dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
@@ -47,8 +50,9 @@ class _Routes:
         self._node, self._learner, self._genesis = node, learner, node.archive.rules.genesis
         self._history = History(node, learner)
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-read")
-        self._weight_transfers = asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT)
-        self._history_requests = asyncio.Semaphore(MAX_HISTORY_REQUEST_COUNT)
+        # Requests for the latest weights have their own limits, so that those for old epochs cannot block them.
+        self._weight_transfers = [asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT) for _ in range(2)]
+        self._history_requests = [asyncio.Semaphore(MAX_HISTORY_REQUEST_COUNT) for _ in range(2)]
 
     def close(self) -> None:
         self._history.close()
@@ -74,11 +78,17 @@ class _Routes:
             case ["v1", "genesis"]:
                 return await self._run_job(lambda: create_json_response(self._genesis))
             case ["v1", "checkpoints", epoch]:
-                return await self._run_job(lambda: self._read_checkpoint(_parse_epoch(epoch, state)))
-            case ["v1", "checkpoints", epoch, "weights"]:
-                return await self._load_weights(_parse_epoch(epoch, state), resources)
+                return await self._read_checkpoint(_parse_epoch(epoch, state))
+            case ["v1", "checkpoints", epoch, "weights", offset]:
+                return await self._load_weights(_parse_epoch(epoch, state), offset, resources)
+            case ["v1", "checkpoints", epoch, "state"]:
+                old_state = await self._load_state(_parse_epoch(epoch, state), state, resources)
+                return await self._run_job(lambda: Response(msgspec.msgpack.encode(old_state)))
+            case ["v1", "checkpoints", epoch, "proof"] if number := _parse_epoch(epoch, state):
+                read_path = functools.partial(self._node.archive.read_history_path, number, state)
+                return Response(msgspec.msgpack.encode(await self._history.read_restored(number, read_path)))
             case ["v1", "checkpoints", epoch, "parts", digest] if _parse_epoch(epoch, state):
-                entry = await self._run_job(lambda: self._node.archive.read_entry(_parse_epoch(epoch, state)))
+                entry = await self._history.restore_entry(_parse_epoch(epoch, state))
                 if digest in map(bytes.hex, await self._run_job(lambda: self._node.archive.list_missing_parts(entry))):
                     await self._admit_history_request(resources)
                     await self._history.restore_delta(entry)
@@ -86,7 +96,8 @@ class _Routes:
             case ["v1", "blobs", digest]:
                 return await self._run_job(lambda: self._read_blob(digest))
             case ["v1", "credits", epoch]:
-                return await self._run_job(lambda: self._read_credits(_parse_epoch(epoch, state), state))
+                old_state = await self._load_state(_parse_epoch(epoch, state), state, resources)
+                return await self._run_job(lambda: create_json_response(views.describe_credits(old_state)))
             case ["v1", "overview"]:
                 node_id = self._node.get_status().node_id
                 return await self._run_job(lambda: self._read_overview(state, node_id))
@@ -101,26 +112,30 @@ class _Routes:
     async def _run_job(self, job: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job)
 
-    async def _admit_history_request(self, resources: contextlib.AsyncExitStack) -> None:
-        if self._history_requests.locked():
+    async def _admit_history_request(self, resources: contextlib.AsyncExitStack, is_latest: bool = False) -> None:
+        if self._history_requests[is_latest].locked():
             message = f"{MAX_HISTORY_REQUEST_COUNT} requests for weights or missing parts are in progress; retry later"
             raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, message)
-        await resources.enter_async_context(self._history_requests)
+        await resources.enter_async_context(self._history_requests[is_latest])
 
-    async def _load_weights(self, epoch: int, resources: contextlib.AsyncExitStack) -> Response:
-        await self._admit_history_request(resources)
-        await resources.enter_async_context(self._weight_transfers)
+    async def _load_weights(self, epoch: int, offset: str, resources: contextlib.AsyncExitStack) -> Response:
+        if not re.fullmatch("[0-9]{1,15}", offset):
+            raise HttpError(HTTPStatus.BAD_REQUEST, f"offset={offset[:100]!r} is not a number of bytes")
+        is_latest = epoch == self._node.tip.state.epoch
+        await self._admit_history_request(resources, is_latest)
+        await resources.enter_async_context(self._weight_transfers[is_latest])
         checkpoint = (await self._history.load_tip(epoch)).checkpoint
         # The encoding of a packed checkpoint is larger than the checkpoint, so only one tensor of it is held at a time.
         byte_count = await self._run_job(lambda: count_checkpoint_bytes(self._learner, checkpoint))
-        buffers = iter(self._learner.serialize_checkpoint(checkpoint))
+        buffers = _skip_bytes(self._learner.serialize_checkpoint(checkpoint), int(offset))
+        byte_count = max(0, byte_count - int(offset))
         body = BodyStream(byte_count, lambda: self._run_job(lambda: next(buffers, None)))
         return Response(body, file_name=f"loom-{self._genesis.run_id.hex()[:12]}-epoch-{epoch}.safetensors")
 
-    def _read_checkpoint(self, epoch: int) -> Response:
+    async def _read_checkpoint(self, epoch: int) -> Response:
         if epoch == 0:
             return create_json_response(views.CheckpointView(0, self._genesis.run_id.hex()))
-        return create_json_response(views.describe_checkpoint(self._node.archive.read_entry(epoch)))
+        return create_json_response(views.describe_checkpoint(await self._history.restore_entry(epoch)))
 
     def _read_blob(self, digest: str) -> Response:
         if not re.fullmatch("[0-9a-f]{64}", digest):
@@ -130,9 +145,12 @@ class _Routes:
             raise HttpError(HTTPStatus.NOT_FOUND, f"this node has no intact blob with {digest=}")
         return Response(blob)
 
-    def _read_credits(self, epoch: int, latest_state: ChainState) -> Response:
-        state = latest_state if epoch == latest_state.epoch else self._node.archive.read_state(epoch)
-        return create_json_response(views.describe_credits(state))
+    async def _load_state(self, epoch: int, latest: ChainState, resources: contextlib.AsyncExitStack) -> ChainState:
+        if epoch == latest.epoch:
+            return latest
+        await self._admit_history_request(resources)
+        await self._history.restore_entry(epoch + 1)
+        return await self._history.run_job(self._node.archive.read_state, epoch)
 
     def _read_overview(self, state: ChainState, node_id: int | None) -> Response:
         entries = []
@@ -142,9 +160,16 @@ class _Routes:
         return create_json_response(views.describe_overview(self._genesis, state, entries, node_id))
 
 
+def _skip_bytes(buffers: Iterator[bytes | memoryview], byte_count: int) -> Iterator[memoryview]:
+    for view in (memoryview(buffer) for buffer in buffers):
+        if byte_count < len(view):
+            yield view[byte_count:]
+        byte_count = max(0, byte_count - len(view))
+
+
 def _parse_query(path: str, query: str) -> list[str]:
     """Return the value of each parameter of the route. A parameter that the route would ignore is an error."""
-    defaults, pairs = _QUERY_DEFAULTS.get(path, {}), parse_qsl(query, keep_blank_values=True)
+    defaults, pairs = _QUERY_DEFAULTS.get(path.rpartition("/")[2], {}), parse_qsl(query, keep_blank_values=True)
     if path.startswith("/v1/") and len(dict(pairs).keys() & defaults.keys()) < len(pairs):
         expected = f"at most one of each of {sorted(defaults)}" if defaults else "no parameters"
         raise HttpError(HTTPStatus.BAD_REQUEST, f"query={query[:100]!r} is invalid; this route takes {expected}")

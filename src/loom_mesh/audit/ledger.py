@@ -3,24 +3,21 @@
 from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol, TypeAlias
 
+from loom_mesh.audit.light_client import LedgerSource, LightClient
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
 
 # Receives a description and the epochs to process, and yields those epochs.
 ProgressTracker: TypeAlias = Callable[[str, range], Iterable[int]]
 
 
-class ChainSource(Protocol):
-    """An `Archive` or a `RemoteArchive`. Reads raise ChainError for data that is missing or corrupt."""
-
-    rules: ChainRules
+class ChainSource(LedgerSource, Protocol):
+    """An `Archive` or a `RemoteArchive`."""
 
     def read_latest_epoch(self) -> int: ...
-
-    def read_entry(self, epoch: int) -> LedgerEntry: ...
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         """Return the bytes that hash to `digest`."""
@@ -42,14 +39,7 @@ def iterate_ledger(
 
 
 def load_verified_state(source: ChainSource, epoch: int) -> ChainState:
-    state = source.rules.create_initial_state()
-    for _, next_state in iterate_ledger(source, epoch, state):
-        state = next_state
-    return state
-
-
-def create_initial_tip(rules: ChainRules, learner: Learner) -> Tip:
-    return Tip(rules.create_initial_state(), learner.create_initial_checkpoint())
+    return LightClient(source).read_state(epoch)
 
 
 def iterate_checkpoints(
@@ -67,10 +57,14 @@ def iterate_checkpoints(
 
 
 def load_verified_tip(source: ChainSource, learner: Learner, epoch: int, track_progress: ProgressTracker) -> Tip:
-    """Return the tip of `epoch`. A snapshot replaces the deltas before it, but not their certificates."""
+    """Return the tip of `epoch`."""
     snapshot = source.read_nearest_snapshot(learner, epoch)
-    tip = Tip(load_verified_state(source, snapshot.state.epoch), snapshot.checkpoint)
+    client = LightClient(source)
+    block_hash = client.read_state(epoch).block_hash
+    tip = Tip(client.read_state(snapshot.state.epoch), snapshot.checkpoint)
     epochs = track_progress("Applying deltas", range(tip.state.epoch, epoch))
     for _, (_, next_tip) in zip(epochs, iterate_checkpoints(source, learner, tip, epoch), strict=True):
         tip = next_tip
+    if tip.state.block_hash != block_hash:
+        raise ChainError(epoch, f"the source has the hashes {tip.state.block_hash.hex()} and {block_hash.hex()}")
     return tip

@@ -13,7 +13,6 @@ from typing import NamedTuple
 from loom_mesh.audit.ledger import (
     ChainSource,
     ProgressTracker,
-    create_initial_tip,
     iterate_checkpoints,
     iterate_ledger,
     load_verified_state,
@@ -75,7 +74,7 @@ def verify_chain(
     try:
         _check_records(source, last_epoch)
         learner = create_learner()
-        tip = create_initial_tip(source.rules, learner)
+        tip = source.read_nearest_snapshot(learner, 0)
         parent = tip.state
         with open_update_pool(learner, create_learner, worker_count) as submit_update:
             pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), submit_update)

@@ -1,16 +1,20 @@
-"""Write a finalized checkpoint, verified from the genesis, as a Llama model that `transformers` loads."""
+"""Write a finalized checkpoint, with its certificate, as a Llama model that `transformers` loads."""
 
 import argparse
-from collections.abc import Mapping
 
-from loom_mesh.api.client import MeshClient
+import safetensors.numpy
+
+from loom_mesh.api.client import RemoteArchive
+from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, create_export_certificate
 from loom_mesh.audit.ledger import ChainSource, load_verified_tip
+from loom_mesh.audit.light_client import LightClient
+from loom_mesh.cli.files import write_json
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_any_source, select_epoch
-from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model, hash_weights_file
+from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.learning.weights import view_weights
 from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.node.learner_setup import create_learner
 
@@ -23,12 +27,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_any_source(arguments.source, arguments.run_id) as source:
+    with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
         epoch = select_epoch(source, arguments.epoch)
-        weights, checkpoint_hash = _load_weights(source, arguments, epoch)
-    genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
-    config = genesis.config
+        genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
+        config, certificate = genesis.config, None
+        if isinstance(source, ReleasedRun):
+            checkpoint_hash = source.load_ledger(epoch).block_hash.hex()
+            weights = ReleasedReplayer(source, arguments.training_data, arguments.device).load_weights(epoch)
+        else:
+            checkpoint, checkpoint_hash = _load_checkpoint(source, arguments, epoch)
+            weights = view_weights(config.model, checkpoint.tensors)
+            certificate = create_export_certificate(source.rules.genesis, checkpoint, checkpoint_hash)
     export_model(weights, config.model, config.data, arguments.output_directory, arguments.training_data)
+    if certificate and epoch:
+        write_json(arguments.output_directory / CERTIFICATE_FILE_NAME, certificate)
     weights_hash = hash_weights_file(arguments.output_directory / WEIGHTS_FILE_NAME)
     print_fields(
         [
@@ -41,16 +53,16 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _load_weights(
-    source: ChainSource | ReleasedRun, arguments: argparse.Namespace, epoch: int
-) -> tuple[Mapping[str, FloatArray], str]:
-    """Return the verified weights of `epoch` and its checkpoint hash."""
-    if isinstance(source, ReleasedRun):
-        checkpoint_hash = source.load_ledger(epoch).block_hash.hex()
-        return ReleasedReplayer(source, arguments.training_data, arguments.device).load_weights(epoch), checkpoint_hash
-    if is_url(arguments.source) and epoch > 0:  # A download needs no training data, unlike applying the deltas.
-        client = MeshClient(arguments.source, source.rules.genesis.run_id.hex())
-        return client.fetch_weights(epoch), client.fetch_checkpoint(epoch).hash
+def _load_checkpoint(source: ChainSource, arguments: argparse.Namespace, epoch: int) -> tuple[Checkpoint, str]:
+    """Return the verified checkpoint of `epoch` and its hash."""
+    if isinstance(source, RemoteArchive) and epoch > 0:  # A download needs no training data, unlike the deltas.
+        entry, state = LightClient(source).read_epoch(epoch)
+        path = arguments.output_directory.absolute().with_name(f"checkpoint-{state.block_hash[:8].hex()}.safetensors")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        source.download_checkpoint(epoch, entry.block.weights_root, path)
+        tensors = safetensors.numpy.load_file(path)
+        path.unlink()
+        return Checkpoint(epoch, tensors), state.block_hash.hex()
     learner = create_learner(source.rules.genesis.config, arguments.training_data, arguments.device)
     tip = load_verified_tip(source, learner, epoch, create_progress_bar)
-    return learner.get_weights(tip.checkpoint), tip.state.block_hash.hex()
+    return tip.checkpoint, tip.state.block_hash.hex()

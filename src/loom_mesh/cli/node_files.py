@@ -14,6 +14,7 @@ from loom_mesh.chain.records import Digest, Identity, NodeAddress
 from loom_mesh.cli.files import Value, read_json, write_json
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.migration.records import RELEASED_VERSION
 from loom_mesh.network.interface import Address, Peer
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
@@ -99,6 +100,8 @@ def create_node_options(arguments: argparse.Namespace, directory: DataDirectory,
 
 def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> RunFiles | None:
     """Return the run that the options name, else the one in `directory`, else None."""
+    if directory.read_genesis_header().version == RELEASED_VERSION:
+        raise ValueError(f"{directory.path} holds a run of an earlier release; continue it with `loom migrate`")
     stored_genesis = _read_stored_file(directory.genesis_path, Genesis)
     if arguments.ticket:
         if arguments.ticket.resolve() in (directory.ticket_path.resolve(), _get_peers_path(directory).resolve()):
@@ -121,7 +124,8 @@ def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> R
 def check_admission(files: RunFiles, key: NodeKey) -> None:
     """Raise ValueError unless the genesis or the ticket admits `key`."""
     genesis, ticket = files.genesis, files.ticket
-    admission_message = build_admission_message(genesis.run_id, Identity(key.public_key, key.transport_key, ""))
+    identity = Identity(key.public_key, key.transport_key, "")
+    messages = [build_admission_message(run.run_id, identity) for run in (genesis, genesis.predecessor) if run]
     if ticket is None:
         if find_genesis_member(genesis, key) is None:
             raise ValueError("this node's key is not in the genesis; get a ticket from the operator and pass --ticket")
@@ -132,8 +136,9 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
             f"ticket.public_key={ticket.public_key[:8].hex()}... differs from this node's {key.public_key[:8].hex()}"
             "...; check --data-directory, or get a ticket for this node's member.json"
         )
-    elif not ticket.invitation and not key.scheme.verify_signature(
-        [ticket.issuer or genesis.admission_key], admission_message, ticket.admission
+    elif not ticket.invitation and not any(
+        key.scheme.verify_signature([ticket.issuer or genesis.admission_key], message, ticket.admission)
+        for message in messages
     ):
         raise ValueError("ticket.admission is not a signature of the run's admission key; get a new ticket")
 

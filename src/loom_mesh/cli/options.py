@@ -86,3 +86,15 @@ def add_workers_option(parser: argparse.ArgumentParser) -> None:
 def add_source_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("source", metavar="SOURCE", help="a node's URL or data directory")
     parser.add_argument("--run-id", metavar="HEX", help="refuse a source that holds another run")
+    parser.add_argument(
+        "--trusted-checkpoint",
+        type=parse_checkpoint,
+        metavar="EPOCH:HASH",
+        help="a recent finalized epoch to verify from (default: the genesis)",
+    )
+
+
+def parse_checkpoint(text: str) -> tuple[int, bytes]:
+    if not (match := re.fullmatch("([0-9]{1,9}):([0-9a-fA-F]{64})", text)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not an epoch, a colon and 64 hexadecimal digits")
+    return int(match[1]), bytes.fromhex(match[2])

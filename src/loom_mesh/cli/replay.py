@@ -18,7 +18,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_source(arguments.source, arguments.run_id) as source:
+    with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
         genesis, epoch, group = source.rules.genesis, select_epoch(source, arguments.epoch), arguments.group
         if epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to replay")

@@ -7,12 +7,13 @@ from loom_mesh.chain.planner import Plan
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
-from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT, RETAINED_SNAPSHOT_COUNT
+from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT
+from loom_mesh.storage.layout import StorageLayout
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
 _INTERPRETER_BYTES = 300_000_000
-# Up to three more are the bases of eras, and a new snapshot is complete before an old one is deleted.
-_MAX_SNAPSHOT_COUNT = RETAINED_SNAPSHOT_COUNT + MAX_REQUESTED_SNAPSHOT_COUNT + 3 + 1
+# One more is the base of an audit, and a new snapshot is complete before an old one is deleted.
+_EXTRA_SNAPSHOT_COUNT = MAX_REQUESTED_SNAPSHOT_COUNT + 2
 _EVENT_LOG_BYTES = 32 << 20
 _DISK_OVERHEAD_FACTOR = 1.2  # Indexes and partly filled database pages.
 
@@ -35,7 +36,7 @@ def estimate_memory_needs(config: RunConfig) -> MemoryNeeds:
 
 def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     checkpoint_bytes = estimate_memory(config.model, config.training, config.mesh.pipeline_depth).checkpoint_bytes
-    snapshot_bytes = _MAX_SNAPSHOT_COUNT * checkpoint_bytes
+    snapshot_bytes = (StorageLayout(config, plan).retained_snapshot_count + _EXTRA_SNAPSHOT_COUNT) * checkpoint_bytes
     state_bytes = 300 * plan.node_count // config.mesh.snapshot_interval_epochs
     epoch_bytes = plan.exchange.delta_bytes + plan.entry_bytes + state_bytes
     return _EVENT_LOG_BYTES + int(_DISK_OVERHEAD_FACTOR * (snapshot_bytes + epoch_count * epoch_bytes))

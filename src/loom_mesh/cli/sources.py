@@ -9,6 +9,7 @@ from loom_mesh.api.client import RemoteArchive
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.records import hash_block
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
@@ -23,27 +24,27 @@ from loom_mesh.storage.disk import CorruptStoreError
 
 
 @contextlib.contextmanager
-def open_any_source(location: str, run_id: str | None) -> Iterator[ChainSource | ReleasedRun]:
+def open_any_source(
+    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
+) -> Iterator[ChainSource | ReleasedRun]:
     with contextlib.ExitStack() as resources:
-        source: ChainSource | ReleasedRun
-        if is_url(location):
-            source = RemoteArchive(location)
-        else:
-            directory = DataDirectory(parse_path(location))
-            if not directory.genesis_path.is_file():
-                raise ValueError(
-                    f"source={redact_url(location)!r} is neither an http:// URL nor a directory with a genesis.json"
-                )
-            source = resources.enter_context(open_stored_run(directory))
-        actual_run_id = (source if isinstance(source, ReleasedRun) else source.rules).genesis.run_id.hex()
+        source = RemoteArchive(location) if is_url(location) else _open_directory(resources, location, run_id)
+        if trusted_checkpoint and isinstance(source, ReleasedRun):
+            if source.load_ledger(trusted_checkpoint[0]).block_hash != trusted_checkpoint[1]:
+                raise ChainError(trusted_checkpoint[0], f"the hash is not {trusted_checkpoint[1].hex()}")
+        elif not isinstance(source, ReleasedRun):
+            source.trusted_checkpoint = trusted_checkpoint or _find_skipped_checkpoint(source, run_id)
+        actual_run_id = get_run_id(source).hex()
         if run_id is not None and run_id.lower() != actual_run_id:
             raise ChainError(0, f"{redact_url(location)} holds run {actual_run_id}, expected {run_id=}")
         yield source
 
 
 @contextlib.contextmanager
-def open_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
-    with open_any_source(location, run_id) as source:
+def open_source(
+    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
+) -> Iterator[ChainSource]:
+    with open_any_source(location, run_id, trusted_checkpoint) as source:
         if isinstance(source, ReleasedRun):
             raise ValueError(f"{location} holds a run of genesis version {RELEASED_VERSION}; `loom verify` replays it")
         yield source
@@ -60,6 +61,32 @@ def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]
         if run.read_latest_epoch() == 0 and store.is_corrupt:
             raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
         yield run
+
+
+def _open_directory(resources: contextlib.ExitStack, location: str, run_id: str | None) -> Archive | ReleasedRun:
+    """Among the runs of a migrated directory, select `run_id`, or else the latest that has finalized an epoch."""
+    directory = DataDirectory(parse_path(location))
+    if not directory.genesis_path.is_file():
+        raise ValueError(
+            f"source={redact_url(location)!r} is neither an http:// URL nor a directory with a genesis.json"
+        )
+    run = resources.enter_context(open_stored_run(directory))
+    for _ in directory.path.glob("genesis-*.json"):
+        is_selected = get_run_id(run).hex() == run_id.lower() if run_id else run.read_latest_epoch() > 0
+        if not is_selected and (predecessor := directory.find_predecessor()):
+            directory, run = predecessor, resources.enter_context(open_stored_run(predecessor))
+    return run
+
+
+def _find_skipped_checkpoint(source: ChainSource, run_id: str | None) -> tuple[int, bytes] | None:
+    """A node that skipped old entries has verified its first one. With `run_id`, the directory is not trusted."""
+    if not isinstance(source, Archive) or run_id or not (first_epoch := source.read_first_epoch()):
+        return None
+    return first_epoch + 1, hash_block(source.read_entry(first_epoch + 1).block)
+
+
+def get_run_id(source: ChainSource | ReleasedRun) -> bytes:
+    return (source if isinstance(source, ReleasedRun) else source.rules).genesis.run_id
 
 
 def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_count: int) -> LearnerFactory:

@@ -3,13 +3,19 @@
 import argparse
 import time
 
+from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, ExportCertificate, compute_exported_root
 from loom_mesh.audit.ledger import ChainSource
+from loom_mesh.audit.light_client import LightClient
 from loom_mesh.audit.verify import Failure, Verification, check_snapshots, verify_chain
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.cli.files import read_json
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
-from loom_mesh.cli.options import add_replay_options, parse_count
+from loom_mesh.cli.options import add_replay_options, parse_count, parse_path
 from loom_mesh.cli.resources import select_worker_count
-from loom_mesh.cli.sources import bind_learner, open_any_source, select_epoch
+from loom_mesh.cli.sources import bind_learner, open_any_source, open_source, select_epoch
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file
+from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.storage.archive import Archive
 
@@ -17,11 +23,14 @@ from loom_mesh.storage.archive import Archive
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_replay_options(parser)
     parser.add_argument("--last-epoch", type=parse_count, metavar="N", help="default: the source's latest")
+    parser.add_argument("--model", type=parse_path, metavar="DIR", help="check only that this export is a checkpoint")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    if arguments.model:
+        return _verify_model(arguments)
     start_time, worker_count = time.monotonic(), 1
-    with open_any_source(arguments.source, arguments.run_id) as source:
+    with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
         last_epoch = select_epoch(source, arguments.last_epoch)
         if last_epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to verify")
@@ -57,7 +66,32 @@ def _verify_run(source: ChainSource, arguments: argparse.Namespace, last_epoch: 
         )
     if result.failures:
         raise _create_error(source, result.failures)
+    if arguments.trusted_checkpoint and LightClient(source).read_state(last_epoch).block_hash != result.last_hash:
+        raise ChainError(last_epoch, f"hash {result.last_hash.hex()} is not on the chain of --trusted-checkpoint")
     return result
+
+
+def _verify_model(arguments: argparse.Namespace) -> int:
+    certificate = read_json(arguments.model / CERTIFICATE_FILE_NAME, ExportCertificate)
+    with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+        genesis, epoch = source.rules.genesis, select_epoch(source, max(1, certificate.epoch))
+        entry, state = LightClient(source).read_epoch(epoch)
+    if (certificate.run_id, certificate.epoch, certificate.hash) != (
+        genesis.run_id.hex(),
+        epoch,
+        state.block_hash.hex(),
+    ):
+        raise ChainError(epoch, f"the certificate names another run or hash than {state.block_hash.hex()}")
+    weights_hash = hash_weights_file(arguments.model / WEIGHTS_FILE_NAME)
+    try:
+        weights = load_exported_weights(genesis.config.model, DataConfig("shards", str(arguments.model)), weights_hash)
+        if compute_exported_root(genesis, certificate, weights) != entry.block.weights_root:
+            raise ValueError(f"they do not match weights_root={entry.block.weights_root.hex()}")
+    except ValueError as error:
+        raise ChainError(epoch, f"{arguments.model} does not hold the weights of this epoch: {error}") from None
+    checkpoint = f"epoch {epoch}, hash {certificate.hash}"
+    print_fields([("Run id", certificate.run_id), ("Checkpoint", checkpoint), ("Weights hash", weights_hash)])
+    return 0
 
 
 def _verify_released_run(run: ReleasedRun, arguments: argparse.Namespace, last_epoch: int) -> Verification:

@@ -44,6 +44,10 @@ def build_index_blobs(buffers: Iterable[Buffer], chunk_bytes: int) -> list[bytes
         with ThreadPoolExecutor(HASH_THREAD_COUNT) as pool:
             while batch := list(itertools.islice(chunks, 16 * HASH_THREAD_COUNT)):
                 digests.extend(pool.map(hash_bytes, batch))
+    return build_index_over_digests(digests, chunk_bytes)
+
+
+def build_index_over_digests(digests: list[bytes], chunk_bytes: int) -> list[bytes]:
     blobs: list[bytes] = []
     fan_out = (chunk_bytes - 1) // DIGEST_BYTES
     for height in itertools.count(1):

@@ -1,6 +1,5 @@
 """What all state machines of one node share: identity, finalized chain state, time and the way to send."""
 
-import math
 import random
 from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar
@@ -45,7 +44,6 @@ class NodeContext:
         self._record_event = record_event
         self.storage_error: str | None = None  # The latest failed write since the last finalization.
         self.start_epoch = state.epoch  # The tip when this process started.
-        self.catch_up_epoch = -math.inf  # The tip when a node that is slightly behind last fetched a part here.
         self.expected_vote_bytes = 0  # What this node will receive as an aggregator if the next view is needed too.
         self.released_bytes = 0  # Of the reserve for votes, for the transfer of a locked block that voters lack.
         self.set_state(state)

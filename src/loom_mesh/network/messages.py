@@ -15,7 +15,6 @@ from loom_mesh.chain.records import (
     EpochMask,
     Index,
     InvitationProof,
-    NodeAddress,
     Operation,
     OptionalDigest,
     OptionalSignature,
@@ -26,11 +25,8 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.network.chunks import Chunk, ChunkLease, ChunkRequest, ChunkStatus
 
-MAX_BATCH_BLOBS = 16
 FINGERPRINT_BYTES = 4
 CLAIM_PROOF_BYTES = 8
-
-BlobKey: TypeAlias = Digest | Index  # An epoch stands for its encoded ledger entry.
 
 
 class Contribution(Record, frozen=True, tag=1):
@@ -93,67 +89,10 @@ class PollReply(Record, frozen=True, tag=10):
     epoch_milliseconds: Index = 0  # The usual interval between two finalizations.
 
 
-class BlobRequest(Record, frozen=True, tag=11):
-    """From a node that takes part in the current epoch. The receiver replies soon or declines."""
-
-    key: BlobKey
-    is_cancelled: bool = False
-
-
-class BlobReply(Record, frozen=True, tag=12):
-    key: BlobKey
-    blob: bytes | None  # None if the sender lacks the blob or the traffic budget.
-
-
 class TicketProof(Record, frozen=True, tag=32):
     public_key: PublicKey
     admission: Signature
     invitation: InvitationProof | None = None
-
-
-class Contact(Record, frozen=True):
-    transport_key: Digest
-    address: NodeAddress
-
-
-class Subscription(Record, frozen=True, tag=33):
-    """Asks for a BatchOffer whenever the receiver has capacity."""
-
-    snapshot_epoch: Index = 0  # The snapshot that the sender is downloading, if any.
-    is_repair: bool = False  # The sender is caught up, and needs only old history.
-    is_reachable: bool = False
-    start_epoch: Index = 0  # The mesh's epoch when the sender began to catch up. All servers order by it.
-    is_urgent: bool = False  # The sender lacks so few epochs that it can vote again before it is evicted.
-
-
-class BatchOffer(Record, frozen=True, tag=34):
-    byte_count: Index
-
-
-class BatchRequest(Record, frozen=True, tag=35):
-    """Accepts an offer. Without keys, it ends the subscription."""
-
-    nonce: Index = 0
-    keys: Annotated[tuple[BlobKey, ...], Meta(max_length=MAX_BATCH_BLOBS)] = ()
-    index_digest: OptionalDigest = b""  # If set, the keys are positions among the children of this index blob.
-    snapshot_epoch: Index = 0
-    needs_peer: bool = False  # The registry that the sender knows is old.
-
-
-class BatchReply(Record, frozen=True, tag=36):
-    nonce: Index
-    # Compressed blobs for a prefix of the keys, and None for each one that the sender lacks.
-    blobs: Annotated[tuple[bytes | None, ...], Meta(max_length=MAX_BATCH_BLOBS)]
-    contact: Contact | None = None  # A current relay.
-
-
-class ReferralRequest(Record, frozen=True, tag=37):
-    """An outbound-only node asks for a subscriber that it could serve."""
-
-
-class Referral(Record, frozen=True, tag=38):
-    contact: Contact
-    start_epoch: Index
 
 
 class DeliveryMode(IntEnum):
@@ -192,18 +131,7 @@ class Announcement(Record, frozen=True, tag=20):
 
 
 ChunkMessage: TypeAlias = ChunkRequest | ChunkLease | ChunkStatus | Chunk
-SyncMessage: TypeAlias = (
-    ChunkMessage
-    | BlobRequest
-    | BlobReply
-    | TicketProof
-    | Subscription
-    | BatchOffer
-    | BatchRequest
-    | BatchReply
-    | ReferralRequest
-    | Referral
-)
+SyncMessage: TypeAlias = TicketProof | ChunkMessage
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim
 ConsensusMessage: TypeAlias = (
     Certificate | Contribution | Proposal | Announcement | BroadcastSubscription | BroadcastRequest | ViewStatus

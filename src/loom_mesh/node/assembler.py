@@ -25,7 +25,7 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.node.environment import Environment, JobQueue
-from loom_mesh.overlay.effects import Effect, Outbox
+from loom_mesh.overlay.effects import Outbox, StorageFailed
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.interface import StorageError
@@ -34,11 +34,6 @@ from loom_mesh.sync.fetcher import BlobFetcher
 BLOCK_BYTES = 400
 
 BlockCallback = Callable[[Block | None], None]
-
-
-@dataclass(frozen=True)
-class StorageFailed(Effect):
-    error: StorageError
 
 
 class AssembledBlock(NamedTuple):

@@ -26,6 +26,7 @@ from loom_mesh.chain.records import (
     Topic,
 )
 from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.consensus.effects import (
     AddBlock,
     ApplyHeldDelta,
@@ -46,7 +47,7 @@ from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.gossip.context import NodeContext
 from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
 from loom_mesh.learning.data.config import DataUnavailableError
-from loom_mesh.learning.interface import Update, count_checkpoint_bytes
+from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
 from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.budget import TrafficAccount
@@ -57,13 +58,14 @@ from loom_mesh.network.messages import (
     Poll,
     PollReply,
     SyncMessage,
+    TicketProof,
     decode_message,
 )
 from loom_mesh.network.wire import compute_wire_bytes
-from loom_mesh.node.assembler import AssembledBlock, BlockAssembler, StorageFailed
+from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
-from loom_mesh.node.resync import Resync
 from loom_mesh.node.status_reporter import StatusReporter
+from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.node.trainer import TaskFinished, TaskMeasured, Trainer
 from loom_mesh.node.vote_store import VoteStore
@@ -75,13 +77,17 @@ from loom_mesh.overlay.effects import (
     RecordEvent,
     SendMessage,
     StartTimer,
+    StorageFailed,
     SubmitJob,
+    WriteValues,
 )
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS
-from loom_mesh.sync.poller import PeerEstimatesReceived, Poller, TipConfirmed
+from loom_mesh.sync.admission import TicketExchange
+from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, EntriesSkipped, EntryVerified, LedgerAdvanced
+from loom_mesh.sync.poller import EpochClaimed, PeerEstimatesReceived, Poller, TipConfirmed
 from loom_mesh.sync.service import SyncService
+from loom_mesh.sync.weights import SnapshotLoaded
 
 MAX_TICK_SECONDS = 20
 MEMBERSHIP_LOG_KEY = "membership_log"
@@ -94,31 +100,38 @@ class NodeCore:
         self.environment = environment = dataclasses.replace(environment, clock=clock, jobs=self.outbox)
         rules = environment.rules
         self.archive = Archive(rules, environment.store)
-        self.tip = self.archive.read_latest_tip(environment.learner)
+        try:
+            self.tip, has_weights = self.archive.read_latest_tip(environment.learner), True
+        except ChainError:  # The initial weights of a successor run must be downloaded. These have their size.
+            self.tip = Tip(rules.create_initial_state(), environment.learner.create_initial_checkpoint())
+            has_weights = False
         context = NodeContext(
             rules, settings.key, self.tip.state, clock, environment.transport, environment.record_event
         )
         self.context = context
         self._timers = Timers(clock)
-        self._votes = VoteStore(self.archive, settings.key.transport_key)
+        self._writer = StoreWriter(environment, context.report_storage_error)
+        self._votes = VoteStore(self.archive, settings.key.transport_key, self._writer, environment.generate_entropy)
         checkpoint_bytes = count_checkpoint_bytes(environment.learner, self.tip.checkpoint)
         self.exchange = Exchange(
             self.outbox, environment.transport, environment.learner, context.local, self.is_training
         )
+        self._tickets, ticket = (
+            TicketExchange(self.outbox, environment.transport, context.local, settings.ticket),
+            settings.ticket,
+        )
         self._sync = SyncService(
-            context,
+            self.outbox,
+            environment.transport,
+            context.local,
             self.archive,
-            ticket=settings.ticket,
-            bootstrap_peers=settings.bootstrap_peers,
-            is_reachable=settings.advertised_address is not None,
+            environment.learner,
+            trusted_checkpoint=(ticket.trusted_epoch, ticket.trusted_hash) if ticket else (0, context.run_id),
+            has_weights=has_weights,
             checkpoint_bytes=checkpoint_bytes,
-            count_inbound_bytes=lambda: self.tip.state.assignments[0].era.exchange.delta_inbound_bytes,
-            inspect_entry=self._votes.inspect_entry,
-            on_entries=self._handle_entries,
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
-        self._poller = Poller(self.outbox, context.local, self.ledger)
-        self._resync = Resync(context, environment, self.archive, self._sync, checkpoint_bytes, self._handle_snapshot)
+        self._poller = Poller(self.outbox, context.local, self.ledger, settings.bootstrap_peers)
         profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
         if context.node_id is not None:
             profile = self.tip.state.accounts[context.node_id].profile
@@ -137,12 +150,13 @@ class NodeCore:
         self._is_finalizing = False
 
     def start(self) -> None:
-        self._trainer.add_tip(self.context.local, self.tip)
+        self._sync.start()
         if epoch := self.tip.state.epoch:
             self.consensus.handle_finalization(self.context.local, self.archive.read_entry(epoch).certificate)
-        self._start_next_epoch()
+        if self.ledger.tip_epoch >= 0:
+            self._trainer.add_tip(self.context.local, self.tip)
+            self._start_next_epoch()
         self._poller.start(is_first_start=not self._votes.has_votes(), has_vote_log=self._votes.has_log())
-        self._sync.history.start()
         self._handle_tick()
         self.apply_effects()
 
@@ -155,11 +169,12 @@ class NodeCore:
     def find_transport_keys(self, key_prefix: bytes) -> list[bytes]:
         state = self.ledger.state
         keys = [state.accounts[node_id].identity.transport_key for node_id in state.find_node_ids(key_prefix)]
-        return keys + self._sync.tickets.find_holders(key_prefix)
+        return keys + self._tickets.find_holders(key_prefix)
 
-    def fetch_delta(self, entry: LedgerEntry) -> None:
-        self._sync.history.fetch_delta(entry)
+    def fetch_epoch(self, epoch: int, needs_delta: bool) -> bool:
+        self._sync.history.request_epoch(epoch, needs_delta)
         self.apply_effects()
+        return self.ledger.state.registry != (self.context.node_id,)
 
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
@@ -205,7 +220,19 @@ class NodeCore:
                 if is_signable:
                     self._submit_update(epoch, group, update)
             case WriteMembershipLog(log):
-                self._try_write(lambda: self.archive.write_values({MEMBERSHIP_LOG_KEY: log}))
+                self._writer.write_values({MEMBERSHIP_LOG_KEY: log})
+            case WriteValues(values, blobs, on_synced):
+                self._writer.write_values(values, blobs, on_synced)
+            case EpochClaimed(transport_key, epoch):
+                self._sync.handle_claim(transport_key, epoch)
+            case EntryVerified(parent, entry):
+                self._votes.inspect_entry(parent, entry)
+            case EntriesSkipped():
+                self._votes.discard_log()
+            case LedgerAdvanced():
+                self._handle_entries()
+            case SnapshotLoaded(tip):
+                self._handle_snapshot(tip)
             case PublishBody(epoch):
                 if epoch > self.tip.state.epoch and (exchange := self.exchange.epochs.get(epoch)):
                     exchange.bodies.provide_body(0, self.membership.select_body)
@@ -276,6 +303,7 @@ class NodeCore:
         self.consensus.update_local_state(local)
         self._poller.update_local_state(local)
         self.exchange.update_local_state(local)
+        self._sync.update_local_state(local)
 
     def _handle_tick(self) -> None:
         """Do what must continue while no epoch is finalized."""
@@ -319,11 +347,15 @@ class NodeCore:
             case _ if is_exchange_message(message):
                 if sender is not None:
                     self.exchange.handle_message(sender, message)
+            case TicketProof():
+                self._tickets.handle_proof(peer, message)
             case _ if isinstance(message, SyncMessage):
-                self._sync.handle_message(peer, message)
+                if self.ledger.estimate_latest_epoch() > state.epoch + 1:
+                    self.context.transport.start_window()  # The budget alone limits a resync.
+                self._sync.handle_message(peer.transport_key, message, self._tickets.is_admitted(peer.transport_key))
             case _ if isinstance(message, MembershipMessage):
                 key = peer.transport_key
-                if self.ledger.state.find_node_id(key) is not None or self._sync.tickets.is_holder(key):
+                if self.ledger.state.find_node_id(key) is not None or self._tickets.is_holder(key):
                     self.membership.handle_message(key, message)
             case _ if sender is None:
                 pass
@@ -349,11 +381,15 @@ class NodeCore:
         instance = self.consensus.instance
         if not (instance and instance.log.epoch == log.epoch and self._votes.may_sign(log.epoch)):
             return
-        if not self._try_write(lambda: self._votes.write_log(instance.log)):
-            self.outbox.call_later(self.context.timing.epoch_seconds, functools.partial(self._write_vote_log, effect))
-            return
         if log.lock != stored.lock:
             self._poller.record_commit_vote(Topic(Kind.COMMIT, log.epoch, log.lock_view))
+        self._votes.write_log(instance.log)
+        self._writer.call_when_synced(functools.partial(self._handle_synced_vote_log, effect))
+
+    def _handle_synced_vote_log(self, effect: WriteVoteLog) -> None:
+        instance = self.consensus.instance
+        if not (instance and instance.log.epoch == effect.log.epoch and self._votes.may_sign(effect.log.epoch)):
+            return
         effect.on_synced()
         self._timers.schedule("proposed", 0, self._train_on_proposed_block)  # The vote leaves first.
         self._propose_successor()
@@ -384,20 +420,20 @@ class NodeCore:
         self._await_block(effect.certificate, effect.is_live)
 
     def _handle_confirmation(self) -> None:
-        if self.context.timing.has_long_epochs:
-            self._submit_registration(self.ledger.state)
+        self._submit_registration(self.ledger.state)
         self._enable_signing()
         self._trainer.start_next_task()
 
     def apply_stored_entries(self) -> None:
-        is_behind = self.ledger.state.epoch > self.tip.state.epoch
-        if is_behind and self._resync.continue_download() and self._assembler:
+        if self._sync.continue_download() and self._assembler:
             entry = self.archive.read_entry(self.tip.state.epoch + 1)
             self._assembler.add_entry(entry)
             self._await_block(entry.certificate, is_live=False)
 
     def _handle_entries(self) -> None:
         state = self.ledger.state
+        if state.epoch == self.tip.state.epoch:
+            return
         self.consensus.close_epoch()
         is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
         if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
@@ -412,24 +448,15 @@ class NodeCore:
         return state.find_node_id(self.context.key.transport_key) in state.registry
 
     def _enable_signing(self) -> None:
-        self._try_write(lambda: self._votes.enable_signing(self._is_voter() and not self.ledger.certified_epoch))
+        self._votes.enable_signing(self._is_voter() and not self.ledger.certified_epoch)
         if (instance := self.consensus.instance) and self._votes.may_sign(instance.log.epoch):
             instance.enable_signing()
 
     # Finalization
 
-    def _try_write(self, write: Callable[[], None]) -> bool:
-        try:
-            write()
-        except StorageError as error:
-            self.context.report_storage_error(error)
-            return False
-        return True
-
     def _await_block(self, certificate: Certificate, is_live: bool) -> None:
         if self._assembler and not self._is_finalizing:
             self._is_finalizing = True
-            self._sync.handle_commit()
             finalize = functools.partial(self._finalize_block, self._assembler, certificate, is_live)
             self._assembler.fetch_certified_block(certificate, finalize)
 
@@ -439,27 +466,35 @@ class NodeCore:
         if (assembled := assembler.assembled) is None:
             return
         entry = LedgerEntry(assembled.block, certificate, assembled.body, assembled.manifest)
-        if self.ledger.state.epoch < entry.block.epoch and not self._try_write(lambda: self.ledger.append_entry(entry)):
-            retry = functools.partial(self._finalize_block, assembler, certificate, False, block)
-            self._timers.schedule("storage", self.context.timing.latency_seconds / 2, retry)
+        if self.ledger.state.epoch < entry.block.epoch:
+            self.ledger.append_entry(entry)
+        self.outbox.call_when_synced(functools.partial(self._apply_entry, entry, assembled.checkpoint, is_live))
+
+    def _apply_entry(self, entry: LedgerEntry, checkpoint: Checkpoint, is_live: bool) -> None:
+        if entry.block.epoch != self.tip.state.epoch + 1:  # A snapshot has been loaded meanwhile.
             return
         is_live &= self.ledger.reported_epoch <= entry.block.epoch
         is_latest = self.ledger.state.epoch == entry.block.epoch
         state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
-        tip = Tip(state, assembled.checkpoint)
-        interval = self.context.config.snapshot_interval_epochs
-        if self.archive.is_snapshot_due(state) and self.ledger.state.epoch - state.epoch < 2 * interval:
-            job = functools.partial(self._write_snapshot, tip, self._sync.batch_server.list_requested_snapshots())
+        tip, layout = Tip(state, checkpoint), self.archive.layout
+        is_recent = self.ledger.state.epoch - state.epoch < layout.segment_epochs
+        if is_recent and layout.is_snapshot_due(state.epoch, self.context.node_id or 0):
+            job = functools.partial(self._write_snapshot, tip, self._sync.server.list_requested_snapshots())
             self.environment.jobs.submit_job(JobQueue.SNAPSHOT, job, lambda _: None)
-        self._advance_tip(tip, certificate, is_live and is_latest)
+        self._advance_tip(tip, entry.certificate, is_live and is_latest)
 
     def _write_snapshot(self, tip: Tip, requested_epochs: Sequence[int]) -> None:
         with contextlib.suppress(StorageError):  # A snapshot can be recomputed from the deltas.
             self.archive.write_snapshot(self.environment.learner, tip, requested_epochs)
 
-    def _handle_snapshot(self, tip: Tip | None) -> None:
-        if tip and tip.state.epoch > self.tip.state.epoch:
+    def _handle_snapshot(self, tip: Tip) -> None:
+        if tip.state.epoch > self.tip.state.epoch:
             self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate, is_live=False)
+        elif self.ledger.tip_epoch < 0:
+            self.tip = tip
+            self._sync.handle_finalization(self.context.local)
+            self._trainer.add_tip(self.context.local, tip)
+            self._start_next_epoch()
         else:
             self.apply_stored_entries()
 
@@ -485,7 +520,9 @@ class NodeCore:
         if epoch >= max(self.ledger.state.epoch, self.ledger.reported_epoch):
             self._window.start_window(epoch)
         self.membership.handle_finalization(context.local)
-        self._sync.handle_finalization(is_live)
+        transport.start_window()
+        self._tickets.local = context.local
+        self._sync.handle_finalization(context.local)
         self.consensus.handle_finalization(context.local, certificate)
         self._poller.handle_finalization(context.local)
         self.exchange.handle_finalization(context.local)
@@ -533,8 +570,8 @@ class NodeCore:
         if reachability := self.context.transport.get_reachability():
             self.membership.update_profile(reachability=reachability)
         is_voter = self._is_voter() and self._votes.has_log()
-        if is_voter or self.tip.state.epoch >= state.epoch or not self.context.timing.has_long_epochs:
-            self.membership.submit_registration(state, self._votes.get_recovery_nonce(self.context.random) or b"")
+        if is_voter or self.ledger.tip_epoch >= state.epoch:
+            self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         if exchange := self.exchange.epochs.get(epoch):

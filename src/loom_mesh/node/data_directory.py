@@ -20,23 +20,42 @@ class RuntimeInfo(msgspec.Struct, frozen=True):
     run_id: str
 
 
+class _PredecessorHeader(msgspec.Struct, frozen=True):
+    run_id: bytes
+
+
 class GenesisHeader(msgspec.Struct, frozen=True):
     """The fields of a genesis of any version that say how to open its run."""
 
     version: int = 0
+    seed: bytes = b""
+    predecessor: _PredecessorHeader | None = None
 
 
 class DataDirectory:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, retired_run_id: bytes = b"") -> None:
+        """`retired_run_id` selects an earlier run, which `loom migrate` has left in the directory."""
         self.path = path
-        self.genesis_path = path / "genesis.json"
+        self.genesis_path = path / (f"genesis-{retired_run_id[:8].hex()}.json" if retired_run_id else "genesis.json")
         self.key_path = path / "node.key"
         self.ticket_path = path / "ticket.json"  # Absent on a node that the genesis registers.
         self.steering_path = path / "steering.json"  # Written by `loom steer submit`.
-        self.store_path = path / "store"
         self.mirror_cache_path = path / "mirror-cache"
         self.event_log_path = path / "events.jsonl"
         self.runtime_info_path = path / "runtime.json"
+
+    @property
+    def store_path(self) -> Path:
+        header = self.read_genesis_header()
+        return self.get_successor_store_path(header.seed) if header.predecessor else self.path / "store"
+
+    def get_successor_store_path(self, genesis_seed: bytes) -> Path:
+        return self.path / f"store-{genesis_seed[:8].hex()}"
+
+    def find_predecessor(self) -> "DataDirectory | None":
+        header = self.read_genesis_header().predecessor
+        directory = DataDirectory(self.path, header.run_id) if header else self
+        return directory if directory.genesis_path != self.genesis_path and directory.genesis_path.is_file() else None
 
     def read_genesis_header(self) -> GenesisHeader:
         try:

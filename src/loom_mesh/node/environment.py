@@ -1,5 +1,6 @@
 """Everything that the node core needs from outside. The asyncio runtime and the simulator each supply one."""
 
+import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
@@ -42,6 +43,7 @@ class Environment:
     transport: Transport
     jobs: JobRunner
     record_event: Callable[[str, dict[str, object]], None]
+    generate_entropy: Callable[[int], bytes] = secrets.token_bytes
 
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:

@@ -39,7 +39,7 @@ class StatusReporter:
         target_epoch = max(self._ledger.state.epoch, self._ledger.reported_epoch)
         phase = self._get_phase(consensus, is_training)
         synced_count, sync_seconds = state.epoch - self._sync_start[1], context.clock.time() - self._sync_start[0]
-        has_eta = phase == "syncing" and synced_count > 0 and not self._ledger.fetcher.subscriber.snapshot_epoch
+        has_eta = phase == "syncing" and synced_count > 0 and state.epoch >= self._ledger.first_epoch
         return NodeStatus(
             name=self._settings.name if node_id is None else state.accounts[node_id].identity.name,
             node_id=node_id,

@@ -29,6 +29,9 @@ class StoreWriter:
     def write_values(
         self, values: Mapping[str, object], blobs: Iterable[bytes] = (), on_synced: Callable[[], object] | None = None
     ) -> None:
+        if on_synced and not (values or blobs):
+            self.call_when_synced(on_synced)
+            return
         batch = self._queued = self._queued or _Batch()
         batch.records.update((key, msgspec.msgpack.encode(value)) for key, value in values.items())
         batch.blobs.update(dict.fromkeys(blobs))

@@ -4,8 +4,7 @@ Such a node may already have voted in the epoch in progress, and peers can lie a
 submits a random nonce, and signs only after a finalized block holds it. That block is newer than every lost vote.
 """
 
-import contextlib
-import random
+from collections.abc import Callable
 
 import msgspec
 
@@ -13,10 +12,11 @@ from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import RECOVERY_NONCE_BYTES, Join, LedgerEntry, Presence
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.interface import StorageError, Store
+from loom_mesh.storage.interface import VOTE_LOG_KEY, Store
 
-LOG_KEY = "vote_log"
+LOG_KEY = VOTE_LOG_KEY
 NONCE_KEY = "recovery_nonce"
 
 
@@ -26,10 +26,11 @@ def create_initial_log(store: Store) -> None:
 
 
 class VoteStore:
-    """Methods that write raise StorageError."""
-
-    def __init__(self, archive: Archive, transport_key: bytes) -> None:
-        self._archive, self._transport_key = archive, transport_key
+    def __init__(
+        self, archive: Archive, transport_key: bytes, writer: StoreWriter, generate_entropy: Callable[[int], bytes]
+    ) -> None:
+        self._writer, self._generate_entropy = writer, generate_entropy
+        self._transport_key = transport_key
         self._log = archive.read_value(LOG_KEY, VoteLog)
         self._recovery_nonce = None if self._log else archive.read_value(NONCE_KEY, bytes)
         self._has_caught_up = False
@@ -43,17 +44,17 @@ class VoteStore:
         return self._has_caught_up and self._log is not None and epoch >= self._log.epoch
 
     def write_log(self, log: VoteLog) -> None:
+        """Nothing that `log` records may be sent before the writer has synced it."""
         if log != self._log:
-            self._archive.write_values({LOG_KEY: log} if self._log else {LOG_KEY: log, NONCE_KEY: None})
+            self._writer.write_values({LOG_KEY: log} if self._log else {LOG_KEY: log, NONCE_KEY: None})
             self._log, self._recovery_nonce = log, None
 
-    def get_recovery_nonce(self, generator: random.Random) -> bytes | None:
+    def get_recovery_nonce(self) -> bytes | None:
         """Return the nonce that a block must hold before this node signs, or None if it has a log."""
         if self._log is None and self._recovery_nonce is None:
-            self._recovery_nonce = generator.randbytes(RECOVERY_NONCE_BYTES)
+            self._recovery_nonce = self._generate_entropy(RECOVERY_NONCE_BYTES)
             # After a restart, the operation in flight would otherwise register a node that cannot vote.
-            with contextlib.suppress(StorageError):
-                self._archive.write_values({NONCE_KEY: self._recovery_nonce})
+            self._writer.write_values({NONCE_KEY: self._recovery_nonce})
         return self._recovery_nonce
 
     def inspect_entry(self, parent: ChainState, entry: LedgerEntry) -> None:
@@ -65,9 +66,11 @@ class VoteStore:
         elif self._log.epoch < entry.block.epoch and has_member(
             entry.certificate.aggregate.signers, parent.registry, parent.find_node_id(self._transport_key)
         ):
-            self._has_caught_up = False
-            self._archive.write_values({LOG_KEY: None, NONCE_KEY: None})
-            self._log = None
+            self.discard_log()
+
+    def discard_log(self) -> None:
+        self._has_caught_up, self._log, self._recovery_nonce = False, None, None
+        self._writer.write_values({LOG_KEY: None, NONCE_KEY: None})
 
     def has_log(self) -> bool:
         return self._log is not None

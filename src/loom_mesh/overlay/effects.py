@@ -5,7 +5,7 @@ started it. To reach another one, a state machine emits its own subclass of `Eff
 """
 
 from collections import deque
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any, TypeVar
@@ -66,6 +66,20 @@ class SubmitJob(Effect):
     queue: JobQueue
     job: Callable[[], Any]
     on_done: Callable[[Any], None]
+
+
+@dataclass(frozen=True)
+class WriteValues(Effect):
+    """Writes are synced in order, and a failed one is retried."""
+
+    values: Mapping[str, object]
+    blobs: Iterable[bytes]
+    on_synced: Callable[[], object] | None
+
+
+@dataclass(frozen=True)
+class StorageFailed(Effect):
+    error: OSError
 
 
 @dataclass(frozen=True)
@@ -131,6 +145,14 @@ class Outbox:
 
     def submit_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
         self.emit(SubmitJob(queue, job, on_done))
+
+    def write_values(
+        self, values: Mapping[str, object], blobs: Iterable[bytes] = (), on_synced: Callable[[], object] | None = None
+    ) -> None:
+        self.emit(WriteValues(values, blobs, on_synced))
+
+    def call_when_synced(self, callback: Callable[[], object]) -> None:
+        self.write_values({}, (), callback)
 
     def record_event(self, name: str, **fields: object) -> None:
         self.emit(RecordEvent(name, fields))

@@ -47,6 +47,13 @@ class _Fetch(Generic[PeerId]):
     query_counts: Counter[PeerId] = field(default_factory=Counter)
     requested_source: PeerId | None = None
     timeout_count: int = 0
+    is_accepting: bool = False  # `accept` may start other fetches, which must not request this chunk again.
+
+    def try_accept(self, sender: PeerId, data: bytes) -> bool:
+        self.is_accepting = True
+        is_valid = len(data) <= self.max_bytes and self.accept(sender, data)
+        self.is_accepting = False
+        return is_valid
 
 
 @dataclass
@@ -152,7 +159,7 @@ class Resolver(Generic[PeerId]):
                 stream.ready_sources[sender] = MAX_REQUESTS_PER_SOURCE
             if isinstance(message, ChunkStatus):
                 stream.ready_sources.pop(sender, None)
-            elif len(message.data) <= fetch.max_bytes and fetch.accept(sender, message.data):
+            elif fetch.try_accept(sender, message.data):
                 stream.backoff_exponent = 0
                 del self._penalties[sender]
                 self._update_parent(key, sender)
@@ -253,7 +260,7 @@ class Resolver(Generic[PeerId]):
             self._schedule_queries(stream_id)
 
     def _try_request(self, stream: _Stream[PeerId], key: ChunkKey, fetch: _Fetch[PeerId]) -> None:
-        if fetch.requested_source is not None or not (fetch.sources and stream.ready_sources):
+        if fetch.requested_source is not None or fetch.is_accepting or not (fetch.sources and stream.ready_sources):
             return
         busy = [other.requested_source for other in stream.fetches.values()]
         for source, max_count in stream.ready_sources.items():

@@ -1,42 +1,49 @@
 """The finalized chain in a Store: ledger entries, slices, snapshots, and the reconstruction of any old checkpoint."""
 
 import contextlib
+import functools
 import itertools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from loom_mesh.chain.checkpoints import Tip, apply_manifest
-from loom_mesh.chain.records import LedgerEntry, list_part_digests
+from loom_mesh.chain.light_client import decode_parent_state
+from loom_mesh.chain.records import Block, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
-from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
+from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
+from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.interface import Store
+from loom_mesh.storage.layout import StorageLayout
 
-RETAINED_SNAPSHOT_COUNT = 2  # The latest of those that peers may fetch.
-MAX_REQUESTED_SNAPSHOT_COUNT = 3  # Further ones that are retained while peers download them.
-# Snapshots of small models are cheap, so more of them are written to shorten a restart and a download.
-MAX_SMALL_PARAMETER_COUNT = 50_000_000
-SMALL_SNAPSHOT_INTERVAL_EPOCHS = 4
+MAX_REQUESTED_SNAPSHOT_COUNT = 2  # Older snapshots that are retained while peers download them.
 
 Value = TypeVar("Value")
+
+
+class MissingBlobError(ChainError):
+    digest: bytes
+
+
+def decode_value(data: bytes, value_type: type[Value]) -> Value | None:
+    try:
+        return msgspec.msgpack.decode(data, type=value_type)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 class Archive:
     """Thread-safe. Reads raise ChainError, naming the epoch, for data that is missing or corrupt."""
 
     def __init__(self, rules: ChainRules, store: Store) -> None:
-        self.rules, self.store = rules, store
-        self._interval = rules.genesis.config.mesh.snapshot_interval_epochs
-        self._is_small = rules.genesis.config.model.parameter_count <= MAX_SMALL_PARAMETER_COUNT
+        self.rules, self.store, self.layout = rules, store, StorageLayout(rules.genesis.config, rules.genesis.plan)
+        self.trusted_checkpoint: tuple[int, bytes] | None = None
 
     def read_value(self, key: str, value_type: type[Value]) -> Value | None:
-        try:
-            return msgspec.msgpack.decode(self.store.read_record(key) or b"", type=value_type)
-        except msgspec.DecodeError:
-            return None
+        return decode_value(self.store.read_record(key) or b"", value_type)
 
     def write_values(self, values: Mapping[str, object], blobs: Iterable[bytes] = ()) -> None:
         self.store.write_batch({key: msgspec.msgpack.encode(value) for key, value in values.items()}, blobs)
@@ -45,37 +52,94 @@ class Archive:
         """Return the epoch of the last stored entry. During a resync, its slices may not be stored yet."""
         return self.read_value("latest_epoch", int) or 0
 
-    def append_entry(self, entry: LedgerEntry, state: ChainState) -> None:
-        """Store a verified entry, given the state after it."""
-        values: dict[str, object] = {f"entry/{state.epoch}": entry, "latest_epoch": state.epoch}
-        if state.epoch % self._interval == 0:
-            values[f"state/{state.epoch}"] = state
-        self.write_values(values)
+    def read_first_epoch(self) -> int:
+        """Return the epoch to which the ledger last skipped. Earlier entries are stored only in part."""
+        return self.read_value("first_epoch", int) or 0
 
-    def replace_entry(self, entry: LedgerEntry) -> None:
-        self.write_values({f"entry/{entry.block.epoch}": entry})
+    def encode_entry(
+        self, parent: ChainState, entry: LedgerEntry, state: ChainState, is_latest: bool = True
+    ) -> tuple[dict[str, object], list[bytes]]:
+        """Return the values and blobs that store a verified entry, given the states before and after it."""
+        values: dict[str, object] = {f"entry/{state.epoch}": entry}
+        if is_latest:
+            values["latest_epoch"] = state.epoch
+        if state.epoch % (self.layout.state_interval_epochs if is_latest else self.layout.segment_epochs) == 0:
+            values |= self.encode_state(state)
+            old_epoch = state.epoch - 2 * self.layout.segment_epochs
+            if old_epoch > self.read_first_epoch() and old_epoch % self.layout.segment_epochs:
+                values[f"state/{old_epoch}"] = None
+        inner_nodes = encode_new_nodes(parent.history_peaks, state.epoch, state.block_hash)
+        return values, [msgspec.msgpack.encode(entry.block), *inner_nodes]
+
+    def encode_state(self, state: ChainState) -> dict[str, object]:
+        return {f"state/{state.epoch}": state}
+
+    def encode_skip(self, state: ChainState) -> dict[str, object]:
+        return self.encode_state(state) | {"first_epoch": state.epoch, "latest_epoch": state.epoch}
+
+    def find_entry(self, epoch: int) -> LedgerEntry | None:
+        return self.read_value(f"entry/{epoch}", LedgerEntry)
 
     def read_entry(self, epoch: int) -> LedgerEntry:
-        entry = self.read_value(f"entry/{epoch}", LedgerEntry)
-        if entry is None:
+        if (entry := self.find_entry(epoch)) is None:
             raise ChainError(epoch, "the block or its certificate is missing or corrupt")
         return entry
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
-        blob = self.store.read_blob(digest)
-        if blob is None:
-            raise ChainError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt")
+        if (blob := self.store.read_blob(digest)) is None:
+            error = MissingBlobError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt")
+            error.digest = digest
+            raise error
         return blob
+
+    def read_ancestor_block(self, state: ChainState, epoch: int) -> Block:
+        """Return the block of `epoch` that the mountain range of `state` proves."""
+        read_blob = functools.partial(self.read_blob, epoch)
+        digest = find_leaf(state.history_peaks, state.epoch + 1, epoch, read_blob)
+        return msgspec.msgpack.decode(read_blob(digest), type=Block)
+
+    def read_weights_root(self, epoch: int) -> bytes:
+        predecessor = self.rules.genesis.predecessor
+        return predecessor.weights_root if predecessor and epoch == 0 else self.read_entry(epoch).block.weights_root
+
+    def read_history_path(self, epoch: int, state: ChainState | None = None) -> list[bytes]:
+        """Return the inner nodes above `epoch` in the mountain range of `state`, by default the latest."""
+        state, nodes = state or self.read_state(self.read_latest_epoch()), []
+
+        def read_node(digest: bytes) -> bytes:
+            nodes.append(self.read_blob(epoch, digest))
+            return nodes[-1]
+
+        find_leaf(state.history_peaks, state.epoch + 1, epoch, read_node)
+        return nodes
+
+    def read_parent_state(self, block: Block) -> ChainState:
+        return decode_parent_state(block, msgspec.msgpack.encode(self.read_state(block.epoch - 1)))
 
     def list_missing_parts(self, entry: LedgerEntry) -> list[bytes]:
         return [digest for digest in list_part_digests(entry.manifest) if self.store.read_blob(digest) is None]
 
+    def read_encoded_state(self, epoch: int) -> bytes:
+        if len(data := self.store.read_record(f"state/{epoch}") or b"") <= 1:  # A pruned state is stored as nil.
+            raise ChainError(epoch, "the chain state is missing or corrupt")
+        return data
+
+    def find_stored_state(self, epoch: int) -> ChainState | None:
+        return self.read_value(f"state/{epoch}", ChainState) if epoch else self.rules.create_initial_state()
+
+    def read_nearest_state(self, epoch: int) -> ChainState:
+        """Return the state of `epoch`, or the one before the first missing entry that it depends on."""
+        step = self.layout.state_interval_epochs
+        starts = range(epoch - epoch % step, max(0, self.layout.find_segment_start(epoch)) - 1, -step)
+        if (state := next(filter(None, map(self.find_stored_state, starts)), None)) is None:
+            raise ChainError(epoch, "the chain state is missing or corrupt")
+        while state.epoch < epoch and (entry := self.find_entry(state.epoch + 1)):
+            state = self.rules.apply_entry(state, entry)
+        return state
+
     def read_state(self, epoch: int) -> ChainState:
-        starts = range(epoch - epoch % self._interval, 0, -self._interval)
-        stored = (self.read_value(f"state/{start}", ChainState) for start in starts)
-        state = next(filter(None, stored), None) or self.rules.create_initial_state()
-        while state.epoch < epoch:
-            state = self.rules.apply_entry(state, self.read_entry(state.epoch + 1))
+        if (state := self.read_nearest_state(epoch)).epoch < epoch:
+            raise ChainError(state.epoch + 1, "the block or its certificate is missing or corrupt")
         return state
 
     def advance_tip(self, learner: Learner, tip: Tip) -> Tip:
@@ -86,7 +150,7 @@ class Archive:
         return Tip(self.rules.apply_entry(tip.state, entry), checkpoint)
 
     def read_snapshot(self, learner: Learner, epoch: int) -> Tip:
-        chunks = read_chunks(self.read_entry(epoch).block.weights_root, lambda digest: self.read_blob(epoch, digest))
+        chunks = read_chunks(self.read_weights_root(epoch), lambda digest: self.read_blob(epoch, digest))
         return Tip(self.read_state(epoch), learner.deserialize_checkpoint(chunks))
 
     def read_nearest_snapshot(self, learner: Learner, epoch: int) -> Tip:
@@ -97,6 +161,8 @@ class Archive:
                     return self.read_snapshot(learner, snapshot_epoch)
                 except ChainError:
                     continue
+        if self.rules.genesis.predecessor:
+            return self.read_snapshot(learner, 0)
         return Tip(self.rules.create_initial_state(), learner.create_initial_checkpoint())
 
     def read_latest_tip(self, learner: Learner) -> Tip:
@@ -107,19 +173,6 @@ class Archive:
                 tip = self.advance_tip(learner, tip)
         return tip
 
-    def get_served_snapshot_epoch(self, epoch: int) -> int:
-        """Return the latest epoch up to `epoch` of which all nodes write a snapshot."""
-        intervals = (self._interval, SMALL_SNAPSHOT_INTERVAL_EPOCHS) if self._is_small else (self._interval,)
-        return epoch - min(epoch % interval for interval in intervals)
-
-    def is_snapshot_due(self, state: ChainState) -> bool:
-        is_era_base = self._is_small and state.epoch == self._get_era_base_epoch(state)
-        return is_era_base or state.epoch == self.get_served_snapshot_epoch(state.epoch)
-
-    def _get_era_base_epoch(self, state: ChainState) -> int:
-        """Return the epoch from which a residual of the latest era is recomputed."""
-        return state.assignments[-1].era.start_epoch - self.rules.genesis.config.mesh.pipeline_depth
-
     def write_snapshot(self, learner: Learner, tip: Tip, requested_epochs: Sequence[int] = ()) -> None:
         """Store a snapshot, and delete old ones but the first `requested_epochs`. The deltas can reproduce them."""
         chunk_bytes = self.rules.genesis.plan.chunk_bytes
@@ -127,14 +180,30 @@ class Archive:
         index_blobs = build_index_blobs(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes)
         self.store.write_snapshot(tip.state.epoch, itertools.chain(chunks, index_blobs))
         stored = self.store.list_snapshots()
-        served = [epoch for epoch in stored if epoch == self.get_served_snapshot_epoch(epoch)]
-        retained = {*served[-RETAINED_SNAPSHOT_COUNT:], stored[-1]}
-        # Residuals and pending audits are replayed from the start of their eras.
-        depth, state = self.rules.genesis.config.mesh.pipeline_depth, tip.state
-        oldest_cases = sorted(case.residual_start_epoch - depth for case in state.audits.pending)[:1]
-        previous_bases = [merged.assignment.era.start_epoch - depth for merged in state.recent[:1]]
-        for base_epoch in (self._get_era_base_epoch(state), *previous_bases, *oldest_cases):
+        retained = {0, *stored[-self.layout.retained_snapshot_count :]}
+        depth = self.rules.genesis.config.mesh.pipeline_depth
+        for base_epoch in sorted(case.residual_start_epoch - depth for case in tip.state.audits.pending)[:1]:
             retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])
         requested = [epoch for epoch in requested_epochs if epoch in stored and epoch not in retained]
         for epoch in set(stored) - {*retained, *requested[:MAX_REQUESTED_SNAPSHOT_COUNT]}:
             self.store.delete_snapshot(epoch)
+
+    def iterate_missing_blobs(self, root: bytes) -> Iterator[bytes]:
+        """Yield the digests that a download of a tree must fetch next."""
+        if (index_blob := self.store.read_blob(root)) is None:
+            yield root
+            return
+        has_leaves, digests = parse_index_blob(index_blob)
+        for digest in digests:
+            if not has_leaves:
+                yield from self.iterate_missing_blobs(digest)
+            elif not self.store.has_blob(digest):
+                yield digest
+
+    def delete_loose_tree(self, root: bytes) -> None:
+        """Delete the downloaded blobs of a tree. Children go first, so that an interrupted call can be repeated."""
+        if index_blob := self.store.read_blob(root):
+            has_leaves, digests = parse_index_blob(index_blob)
+            for digest in () if has_leaves else digests:
+                self.delete_loose_tree(digest)
+            self.store.delete_blobs([*digests, root])

@@ -80,6 +80,8 @@ class DiskStore:
                 target = directory.rename(next(path for path in candidates if not path.exists()))
                 logger.warning("%s; moved it to %s and starting with an empty store", error, target)
                 self._open_connections(read_only)
+                if vote_log := read_mirror(target / VOTE_LOG_KEY):
+                    self.write_batch({VOTE_LOG_KEY: vote_log})
 
     def __enter__(self) -> Self:
         return self
@@ -126,6 +128,9 @@ class DiskStore:
                 return blob
             logger.warning("a copy of blob %s in %s is corrupt or missing", digest.hex(), self.directory)
         return None
+
+    def has_blob(self, digest: bytes) -> bool:
+        return bool(self._query_rows("SELECT 1 FROM blobs WHERE digest = ?", digest))
 
     def delete_blobs(self, digests: Iterable[bytes]) -> None:
         rows = [(digest,) for digest in digests]

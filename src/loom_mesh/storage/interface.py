@@ -20,6 +20,9 @@ class Store(Protocol):
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return a blob written by `write_batch` or as part of a snapshot."""
 
+    def has_blob(self, digest: bytes) -> bool:
+        """Return whether `write_batch` has stored the blob, without reading or verifying it."""
+
     def delete_blobs(self, digests: Iterable[bytes]) -> None: ...
 
     def write_snapshot(self, epoch: int, blobs: Iterable[bytes]) -> None:

@@ -34,6 +34,9 @@ class MemoryStore:
         with self._lock:
             return next((blobs[digest] for blobs in (self.blobs, *self.snapshots.values()) if digest in blobs), None)
 
+    def has_blob(self, digest: bytes) -> bool:
+        return digest in self.blobs
+
     def delete_blobs(self, digests: Iterable[bytes]) -> None:
         digests = list(digests)
         with self._lock:

@@ -1,88 +1,104 @@
-"""Bulk downloads for a node that is behind: the slices of many epochs, or a snapshot. Both resume from the store."""
+"""Verified downloads on top of the resolver: blobs, and runs of ledger entries."""
 
+import functools
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
-from loom_mesh.chain.records import list_part_digests
-from loom_mesh.chain.transition import ChainError
-from loom_mesh.crypto.blob_tree import parse_index_blob
-from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.subscriber import ChunkPosition
+from loom_mesh.chain.records import MAX_BITMAP_BYTES, LedgerEntry
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.network.chunks import ChunkKey
+from loom_mesh.overlay.resolver import Resolver
+from loom_mesh.sync.compression import decompress_blob
+from loom_mesh.sync.entries import unpack_entry
+from loom_mesh.sync.streams import Stream
 
-
-class SliceDownload:
-    """Fetches the missing slices of stored entries in epoch order."""
-
-    def __init__(self, archive: Archive, fetcher: BlobFetcher, on_progress: Callable[[], None]) -> None:
-        self._archive, self._fetcher, self._on_progress = archive, fetcher, on_progress
-        self._pending: set[bytes] = set()
-        self.next_epoch = 1
-
-    def request_slices(self, last_epoch: int, max_pending_count: int) -> None:
-        size = self._archive.rules.genesis.plan.delta_part_bytes
-        while self.next_epoch <= last_epoch:
-            try:
-                manifest = self._archive.read_entry(self.next_epoch).manifest
-            except ChainError:
-                manifest = ()
-            for digest in list_part_digests(manifest):
-                if digest not in self._pending and self._archive.store.read_blob(digest) is None:
-                    if len(self._pending) >= max_pending_count:
-                        return
-                    self._pending.add(digest)
-                    self._fetcher.fetch_blob(digest, size, self._handle_blob)
-            self.next_epoch += 1
-
-    def cancel(self) -> None:
-        self._fetcher.cancel_fetches(self._handle_blob)
-        self._pending.clear()
-        self.next_epoch = 1
-
-    def _handle_blob(self, digest: bytes) -> None:
-        self._pending.remove(digest)
-        self._on_progress()
+MAX_PENDING_COUNT = 96
+MAX_SOURCE_COUNT = 96
+MAX_EXCLUDED_SOURCE_COUNT = 256
 
 
-class SnapshotDownload:
-    """Fetches the blob tree under the `weights_root` of a finalized block."""
+class Channel:
+    """The fetches of one stream. Peers are transport keys."""
 
-    def __init__(self, archive: Archive, fetcher: BlobFetcher, epoch: int, on_progress: Callable[[], None]) -> None:
-        self._archive, self._fetcher, self._on_progress = archive, fetcher, on_progress
-        # Each digest with its position if it is a leaf. Index blobs come first.
-        self._queue: deque[tuple[bytes, ChunkPosition | None]] = deque(
-            [(archive.read_entry(epoch).block.weights_root, None)]
-        )
-        self._pending: dict[bytes, ChunkPosition | None] = {}
-        self.epoch = epoch
-        self.stored_digests: list[bytes] = []
+    def __init__(self, resolver: Resolver[bytes], stream: Stream) -> None:
+        self.resolver, self._stream = resolver, stream
+        self._keys: set[ChunkKey] = set()
+        self._sources: list[bytes] = []  # The resolver holds this list, so an update reaches the open fetches.
+        self._candidates: Sequence[bytes] = ()
+        self._excluded: deque[bytes] = deque(maxlen=MAX_EXCLUDED_SOURCE_COUNT)
 
-    def is_complete(self) -> bool:
-        return not self._queue and not self._pending
+    def set_sources(self, candidates: Sequence[bytes]) -> None:
+        self._candidates, excluded = candidates, set(self._excluded)
+        sources = [source for source in candidates if source not in excluded] or candidates or self._sources
+        self._sources[:] = sources[:MAX_SOURCE_COUNT]
 
-    def has_requested_all(self) -> bool:
-        return not self._queue and all(self._pending.values())
+    def exclude_source(self, source: bytes) -> None:
+        """`source` has sent data that could be found invalid only later."""
+        self._excluded.append(source)
+        self.set_sources(self._candidates)
 
-    def cancel(self) -> None:
-        self._fetcher.cancel_fetches(self._handle_blob)
+    def fetch_chunk(self, epoch: int, digest: bytes, max_bytes: int, accept: Callable[[bytes, bytes], bool]) -> None:
+        key = ChunkKey(self._stream, epoch, digest)
 
-    def request_chunks(self, max_pending_count: int) -> None:
-        size = self._archive.rules.genesis.plan.chunk_bytes
-        while self._queue and len(self._pending) < max_pending_count:
-            digest, position = self._queue.popleft()
-            blob = self._archive.store.read_blob(digest)
-            if blob is None:
-                self._pending[digest] = position
-                self._fetcher.fetch_blob(digest, size, self._handle_blob, position)
-                continue
-            self.stored_digests.append(digest)
-            if position is None:
-                has_leaves, children = parse_index_blob(blob)
-                self._queue += [
-                    (child, ChunkPosition(digest, index) if has_leaves else None)
-                    for index, child in enumerate(children)
-                ]
+        def accept_chunk(source: bytes, data: bytes) -> bool:
+            self._keys.discard(key)
+            if not (is_valid := accept(source, data)):
+                self._keys.add(key)
+            return is_valid
 
-    def _handle_blob(self, digest: bytes) -> None:
-        self._queue.appendleft((digest, self._pending.pop(digest)))
-        self._on_progress()
+        self._keys.add(key)
+        self.resolver.cancel_fetch(key)
+        self.resolver.fetch_chunk(key, max_bytes, self._sources, accept_chunk)
+
+    def fetch_blob(self, epoch: int, digest: bytes, max_bytes: int, on_received: Callable[[bytes], None]) -> None:
+        def accept_blob(source: bytes, data: bytes) -> bool:
+            blob = decompress_blob(data, max_bytes)
+            if blob is None or hash_bytes(blob) != digest:
+                return False
+            on_received(blob)
+            return True
+
+        self.fetch_chunk(epoch, digest, max_bytes + 1, accept_blob)
+
+    def cancel_fetches(self, is_obsolete: Callable[[ChunkKey], bool] = lambda key: True) -> None:
+        for key in sorted(filter(is_obsolete, self._keys), key=lambda key: (key.index, key.digest)):
+            self._keys.remove(key)
+            self.resolver.cancel_fetch(key)
+
+
+class EntryDownload:
+    """Fetches entries in parallel. They can be verified only in order."""
+
+    def __init__(self, channel: Channel, rules: ChainRules, on_received: Callable[[], None]) -> None:
+        self._channel, self._rules, self._on_received = channel, rules, on_received
+        self._replies: dict[int, tuple[bytes, bytes] | None] = {}  # By requested epoch: the source and its data.
+
+    def request_entries(self, parent: ChainState, last_epoch: int) -> None:
+        """Fetch the next entries after `parent`, up to `last_epoch`, and no others."""
+        epochs = range(parent.epoch + 1, last_epoch + 1)[:MAX_PENDING_COUNT]
+        self._replies = {epoch: reply for epoch, reply in self._replies.items() if epoch in epochs}
+        self._channel.cancel_fetches(lambda key: not key.digest and key.index not in epochs)
+        max_bytes = self._rules.genesis.plan.entry_bytes + min(MAX_BITMAP_BYTES, len(parent.registry))
+        for epoch in epochs:
+            if epoch not in self._replies:
+                self._replies[epoch] = None
+                self._channel.fetch_chunk(epoch, b"", max_bytes, functools.partial(self._add_reply, epoch))
+
+    def take_successor(self, parent: ChainState) -> LedgerEntry | None:
+        """Return the verified entry after `parent`, if it has arrived."""
+        if (reply := self._replies.get(parent.epoch + 1)) is None:
+            return None
+        source, data = reply
+        try:
+            return unpack_entry(self._rules, parent, data)
+        except ChainError:  # Each further invalid entry of this source would cost a round trip.
+            self._channel.exclude_source(source)
+            self._replies = {epoch: item for epoch, item in self._replies.items() if not item or item[0] != source}
+            return None
+
+    def _add_reply(self, epoch: int, source: bytes, data: bytes) -> bool:
+        self._replies[epoch] = source, data
+        self._on_received()
+        return True

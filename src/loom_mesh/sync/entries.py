@@ -20,8 +20,6 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules, hash_body, hash_manifest
-from loom_mesh.network.messages import BlobKey
-from loom_mesh.storage.archive import Archive
 
 
 class _PackedEntry(Record, frozen=True):
@@ -66,11 +64,3 @@ def unpack_entry(rules: ChainRules, parent: ChainState, data: bytes) -> LedgerEn
     entry = LedgerEntry(block, certificate, packed.body, packed.manifest)
     rules.verify_entry(parent, entry)
     return entry
-
-
-def read_served_blob(archive: Archive, key: BlobKey) -> bytes | None:
-    """Return a blob by its digest, or a packed entry by its epoch."""
-    try:
-        return archive.store.read_blob(key) if isinstance(key, bytes) else pack_entry(archive.read_entry(key))
-    except ChainError:
-        return None

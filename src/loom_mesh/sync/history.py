@@ -1,114 +1,174 @@
-"""Keeps replicas of old deltas once the nodes that voted on them have mostly left.
+"""Keeps old epochs fetchable after the nodes that voted on them have left, and replaces corrupt records.
 
-Every node stores every ledger entry, and the deltas from its first snapshot on. For an older epoch, the block's beacon
-ranks the reachable registered nodes, and the first `REPLICA_COUNT` fetch its delta. Nobody deletes a delta.
+A node scans the epochs that it must hold without end, and repairs one at a time. The mountain range in the current
+state proves any old block, that block proves the state before it, and that state verifies the following certificates.
 """
 
-from collections.abc import Iterator
+import functools
+import itertools
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, TypeAlias
 
-from loom_mesh.chain.beacon import shuffle_nodes
-from loom_mesh.chain.config import MeshConfig
-from loom_mesh.chain.records import LedgerEntry, list_part_digests
+from loom_mesh.chain.records import Block
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.thresholds import count_hostile_nodes
-from loom_mesh.chain.transition import ChainError
-from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import Timers
-from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.batches import get_round_seconds
-from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.overlay.effects import JobQueue, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.storage.archive import Archive, MissingBlobError
+from loom_mesh.sync.downloads import Channel, EntryDownload
+from loom_mesh.sync.replicas import HeldEpoch, iterate_held_epochs, sort_holders
+from loom_mesh.sync.state_sync import MAX_BLOCK_BYTES, StateSync
 
-REPLICA_COUNT = 8
-SCANNED_EPOCHS_PER_ROUND = 32
-REPAIR_TIMEOUT_ROUNDS = 16  # Without a part for this long, the scan moves on.
-
-
-def _list_reachable_nodes(state: ChainState) -> list[int]:
-    return list(state.roster.public_nodes)
+MAX_SCANNED_EPOCH_COUNT = 32  # Per tick...
+MAX_SCANNED_BYTES = 16 << 20  # ...and at most this much of stored deltas.
+PARALLEL_FETCH_COUNT = 16
+MAX_REQUEST_COUNT = 16
+REPAIR_TIMEOUT_TICKS = 16  # Without progress for this long, the scan moves on.
 
 
-def list_replica_nodes(state: ChainState, entry: LedgerEntry) -> tuple[int, ...]:
-    """Return the nodes that must hold the delta of `entry`. A join or a departure replaces at most one of them."""
-    return shuffle_nodes(_list_reachable_nodes(state), "replicas", entry.block.beacon_signature)[:REPLICA_COUNT]
+class _MissingBlobs(NamedTuple):
+    digests: list[bytes]
+    max_bytes: int
 
 
-def get_last_replicated_epoch(state: ChainState, config: MeshConfig) -> int:
-    """Return the last epoch that fewer than `REPLICA_COUNT` honest reachable nodes have been registered since."""
-    presence_epochs = state.reachable_presence_epochs
-    needed_count = count_hostile_nodes(len(state.registry), config) + REPLICA_COUNT
-    return presence_epochs[needed_count - 1] if needed_count <= len(presence_epochs) else state.epoch
+# A block stands for the state before it, and a state for the entries after it.
+_Missing: TypeAlias = _MissingBlobs | Block | ChainState | None
 
 
-class HistoryRepair:
-    def __init__(self, context: NodeContext, archive: Archive, ledger: Ledger, fetcher: BlobFetcher) -> None:
-        self._context, self._archive, self._ledger, self._fetcher = context, archive, ledger, fetcher
-        self._timers = Timers(context.clock)
-        self._scan = self._iterate_assigned_entries()
-        self._pending: set[bytes] = set()
+class History:
+    def __init__(self, outbox: Outbox, local: LocalState, archive: Archive, channel: Channel, states: Channel) -> None:
+        self._outbox, self._archive, self._layout = outbox, archive, archive.layout
+        self._channel, self._states = channel, states
+        self._entries = EntryDownload(channel, local.rules, self._store_entries)
+        self._local, self._sources = local, list[bytes]()
+        self._scan: Iterator[HeldEpoch] = iter(())
+        self._items: list[HeldEpoch] = []  # The first one is being repaired.
+        self._requests: dict[HeldEpoch, None] = {}  # Of clients. They precede the scan.
+        self._parent: ChainState | None = None  # Of the next entry that is downloaded.
+        self._state_sync: StateSync | None = None
+        self._idle_tick_count: int | None = None  # None unless a repair is in progress.
+        self._is_scanning = False
 
-    def start(self) -> None:
-        self._schedule_scan(1)
+    def handle_tick(self, local: LocalState, sources: list[bytes]) -> None:
+        """Call about once per epoch while the node is caught up."""
+        self._local, self._sources = local, sources
+        if self._idle_tick_count is not None:
+            self._idle_tick_count += 1
+            if self._idle_tick_count == REPAIR_TIMEOUT_TICKS:
+                self._requests.pop(self._items.pop(0), None)
+                self.cancel_repair()
+        self._find_missing_data()
 
-    def fetch_delta(self, entry: LedgerEntry) -> None:
-        """Interrupt the repair for a delta that a client needs."""
-        if not self._pending.isdisjoint(list_part_digests(entry.manifest)):
+    def request_epoch(self, epoch: int, needs_delta: bool) -> None:
+        """Fetch a finalized epoch for a client, ahead of the scan."""
+        if 0 < epoch <= self._local.state.epoch and len(self._requests) < MAX_REQUEST_COUNT:
+            if not self._requests:
+                self.cancel_repair()
+            self._requests[HeldEpoch(epoch, needs_delta, is_requested=True)] = None
+            self._find_missing_data()
+
+    def cancel_repair(self) -> None:
+        if self._state_sync:
+            self._state_sync.cancel()
+        self._entries.request_entries(self._local.state, 0)
+        self._channel.cancel_fetches()
+        self._idle_tick_count = self._parent = self._state_sync = None
+
+    def _find_missing_data(self) -> None:
+        if self._is_scanning or self._idle_tick_count is not None:
             return
-        self._cancel_repair()
-        self._request_parts(entry)
-        self._schedule_scan(REPAIR_TIMEOUT_ROUNDS)
+        if not self._items:
+            count = max(2, min(MAX_SCANNED_EPOCH_COUNT, MAX_SCANNED_BYTES // self._layout.epoch_bytes))
+            self._items = list(itertools.islice(self._scan, count))
+            if len(self._items) < count:
+                self._scan = iterate_held_epochs(self._local, self._layout, self._archive.read_first_epoch())
+        if items := list(dict.fromkeys([*self._requests, *self._items])):
+            self._is_scanning = True
+            job = functools.partial(_scan_items, self._archive, self._local.state, items)
+            self._outbox.submit_job(JobQueue.SNAPSHOT, job, lambda result: self._start_repair(items, *result))
 
-    def _cancel_repair(self) -> None:
-        self._fetcher.cancel_fetches(self._handle_part)
-        self._pending.clear()
+    def _start_repair(self, items: list[HeldEpoch], index: int, missing: _Missing) -> None:
+        self._is_scanning, self._items = False, items[index:]
+        for item in items[:index]:
+            self._requests.pop(item, None)
+        if missing is None:
+            return
+        self._idle_tick_count, epoch = 0, items[index].epoch
+        self._channel.set_sources(holders := sort_holders(self._local.state, self._layout, epoch, self._sources))
+        if isinstance(missing, _MissingBlobs):
+            self._fetch_blobs(epoch, missing)
+        elif isinstance(missing, Block):
+            self._states.set_sources(holders)
+            channels, rules = (self._states, self._states), self._local.rules
+            self._state_sync = StateSync(self._outbox, rules, *channels, missing.epoch - 1, self._store_state)
+            self._state_sync.start_from_block(missing)
+        else:
+            self._parent = missing
+            self._store_entries()
 
-    def _schedule_scan(self, round_count: float) -> None:
-        self._timers.cancel("scan")
-        self._timers.schedule("scan", round_count * get_round_seconds(self._context), self._continue_scan)
+    def _end_step(self) -> None:
+        def continue_repair() -> None:
+            self._is_scanning = False
+            self._find_missing_data()
 
-    def _iterate_assigned_entries(self) -> Iterator[LedgerEntry | None]:
-        """Yield, without end, each scanned epoch's entry if this node must hold its delta, and otherwise None.
+        self._idle_tick_count = self._parent = self._state_sync = None
+        self._is_scanning = True
+        self._outbox.call_when_synced(continue_repair)
 
-        The epochs in which the node ranks highest come first, so that a shortage of traffic thins all epochs equally.
-        """
-        context = self._context
-        while True:
-            for rank_count in (REPLICA_COUNT // 4, REPLICA_COUNT // 2, REPLICA_COUNT):
-                yield None
-                epochs = list(range(1, 1 + get_last_replicated_epoch(context.state, context.config)))
-                context.random.shuffle(epochs)
-                for epoch in epochs:
-                    try:
-                        entry = self._archive.read_entry(epoch)
-                    except ChainError:
-                        self._ledger.repair_entry(epoch)
-                        yield None
-                        continue
-                    yield entry if context.node_id in list_replica_nodes(context.state, entry)[:rank_count] else None
+    def _fetch_blobs(self, epoch: int, missing: _MissingBlobs) -> None:
+        pending = dict.fromkeys(missing.digests)
 
-    def _continue_scan(self) -> None:
-        self._cancel_repair()
-        is_current = self._ledger.is_caught_up and self._ledger.state.epoch == self._context.state.epoch
-        for _ in range(SCANNED_EPOCHS_PER_ROUND if is_current else 0):
-            if (entry := next(self._scan)) and self._request_parts(entry):
-                break
-        self._schedule_scan(REPAIR_TIMEOUT_ROUNDS if self._pending else 1)
+        def store_blob(digest: bytes, blob: bytes) -> None:
+            self._outbox.write_values({}, [blob])
+            self._idle_tick_count = 0
+            del pending[digest]
+            if not pending:
+                self._end_step()
 
-    def _request_parts(self, entry: LedgerEntry) -> bool:
-        """Return whether any part of the delta of `entry` is missing."""
-        context, state = self._context, self._context.state
-        self._pending = set(self._archive.list_missing_parts(entry))
-        if not self._pending:
-            return False
-        voters = [
-            node for node in _list_reachable_nodes(state) if state.accounts[node].presence_epoch < entry.block.epoch
-        ]
-        node_ids = {*list_replica_nodes(state, entry), *voters} - {context.node_id}
-        holders = [context.get_peer(node_id) for node_id in sorted(node_ids)]
-        for digest in sorted(self._pending) if holders else ():
-            self._fetcher.fetch_blob(digest, context.plan.delta_part_bytes, self._handle_part, holders=holders)
-        return True
+        for digest in pending:
+            self._channel.fetch_blob(epoch, digest, missing.max_bytes, functools.partial(store_blob, digest))
 
-    def _handle_part(self, digest: bytes) -> None:
-        self._pending.discard(digest)
-        self._schedule_scan(REPAIR_TIMEOUT_ROUNDS if self._pending else 0)
+    def _store_state(self, state: ChainState | None) -> None:
+        if state:
+            self._outbox.write_values(self._archive.encode_state(state))
+        self._end_step()
+
+    def _store_entries(self) -> None:
+        if (parent := self._parent) is None:
+            return
+        segment_end = self._layout.find_segment_start(parent.epoch + 1) + self._layout.segment_epochs
+        last_epoch = max(item.epoch for item in self._items if item.epoch <= segment_end)
+        if self._items[0].is_requested:
+            last_epoch = max(last_epoch, min(segment_end, self._archive.read_first_epoch()))
+        while entry := self._entries.take_successor(parent):
+            state = self._local.rules.apply_entry(parent, entry)
+            self._outbox.write_values(*self._archive.encode_entry(parent, entry, state, is_latest=False))
+            parent, self._idle_tick_count = state, 0
+        self._parent = parent
+        self._entries.request_entries(parent, min(last_epoch, parent.epoch + PARALLEL_FETCH_COUNT))
+        if parent.epoch >= last_epoch:
+            self._end_step()
+
+
+def _scan_items(archive: Archive, state: ChainState, items: Sequence[HeldEpoch]) -> tuple[int, _Missing]:
+    """Return the index of the first incomplete item, and what it lacks."""
+    for index, (epoch, needs_delta, is_requested) in enumerate(items):
+        start, entry = archive.layout.find_segment_start(epoch), archive.find_entry(epoch)
+        try:
+            if start and (epoch == start + 1 or entry is None):
+                block = archive.read_ancestor_block(state, start + 1)
+                if archive.find_stored_state(start) is None:
+                    return index, block
+            if is_requested and entry:
+                archive.read_ancestor_block(state, epoch)
+        except MissingBlobError as error:
+            return index, _MissingBlobs([error.digest], MAX_BLOCK_BYTES)
+        if entry is None:
+            return index, archive.read_nearest_state(epoch - 1)
+        if needs_delta and (digests := archive.list_missing_parts(entry)):
+            return index, _MissingBlobs(digests, archive.layout.part_bytes)
+        genesis = archive.rules.genesis
+        if needs_delta and epoch == 1 and genesis.predecessor and 0 not in archive.store.list_snapshots():
+            missing = archive.iterate_missing_blobs(genesis.predecessor.weights_root)
+            if digests := list(itertools.islice(missing, PARALLEL_FETCH_COUNT)):
+                return index, _MissingBlobs(digests, genesis.plan.chunk_bytes)
+    return len(items), None

@@ -1,165 +1,177 @@
-"""The stored chain of verified entries, and the download of those that peers claim to have.
+"""The verified blocks. They are stored ahead of their deltas, because the chain state does not depend on the weights.
 
-Entries are verified and stored ahead of their slices, because the chain state does not depend on the weights.
+A node that needs a snapshot anyway skips to a recent state, unless it has a vote log and that state registers it.
 """
 
 import contextlib
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping
+from dataclasses import dataclass
 
-from loom_mesh.chain.admission import Ticket
+import msgspec
+
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.gossip.context import NodeContext
-from loom_mesh.network.interface import Peer
+from loom_mesh.overlay.effects import Effect, Outbox
+from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.budget import SpareBudget
-from loom_mesh.sync.entries import unpack_entry
-from loom_mesh.sync.fetcher import Fetcher
-from loom_mesh.sync.peers import PeerSelector
-from loom_mesh.sync.subscriber import Fetch
+from loom_mesh.storage.interface import VOTE_LOG_KEY
+from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel, EntryDownload
+from loom_mesh.sync.state_sync import StateSync
+from loom_mesh.sync.streams import Stream
 
 MIN_PARALLEL_ENTRY_COUNT = 8
-MAX_PARALLEL_ENTRY_COUNT = 1024
 WINDOW_GROWTH = 4
-MAX_URGENT_LAG_EPOCHS = 2
+MAX_LIVE_LAG_EPOCHS = 2
 MAX_REGISTRATION_LAG_EPOCHS = 5
-RELAY_LIFETIME_EPOCHS = 16  # Most relays of a state this recent are still there.
+MAX_STATE_GROWTH = 8  # In one skip. It bounds the download that a forged block can cause.
+STATE_GROWTH_ALLOWANCE_BYTES = 64 << 10
 
 
 class UntrustedChainError(ValueError):
     """Peers served a certified chain that contradicts the ticket."""
 
 
+@dataclass(frozen=True)
+class EntryVerified(Effect):
+    """Precedes the write of `entry`."""
+
+    parent: ChainState
+    entry: LedgerEntry
+
+
+class EntriesSkipped(Effect):
+    """Precedes the write of the new state. The skipped certificates may hold votes that the vote log lacks."""
+
+
+class LedgerAdvanced(Effect):
+    """Downloaded entries are on disk."""
+
+
 class Ledger:
     def __init__(
         self,
-        context: NodeContext,
+        outbox: Outbox,
+        local: LocalState,
         archive: Archive,
-        budget: SpareBudget,
-        ticket: Ticket | None,
-        bootstrap_peers: Sequence[Peer],
-        inspect_entry: Callable[[ChainState, LedgerEntry], None],
-        on_download: Callable[[], None],
+        channels: Mapping[Stream, Channel],
+        trusted_checkpoint: tuple[int, bytes],
+        tip_epoch: int,
     ) -> None:
-        """`inspect_entry` sees each verified entry, with its parent state, before it is stored."""
-        self._context, self._archive, self._ticket = context, archive, ticket
-        self._inspect_entry, self._on_download = inspect_entry, on_download
-        self._peers = PeerSelector(context.key.transport_key, bootstrap_peers, context.random)
-        self._fetches: dict[int, Fetch] = {}  # By epoch, until the entry is verified.
-        self._downloads: dict[int, bytes] = {}  # Encoded entries, which can only be verified in order.
-        self._highest_claim, self._trusted_epoch = 0, ticket.trusted_epoch if ticket else 0
-        self._repaired_epoch: int | None = None
-        self.fetcher = Fetcher(context, self, budget)
-        self.state = context.state
+        self._outbox, self._archive, self._rules, self._channels = outbox, archive, local.rules, channels
+        self._transport_key = local.key.transport_key
+        self.trusted_epoch, self._trusted_hash = trusted_checkpoint
+        self._entries = EntryDownload(channels[Stream.ENTRY], local.rules, self._append_downloads)
+        self._highest_claim, self._may_skip = 0, True
+        self.state_sync: StateSync | None = None
+        self._skip_limit_epoch = 0  # After a failed skip, none passes this epoch.
+        self.state, self.first_epoch = local.state, 0  # The entries after `first_epoch` are stored without a gap.
+        with contextlib.suppress(ChainError):
+            self.state = max(self.state, archive.read_state(archive.read_first_epoch()), key=lambda state: state.epoch)
+            self.first_epoch = archive.read_first_epoch()
         with contextlib.suppress(ChainError):  # The entries from a corrupt one on are fetched again.
             while self.state.epoch < archive.read_latest_epoch():
-                self.state = context.rules.apply_entry(self.state, archive.read_entry(self.state.epoch + 1))
+                self.state = local.rules.apply_entry(self.state, archive.read_entry(self.state.epoch + 1))
+        self.stored_epoch = self.state.epoch  # The entries up to this one are synced.
         self.certified_epoch = self.state.epoch  # The latest epoch whose commit certificate this node has verified.
         self.reported_epoch = 0  # The latest finalized epoch according to most peers. It is not verified.
+        self.tip_epoch = tip_epoch  # It is -1 while the node lacks the initial weights of a successor run.
         self.is_caught_up = False
-        self.extend_allowance()
-
-    def extend_allowance(self) -> None:
-        """Call whenever a download makes progress."""
-        self.fetcher.allowance.extend_to_epoch(max(self.state.epoch, self._trusted_epoch))
-
-    def select_peers(self, count: int) -> list[Peer]:
-        return self._peers.select_peers(self.state, self.is_caught_up, count)
 
     def has_trusted_epoch(self) -> bool:
-        return self.state.epoch >= self._trusted_epoch
+        return self.state.epoch >= self.trusted_epoch
+
+    def estimate_latest_epoch(self) -> int:
+        return self.state.epoch if self.is_caught_up else max(self.state.epoch, self.reported_epoch, self.trusted_epoch)
 
     def append_entry(self, entry: LedgerEntry) -> None:
-        """Store the verified successor of the latest entry. Raises StorageError."""
-        ticket, epoch = self._ticket, entry.block.epoch
-        if ticket and epoch == ticket.trusted_epoch and hash_block(entry.block) != ticket.trusted_hash:
+        """Store the verified successor of the latest entry."""
+        parent, epoch = self.state, entry.block.epoch
+        if epoch == self.trusted_epoch and hash_block(entry.block) != self._trusted_hash:
             raise UntrustedChainError(
                 f"epoch {epoch} has hash {hash_block(entry.block).hex()}, but the ticket has "
-                f"{ticket.trusted_hash.hex()}; move the store away and join again through another peer"
+                f"{self._trusted_hash.hex()}; move the store away and join again through another peer"
             )
-        self._inspect_entry(self.state, entry)
-        state = self._context.rules.apply_entry(self.state, entry)
-        self._archive.append_entry(entry, state)
-        self.state, self.certified_epoch = state, max(epoch, self.certified_epoch)
+        self.state, self.certified_epoch = self._rules.apply_entry(parent, entry), max(epoch, self.certified_epoch)
+        self._outbox.emit(EntryVerified(parent, entry))
+        values, blobs = self._archive.encode_entry(parent, entry, self.state)
+        self._outbox.write_values(values, blobs, functools.partial(self._handle_synced, epoch))
 
-    def record_claims(self, peer: Peer, claimed_epoch: int, median_epoch: int, highest_epoch: int) -> None:
-        """`peer` has answered a poll with `claimed_epoch`. The other epochs are those of the latest few answers."""
-        if claimed_epoch >= max(median_epoch, self.state.epoch):
-            self._peers.record_response(peer)
+    def record_claims(self, median_epoch: int, highest_epoch: int) -> None:
+        """The epochs are those of the latest few answers to polls."""
         self.reported_epoch, self._highest_claim = median_epoch, highest_epoch
+
+    def continue_download(self, snapshot_epoch: int, timeout_seconds: float) -> None:
+        """`snapshot_epoch` is that of the snapshot which this node will need, or 0 if it will apply every delta."""
+        if self.state_sync and (
+            self.state_sync.epoch <= self.state.epoch
+            or self.is_caught_up
+            or self._outbox.time() - self.state_sync.progress_time > timeout_seconds
+        ):
+            self.state_sync.cancel()
+            self.state_sync = None
+        if snapshot_epoch and self._may_skip and not (self.state_sync or self.is_caught_up):
+            self._start_skip(snapshot_epoch)
         self._append_downloads()
 
-    def select_sources(self, count: int) -> list[Peer]:
-        return self._peers.select_peers(self.state, self.has_recent_registry(), count)
+    def _start_skip(self, snapshot_epoch: int) -> None:
+        layout, latest_epoch, uses_ticket = (
+            self._archive.layout,
+            self.estimate_latest_epoch(),
+            not self.has_trusted_epoch(),
+        )
+        epoch = layout.find_state_epoch(
+            min(snapshot_epoch, self.trusted_epoch if uses_ticket else latest_epoch), latest_epoch
+        )
+        if self._skip_limit_epoch > self.state.epoch:
+            epoch = min(epoch, layout.find_segment_start(self._skip_limit_epoch))
+        if epoch <= self.state.epoch + layout.state_interval_epochs:
+            return
+        blocks, states = self._channels[Stream.BLOCK], self._channels[Stream.STATE]
+        on_done = functools.partial(self._end_skip, epoch)
+        self.state_sync = StateSync(self._outbox, self._rules, blocks, states, epoch, on_done)
+        if uses_ticket:
+            self.state_sync.start_from_descendant(self.trusted_epoch, self._trusted_hash)
+        else:
+            max_bytes = MAX_STATE_GROWTH * len(msgspec.msgpack.encode(self.state)) + STATE_GROWTH_ALLOWANCE_BYTES
+            self.state_sync.start_from_registry(self.state, max_bytes)
 
-    def has_recent_registry(self) -> bool:
-        return self.reported_epoch <= self.state.epoch + RELAY_LIFETIME_EPOCHS
+    def _end_skip(self, epoch: int, state: ChainState | None) -> None:
+        self.state_sync = None
+        has_vote_log = self._archive.read_value(VOTE_LOG_KEY, list) is not None
+        if state is None:  # Too few trusted nodes signed, or the block was forged.
+            self._skip_limit_epoch = (self.state.epoch + epoch) // 2
+        elif state.find_node_id(self._transport_key) in state.registry and has_vote_log:
+            self._may_skip = False
+        elif epoch > self.state.epoch:
+            self.state, self.first_epoch, self.certified_epoch = state, epoch, max(epoch, self.certified_epoch)
+            self._outbox.emit(EntriesSkipped())
+            self._outbox.record_event("skipped", epoch=epoch)
+            self._outbox.write_values(self._archive.encode_skip(state), (), lambda: self._handle_synced(epoch))
 
-    def is_participating(self) -> bool:
-        is_near = max(self.state.epoch, self.reported_epoch) <= self._context.state.epoch + MAX_URGENT_LAG_EPOCHS
-        return is_near and self._context.node_id is not None
-
-    def repair_entry(self, epoch: int) -> None:
-        """Fetch the entry of an applied epoch again, because its record is corrupt."""
-        size = self._context.plan.entry_bytes
-        if self._repaired_epoch is None:
-            self._repaired_epoch = epoch
-            self.fetcher.start_fetch(Fetch(epoch, size, functools.partial(self._accept_old_entry, epoch)))
-
-    def _accept_old_entry(self, epoch: int, data: bytes) -> bool:
-        # An earlier entry may be corrupt too. The next scan repeats the request.
-        with contextlib.suppress(ChainError, StorageError):
-            self._archive.replace_entry(unpack_entry(self._context.rules, self._archive.read_state(epoch - 1), data))
-        self.fetcher.cancel_fetch(epoch)
-        self._repaired_epoch = None
-        return True
-
-    def _accept_entry(self, epoch: int, data: bytes) -> bool:
-        self._downloads[epoch] = data
-        self.fetcher.cancel_fetch(epoch)
-        self.extend_allowance()  # Entries after a missing one would otherwise fill the window, and block its request.
-        self._append_downloads()
-        return True
+    def _handle_synced(self, epoch: int) -> None:
+        self.stored_epoch = epoch
+        if epoch == self.state.epoch:
+            self._append_downloads()
 
     def _append_downloads(self) -> None:
         previous_epoch = self.state.epoch
-        while (epoch := self.state.epoch + 1) in self._downloads:
-            try:
-                self.append_entry(unpack_entry(self._context.rules, self.state, self._downloads[epoch]))
-            except ChainError:
-                self._discard_downloads(self._fetches[epoch])
-            except StorageError as error:
-                self._context.report_storage_error(error)
-                break
+        while entry := self._entries.take_successor(self.state):
+            self.append_entry(entry)
         self._request_entries()
         if self.state.epoch > previous_epoch:
-            self.is_caught_up &= self.state.epoch <= self._context.state.epoch + MAX_URGENT_LAG_EPOCHS
-            self.extend_allowance()
-            self._on_download()
-
-    def _discard_downloads(self, invalid: Fetch) -> None:
-        """Discard all entries from the source of `invalid`. Each further invalid one would cost a round trip."""
-        self.fetcher.report_invalid_blob(invalid)
-        for epoch in [epoch for epoch in self._downloads if self._fetches[epoch].source == invalid.source]:
-            del self._downloads[epoch], self._fetches[epoch]
+            self.is_caught_up &= self.state.epoch <= self.tip_epoch + MAX_LIVE_LAG_EPOCHS
+            self._outbox.call_when_synced(lambda: self._outbox.emit(LedgerAdvanced()))
 
     def _request_entries(self) -> None:
-        plan, first_epoch = self._context.plan, self.state.epoch + 1
         # One peer's claim is worth one request at a time. The block assembler fetches an epoch that is certified.
-        claimed_epoch = max(self.reported_epoch, min(self._highest_claim, self.certified_epoch + 1))
-        last_epoch = claimed_epoch if claimed_epoch > self.certified_epoch else 0
+        epoch = max(self.reported_epoch, self.trusted_epoch, min(self._highest_claim, self.certified_epoch + 1))
+        if epoch <= self.certified_epoch:
+            epoch = 0
         # The window grows with each verified entry, so that false claims cause few requests.
-        window = MIN_PARALLEL_ENTRY_COUNT + WINDOW_GROWTH * (self.state.epoch - self._context.state.epoch)
-        window = max(window, self._trusted_epoch - self.state.epoch)
-        epochs = range(first_epoch, last_epoch + 1)[: min(MAX_PARALLEL_ENTRY_COUNT, window)]
-        for epoch in [epoch for epoch in self._fetches if not first_epoch <= epoch <= self._highest_claim]:
-            del self._fetches[epoch]
-            self._downloads.pop(epoch, None)
-            self.fetcher.cancel_fetch(epoch)
-        for epoch in epochs:
-            if epoch not in self._fetches:
-                self._fetches[epoch] = Fetch(epoch, plan.entry_bytes, functools.partial(self._accept_entry, epoch))
-                self.fetcher.start_fetch(self._fetches[epoch])
+        window = MIN_PARALLEL_ENTRY_COUNT + WINDOW_GROWTH * (self.state.epoch - self.tip_epoch)
+        if self.state_sync:  # If it follows a false claim, it must not stop the node.
+            window = 1
+        last_epoch = min(epoch, self.state.epoch + window, self.stored_epoch + 2 * MAX_PENDING_COUNT)
+        self._entries.request_entries(self.state, last_epoch)

@@ -2,13 +2,24 @@
 
 import random
 from collections.abc import Sequence
+from typing import TypeVar
 
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.interface import Peer
 from loom_mesh.overlay.broadcast import SOURCE_COUNT
-from loom_mesh.sync.batches import insert_bounded
 
 MAX_RESPONSIVE_PEERS = 32
+
+Key = TypeVar("Key")
+Value = TypeVar("Value")
+
+
+def insert_bounded(mapping: dict[Key, Value], key: Key, value: Value, max_count: int) -> None:
+    """Drop the least recently inserted key beyond `max_count`."""
+    mapping.pop(key, None)
+    mapping[key] = value
+    if len(mapping) > max_count:
+        del mapping[next(iter(mapping))]
 
 
 class PeerSelector:

@@ -8,6 +8,7 @@ import math
 import random
 import statistics
 from collections import Counter, deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from loom_mesh.chain.bitmaps import has_member
@@ -20,6 +21,7 @@ from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
+from loom_mesh.sync.peers import PeerSelector
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
 
 CONFIRMATION_COUNT = 3
@@ -50,11 +52,18 @@ class PeerEstimatesReceived(Effect):
     epoch_seconds: list[float]
 
 
+@dataclass(frozen=True)
+class EpochClaimed(Effect):
+    transport_key: bytes
+    epoch: int
+
+
 class Poller:
-    def __init__(self, outbox: Outbox, local: LocalState, ledger: Ledger) -> None:
+    def __init__(self, outbox: Outbox, local: LocalState, ledger: Ledger, bootstrap_peers: Sequence[Peer] = ()) -> None:
         self._outbox, self._local, self._ledger = outbox, local, ledger
         self._timers, self._recency = Timers(outbox), Recency(local.timing)
         self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
+        self._peers = PeerSelector(local.key.transport_key, bootstrap_peers, self._random)
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
         self._estimates: dict[bytes, float] = {}  # The epoch durations of the latest distinct peers that replied.
@@ -137,7 +146,10 @@ class Poller:
             return
         self._claims.append(reply.latest_epoch)
         self._record_estimate(key, reply.epoch_milliseconds / 1000)
-        ledger.record_claims(peer, reply.latest_epoch, statistics.median_low(self._claims), max(self._claims))
+        ledger.record_claims(statistics.median_low(self._claims), max(self._claims))
+        if reply.latest_epoch >= max(ledger.reported_epoch, ledger.state.epoch):
+            self._peers.record_response(peer)
+        self._outbox.emit(EpochClaimed(key, reply.latest_epoch))
         self._confirmations.pop(key, None)
         if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations:
             # Each claim of a longer chain cancels one confirmation, so that the majority's answer prevails.
@@ -242,7 +254,7 @@ class Poller:
     def _poll_peers(self, count: int) -> None:
         """While most peers are unreachable, repeating whole rounds would use up the reply quota of the others."""
         confirmed = set(filter(self._has_confirmed, self._confirmations))
-        peers = self._ledger.select_peers(count + len(confirmed))
+        peers = self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, count + len(confirmed))
         peers.sort(key=lambda peer: peer.transport_key in confirmed)
         self._unpolled_peers = peers[: max(1, count - len(confirmed))]
         self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)

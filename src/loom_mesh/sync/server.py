@@ -1,104 +1,110 @@
-"""Answers polls, and the urgent requests of nodes that take part in the current epoch, within shares of the cap."""
+"""Serves nodes that are behind, with the link time and the bytes that this node's own epoch leaves.
 
+Equal shares would let every download of a burst fall behind the chain. All servers therefore admit few downloads at a
+time, in the same order. The ledger, and the few deltas that a registered node lacks, bypass that order.
+"""
+
+import functools
+import heapq
 from collections import Counter
+from typing import NamedTuple
 
-import msgspec
-
-from loom_mesh.gossip.context import NodeContext
-from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import BlobReply, BlobRequest, Message
-from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
+from loom_mesh.network.interface import Peer, Priority, Transport
+from loom_mesh.overlay.chunk_server import ChunkServer
+from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.budget import IDLE_SHARE, SpareBudget
-from loom_mesh.sync.entries import read_served_blob
-from loom_mesh.sync.fetcher import get_urgent_timeout
-from loom_mesh.sync.requesters import RequesterQueue
+from loom_mesh.sync.chunk_source import ChunkSource
+from loom_mesh.sync.streams import Stream
 
-# Shares of the traffic cap. A reply starts only while less than this has been spent in the window.
-DATA_SHARE = 0.06  # More if the window has spare traffic.
-SHORT_REPLY_SHARE = 0.1
-SHORT_REPLY_SHARE_PER_PEER = 0.01
-SHORT_BLOB_SHARE = 0.015
+ADMITTED_DOWNLOAD_COUNT = 3
+MAX_DOWNLOAD_COUNT = 256
+IDLE_TIMEOUT_WINDOWS = 2  # An admitted download that sends no request for this long loses its slot.
+SNAPSHOT_PIN_WINDOWS = 32
+URGENT_QUOTA_EPOCHS = 4  # Of deltas and entries, per requester.
+# Shares of a requester's usage that each window subtracts.
+URGENT_USAGE_DECAY = 1 / 16
+DOWNLOAD_USAGE_DECAY = 1 / 256
+
+
+class _Download(NamedTuple):
+    rank: tuple[int, int, int, bytes]
+    key: ChunkKey  # Of its latest request.
+    idle_window_count: int = 0
 
 
 class SyncServer:
-    def __init__(self, context: NodeContext, archive: Archive, budget: SpareBudget, queue: RequesterQueue) -> None:
-        self._context, self._archive = context, archive
-        self._budget, self._queue = budget, queue
-        self._window_index = self._served_bytes = 0
-        self._short_reply_bytes: Counter[bytes] = Counter()
-        self._served_keys: set[bytes] = set()  # Of the peers that got a blob in this window.
+    def __init__(self, outbox: Outbox, transport: Transport, archive: Archive) -> None:
+        self._archive, self._budget, self._chunks = archive, transport.budget, ChunkSource(archive)
+        create_server = functools.partial(ChunkServer[bytes], outbox, transport, TrafficAccount.SYNC, Peer)
+        self._urgent_server = create_server(lambda peer, key: self._chunks.read_chunk(key), lambda key: Priority.BULK)
+        self._server = create_server(self._read_admitted_chunk, lambda key: Priority.BACKGROUND)
+        self._downloads: dict[bytes, _Download] = {}
+        self._urgent_bytes: Counter[bytes] = Counter()
+        self._download_bytes: Counter[bytes] = Counter()
+        self._snapshot_pins: dict[int, int] = {}  # By epoch, the remaining windows.
+        self._quota_bytes = archive.layout.snapshot_bytes
 
-    def reply_within_quota(self, peer: Peer, message: Message) -> None:
-        self._renew_window()
-        if self._can_reply(peer):
-            self._send_short_reply(peer, message)
+    def list_requested_snapshots(self) -> list[int]:
+        return sorted(self._snapshot_pins, reverse=True)
 
-    def answer_blob_request(self, peer: Peer, request: BlobRequest) -> None:
+    def start_window(self, quota_bytes: int) -> None:
+        """A requester that has drawn `quota_bytes` ranks after those that have not."""
+        self._quota_bytes = quota_bytes
+        self._urgent_bytes = _decay_usage(self._urgent_bytes, URGENT_USAGE_DECAY)
+        self._download_bytes = _decay_usage(self._download_bytes, DOWNLOAD_USAGE_DECAY)
+        self._snapshot_pins = {epoch: count - 1 for epoch, count in self._snapshot_pins.items() if count}
+        for peer in self._list_admitted_peers():
+            download = self._downloads.pop(peer)
+            if download.idle_window_count + 1 < IDLE_TIMEOUT_WINDOWS:
+                self._downloads[peer] = download._replace(idle_window_count=download.idle_window_count + 1)
+        for server in (self._urgent_server, self._server):
+            server.start_window()
+        for peer in self._list_admitted_peers():
+            self._server.handle_request(peer, ChunkRequest(self._downloads[peer].key, ChunkAction.QUERY))
+
+    def handle_request(self, peer: bytes, request: ChunkRequest, is_registered: bool) -> bool:
+        """Return False if this node lacks the chunk."""
         key = request.key
-        if request.is_cancelled:
-            self._context.transport.cancel_messages((peer.transport_key, key))
-            return
-        self._renew_window()
-        state = self._context.state
-        node_id = state.find_node_id(peer.transport_key)
-        # A stalled epoch may be waiting for this voter, so it gets one blob whatever the budget.
-        is_needed = (
-            node_id in state.registry and peer.transport_key not in self._served_keys and self._budget.is_stalled()
-        )
-        has_capacity = is_needed or self._has_capacity(peer)
-        may_read = node_id is not None and (has_capacity or self._can_reply(peer))
-        blob = read_served_blob(self._archive, key) if may_read else None
-        if blob is None or not self._budget.fits_window(len(blob)):
-            self.reply_within_quota(peer, BlobReply(key, None))
-            return
-        is_short = len(blob) <= SHORT_BLOB_SHARE * self._context.plan.traffic_cap_bytes
-        if not has_capacity:  # Without the block and its manifest, the peer cannot even subscribe to the parts.
-            self.reply_within_quota(peer, BlobReply(key, blob if is_short else None))
-            return
-        self._served_keys.add(peer.transport_key)
-        self._served_bytes += len(blob)
-        self._context.catch_up_epoch = state.epoch
-        self._budget.charge_bytes(len(blob))
-        self._queue.charge_bytes(peer.transport_key, len(blob), uses_allowance=True)
-        # The peer would cancel a reply that waits for idle time. It can request no part until it has the entry.
-        priority = Priority.URGENT if is_short else Priority.BULK
-        self._context.send_to_peer(peer, BlobReply(key, blob), priority, (peer.transport_key, key))
+        if request.action == ChunkAction.CANCEL or (data := self._chunks.read_chunk(key)) is None:
+            self._server.handle_request(peer, request)
+            return request.action == ChunkAction.CANCEL
+        has_quota = self._urgent_bytes[peer] < URGENT_QUOTA_EPOCHS * self._archive.layout.epoch_bytes
+        is_bulk = key.stream in (Stream.DELTA, Stream.SNAPSHOT, Stream.HISTORY)
+        if has_quota and (not is_bulk or (key.stream == Stream.DELTA and is_registered)):
+            self._urgent_bytes[peer] += len(data) * (request.action == ChunkAction.SEND)
+            self._urgent_server.handle_request(peer, request)
+            return True
+        if key.stream == Stream.SNAPSHOT and key.index in self._archive.store.list_snapshots():
+            self._snapshot_pins[key.index] = SNAPSHOT_PIN_WINDOWS
+        quota_count = self._download_bytes[peer] // self._quota_bytes
+        if is_bulk or quota_count:
+            # A download that is closer to its end comes first: later deltas, and older snapshots.
+            progress = -key.index if key.stream == Stream.DELTA else key.index
+            rank = quota_count + (key.stream == Stream.HISTORY), key.stream, progress, peer
+            self._downloads[peer] = _Download(rank, key)
+            if len(self._downloads) > MAX_DOWNLOAD_COUNT:
+                del self._downloads[max(self._downloads, key=self._get_rank)]
+                return True
+        if self._read_admitted_chunk(peer, key) is not None:  # A query counts too, since it holds a slot.
+            self._download_bytes[peer] += len(data)
+        self._server.handle_request(peer, request)
+        return True
 
-    def _has_capacity(self, peer: Peer) -> bool:
-        """A node that has used up its allowance gets only idle time and spare traffic that no download needs."""
-        plan = self._context.plan
-        if self._budget.is_idle():
-            limit = IDLE_SHARE * plan.traffic_cap_bytes
-        elif self._queue.has_used_allowance(peer.transport_key):
-            has_downloads = any(map(self._queue.is_catching_up, self._queue.list_subscribers()))
-            is_busy = self._context.transport.get_queued_bytes(Priority.PREFETCH) > plan.datagram_bytes
-            return self._budget.get_spare_bytes() >= plan.delta_part_bytes and not (has_downloads or is_busy)
-        else:
-            limit = max(DATA_SHARE * plan.traffic_cap_bytes, self._served_bytes + self._budget.get_spare_bytes())
-        backlog_seconds = self._context.get_backlog_seconds(Priority.BULK)
-        return backlog_seconds <= get_urgent_timeout(self._context) / 2 and self._served_bytes < limit
+    def _get_rank(self, peer: bytes) -> tuple[int, int, int, bytes]:
+        return self._downloads[peer].rank
 
-    def _send_short_reply(self, peer: Peer, message: Message) -> None:
-        size = compute_wire_bytes(len(msgspec.msgpack.encode(message)), self._context.plan.datagram_bytes)
-        self._short_reply_bytes[self._get_quota_key(peer)] += size
-        self._context.send_to_peer(peer, message)
+    def _list_admitted_peers(self) -> list[bytes]:
+        return heapq.nsmallest(ADMITTED_DOWNLOAD_COUNT, self._downloads, key=self._get_rank)
 
-    def _get_quota_key(self, peer: Peer) -> bytes:
-        """Keys without an account or a ticket share one quota."""
-        return peer.transport_key if self._queue.is_known(peer.transport_key) else b""
+    def _read_admitted_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
+        is_ordered = peer in self._downloads and self._downloads[peer].key == key
+        if (is_ordered and peer not in self._list_admitted_peers()) or (data := self._chunks.read_chunk(key)) is None:
+            return None
+        reserved_bytes = self._archive.layout.part_bytes  # For urgent requests.
+        return data if len(data) + reserved_bytes <= self._budget.get_available_bytes(TrafficAccount.SYNC) else None
 
-    def _renew_window(self) -> None:
-        self._budget.renew_window()
-        if self._window_index != self._budget.window_index:
-            self._window_index = self._budget.window_index
-            self._served_bytes = min(self._served_bytes, self._budget.charged_bytes)
-            self._short_reply_bytes.clear()
-            self._served_keys.clear()
 
-    def _can_reply(self, peer: Peer) -> bool:
-        cap_bytes = self._context.plan.traffic_cap_bytes
-        return (
-            self._short_reply_bytes[self._get_quota_key(peer)] < SHORT_REPLY_SHARE_PER_PEER * cap_bytes
-            and self._short_reply_bytes.total() < SHORT_REPLY_SHARE * cap_bytes
-        )
+def _decay_usage(usage: Counter[bytes], share: float) -> Counter[bytes]:
+    return +Counter({peer: int(byte_count * (1 - share)) for peer, byte_count in usage.items()})

@@ -1,106 +1,162 @@
-"""Connects the parts of catch-up, and routes their messages."""
+"""The state machine of catch-up: connects the ledger, the weights, the history and the server to the resolver."""
 
-from collections.abc import Callable, Sequence
+import dataclasses
+from collections import deque
 
-from loom_mesh.chain.admission import Ticket
-from loom_mesh.chain.records import LedgerEntry
-from loom_mesh.chain.state import ChainState
-from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import Timers
-from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import (
-    BatchOffer,
-    BatchReply,
-    BatchRequest,
-    BlobReply,
-    BlobRequest,
-    Referral,
-    ReferralRequest,
-    Subscription,
-    SyncMessage,
-    TicketProof,
-)
+from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
+from loom_mesh.learning.interface import Learner
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import Chunk, ChunkRequest, ChunkStatus
+from loom_mesh.network.interface import Peer, Transport
+from loom_mesh.network.messages import ChunkMessage
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.resolver import Resolver
+from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.admission import TicketExchange
-from loom_mesh.sync.batch_server import BatchServer
-from loom_mesh.sync.budget import BULK_CAP_SHARE, SpareBudget
+from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.history import HistoryRepair
+from loom_mesh.sync.history import History
 from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.requesters import RequesterQueue
 from loom_mesh.sync.server import SyncServer
+from loom_mesh.sync.streams import Stream
+from loom_mesh.sync.weights import WeightSync
 
-WINDOW_CHECK_HOPS = 4
+DOWNLOAD_TIMEOUT_EPOCHS = 16
+DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from renewals.
+BACKGROUND_RATE_SHARE = 0.25  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
+QUOTA_DOWNLOAD_COUNT = 4  # A requester's quota at one server is that server's share of this many snapshots.
+MAX_CLAIMANT_COUNT = 8
 
 
 class SyncService:
     def __init__(
         self,
-        context: NodeContext,
+        outbox: Outbox,
+        transport: Transport,
+        local: LocalState,
         archive: Archive,
+        learner: Learner,
         *,
-        ticket: Ticket | None,
-        bootstrap_peers: Sequence[Peer],
-        is_reachable: bool,
+        trusted_checkpoint: tuple[int, bytes],
+        has_weights: bool,
         checkpoint_bytes: int,
-        count_inbound_bytes: Callable[[], int],
-        inspect_entry: Callable[[ChainState, LedgerEntry], None],
-        on_entries: Callable[[], None],
     ) -> None:
-        self._context = context
-        self._timers = Timers(context.clock)
-        self.tickets = TicketExchange(context, ticket)
-        self._queue = RequesterQueue(context, self.tickets, checkpoint_bytes)
-        self._budget = SpareBudget(context, count_inbound_bytes, self._queue.start_window)
-        self.ledger = Ledger(context, archive, self._budget, ticket, bootstrap_peers, inspect_entry, on_entries)
-        self._allowance = self.ledger.fetcher.allowance
-        self.ledger.fetcher.subscriber.is_reachable = is_reachable
-        self.fetcher = BlobFetcher(context, archive.store, self.ledger.fetcher)
-        self.server = SyncServer(context, archive, self._budget, self._queue)
-        self.batch_server = BatchServer(context, archive, self.ledger, self._budget, self._queue)
-        self.history = HistoryRepair(context, archive, self.ledger, self.fetcher)
+        self._transport, self._local, self._timers = transport, local, Timers(outbox)
+        self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
+        self._claimants: deque[bytes] = deque(maxlen=MAX_CLAIMANT_COUNT)  # They claim to have what this node lacks.
+        self._window_index, self._window_epoch = -1, 0
+        self._channels = {}
+        for stream in Stream:
+            account = TrafficAccount.SYNC if stream == Stream.HISTORY else TrafficAccount.RESYNC
+            self._channels[stream] = Channel(Resolver(outbox, transport, account, Peer, local.timing), stream)
+        tip_epoch = local.state.epoch if has_weights else -1
+        self.ledger = Ledger(outbox, local, archive, self._channels, trusted_checkpoint, tip_epoch)
+        self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
+        snapshots = self._channels[Stream.SNAPSHOT]
+        self.weights = WeightSync(outbox, archive, learner, self.ledger, self.fetcher, snapshots, checkpoint_bytes)
+        self.history = History(outbox, local, archive, self._channels[Stream.HISTORY], self._channels[Stream.STATE])
+        self.server = SyncServer(outbox, transport, archive)
 
-    def handle_commit(self) -> None:
-        """The mesh has begun its next epoch. The rest of the delta counts against that one if this window is full."""
-        self._timers.schedule("window", WINDOW_CHECK_HOPS * self._context.timing.hop_seconds, self._check_window)
+    def start(self) -> None:
+        self._update_sources()
+        self.weights.resume_download()
+        self._handle_tick()
 
-    def _check_window(self) -> None:
-        if self._allowance.covers_several_epochs():
+    def update_local_state(self, local: LocalState) -> None:
+        self._local = local
+
+    def handle_finalization(self, local: LocalState) -> None:
+        self._local = local
+        self.ledger.tip_epoch = self.fetcher.tip_epoch = local.state.epoch
+        self._update_budget()
+        if local.state.epoch == self.ledger.state.epoch:
+            self._handle_tick()
+
+    def handle_claim(self, peer: bytes, claimed_epoch: int) -> None:
+        """`peer` has answered a poll with `claimed_epoch`."""
+        if claimed_epoch >= max(self.ledger.reported_epoch, self.ledger.state.epoch):
+            self._claimants.appendleft(peer)
+        self._continue_ledger_download()
+
+    def continue_download(self) -> bool:
+        """Return whether the ledger holds the epoch after the tip, and its delta should be applied."""
+        self._update_budget()
+        return self.ledger.stored_epoch > self.ledger.tip_epoch and self.weights.continue_download()
+
+    def handle_message(self, sender: bytes, message: ChunkMessage, is_admitted: bool) -> None:
+        """`is_admitted`: the sender has an account or a ticket."""
+        key, state = message.key, self.ledger.state
+        if key.stream not in self._channels:
             return
-        if not self._allowance.is_exhausted() and self._context.get_window_share() < BULK_CAP_SHARE:
-            self.handle_commit()
-        else:
-            self._budget.start_early_window()
-            self._allowance.reset(self._context.state.epoch + 1)
+        if isinstance(message, Chunk | ChunkStatus):
+            self._channels[Stream(key.stream)].resolver.handle_message(sender, message)
+        elif is_admitted and isinstance(message, ChunkRequest):
+            self._update_budget()
+            is_held = self.server.handle_request(sender, message, state.find_node_id(sender) in state.registry)
+            if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
+                self.history.request_epoch(key.index, needs_delta=False)  # The sender cannot know its replicas.
 
-    def handle_finalization(self, is_live: bool) -> None:
-        """Start the next traffic window."""
-        self._timers.cancel("window")
-        self._budget.start_window(is_live)
-        if self.ledger.state.epoch == self._context.state.epoch:
-            self._allowance.reset(self._context.state.epoch)
-        if is_live:
-            self.ledger.fetcher.subscriber.count_live_epoch()
-            self.batch_server.request_referral()
+    def _handle_tick(self) -> None:
+        timing = self._local.timing
+        self._timers.cancel("tick")
+        self._timers.schedule(
+            "tick", min(2 * timing.epoch_seconds, self._local.plan.nominal_epoch_seconds), self._handle_tick
+        )
+        rate = BACKGROUND_RATE_SHARE * timing.uplink_bytes_per_second
+        for stream, channel in self._channels.items():
+            is_urgent = stream in (Stream.ENTRY, Stream.DELTA) and self._local.node_id in self.ledger.state.registry
+            channel.resolver.timing = timing if is_urgent else dataclasses.replace(timing, uplink_bytes_per_second=rate)
+        self.weights.check_progress(self._get_timeout_seconds())
+        self._continue_ledger_download()
+        if self.ledger.is_caught_up and self.ledger.state.epoch == self.ledger.tip_epoch:
+            self.history.handle_tick(self._local, self._list_sources(prefers_public=False))
 
-    def handle_message(self, peer: Peer, message: SyncMessage) -> None:
-        match message:
-            case BlobRequest():
-                self.server.answer_blob_request(peer, message)
-            case BlobReply():
-                self.ledger.fetcher.handle_reply(peer, message)
-            case TicketProof():
-                self.tickets.handle_proof(peer, message)
-            case Subscription():
-                self.batch_server.handle_subscription(peer, message)
-            case BatchOffer():
-                self.ledger.fetcher.subscriber.handle_offer(peer, message)
-            case BatchRequest():
-                self.batch_server.handle_request(peer, message)
-            case BatchReply():
-                self.ledger.fetcher.subscriber.handle_reply(peer, message)
-            case ReferralRequest():
-                if self._queue.is_known(peer.transport_key) and (referral := self.batch_server.create_referral()):
-                    self.server.reply_within_quota(peer, referral)
-            case Referral():
-                self.batch_server.handle_referral(peer, message)
+    def _update_sources(self) -> None:
+        """A public node answers sooner, but is busier. A long download therefore uses all nodes alike."""
+        sources = self._list_sources(prefers_public=True)
+        for stream in (Stream.ENTRY, Stream.DELTA, Stream.SNAPSHOT):
+            self._channels[stream].set_sources(sources)
+        if not self.ledger.is_caught_up:
+            for stream in (Stream.BLOCK, Stream.STATE):
+                self._channels[stream].set_sources(sources)
+        if self._local.node_id not in self.ledger.state.registry or self.weights.snapshot_epoch is not None:
+            sources = self._list_sources(prefers_public=False)
+            for stream in (Stream.DELTA, Stream.SNAPSHOT):
+                self._channels[stream].set_sources(sources)
+
+    def _continue_ledger_download(self) -> None:
+        self._update_sources()
+        if not self.ledger.is_caught_up:
+            self.history.cancel_repair()
+        self.ledger.continue_download(self.weights.predict_snapshot_epoch(), self._get_timeout_seconds())
+        self._update_budget()
+
+    def _update_budget(self) -> None:
+        ledger, budget = self.ledger, self._transport.budget
+        epoch = max(ledger.certified_epoch, ledger.trusted_epoch, ledger.state_sync.epoch if ledger.state_sync else 0)
+        if self._window_index != budget.window_index:
+            self._window_index, server_count = budget.window_index, min(MAX_SOURCE_COUNT, len(ledger.state.registry))
+            download_bytes = self._checkpoint_bytes + self._layout.segment_epochs * self._layout.epoch_bytes
+            self.server.start_window(QUOTA_DOWNLOAD_COUNT * download_bytes // server_count)
+            self._window_epoch = max(0, ledger.tip_epoch)
+        budget.set_lag(max(0, epoch - self._window_epoch - 1))
+
+    def _get_timeout_seconds(self) -> float:
+        local = self._local
+        renewal_seconds = local.plan.nominal_epoch_seconds
+        return max(DOWNLOAD_TIMEOUT_EPOCHS * local.timing.epoch_seconds, DOWNLOAD_TIMEOUT_RENEWALS * renewal_seconds)
+
+    def _list_sources(self, prefers_public: bool) -> list[bytes]:
+        """The order is stable, so that downloads reuse their paths. The members of an old state may all have left."""
+        state, own_key = self.ledger.state, self._local.key.transport_key
+        reachability, members = self._transport.get_reachability() or OUTBOUND_ONLY, []
+        for node_id in shuffle_nodes(state.registry, "sources", own_key):
+            if can_connect(reachability, (account := state.accounts[node_id]).profile.reachability):
+                needs_path = prefers_public and not is_public(account.profile.reachability)
+                members.append((node_id in state.missed_heartbeats, needs_path, account.identity.transport_key))
+        keys = [key for _, _, key in sorted(members, key=lambda member: member[:2])]
+        is_stale = self.ledger.estimate_latest_epoch() > state.epoch + self._layout.segment_epochs
+        contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
+        return [key for key in dict.fromkeys([*self._claimants, *contacts, *keys]) if key != own_key]

@@ -18,18 +18,13 @@ from loom_mesh.network.chunks import (
 )
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import (
-    BatchOffer,
-    BatchReply,
-    BatchRequest,
-    BlobReply,
-    BlobRequest,
     Message,
     Poll,
     PollReply,
-    Subscription,
     ViewStatus,
 )
 from loom_mesh.node.environment import create_transport_limits
+from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.adversaries.behavior import Behavior, OperationSender
 from loom_mesh.testbed.adversaries.mutation import mutate_message
 
@@ -43,10 +38,6 @@ class CorruptData(Behavior):
     """Serves snapshot chunks and slices with altered bytes."""
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        if isinstance(message, BlobReply) and message.blob:
-            return [replace(message, blob=message.blob[::-1])]
-        if isinstance(message, BatchReply):
-            return [replace(message, blobs=tuple(blob and blob[:1] + blob[:0:-1] for blob in message.blobs))]
         if isinstance(message, Chunk):
             return [replace(message, data=message.data[:-1] + bytes([sum(message.data[-1:]) ^ 1]))]
         return [message]
@@ -80,14 +71,12 @@ class SendOversized(Behavior):
     is_flooding = True
 
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        if not isinstance(message, Chunk | BlobReply):
+        if not isinstance(message, Chunk):
             return [message]
         self.context.transport.start_window()  # It ignores its own traffic cap.
         max_bytes = create_transport_limits(self.context.plan).max_message_bytes
         padding = bytes(max(0, max_bytes - len(msgspec.msgpack.encode(message)) - PADDING_HEADER_BYTES))
-        if isinstance(message, Chunk):
-            return [replace(message, data=message.data + padding)]
-        return [replace(message, blob=padding)]
+        return [replace(message, data=message.data + padding)]
 
 
 class Flood(Behavior):
@@ -106,8 +95,8 @@ class Flood(Behavior):
             messages: list[Message] = [
                 Poll(0, state.epoch),
                 ViewStatus(state.epoch + 1, 0, -1, -1),
-                BlobRequest(state.epoch),
-                BlobRequest(state.block_hash),
+                ChunkRequest(ChunkKey(Stream.ENTRY, state.epoch), ChunkAction.SEND),
+                ChunkRequest(ChunkKey(Stream.DELTA, state.epoch, state.block_hash), ChunkAction.SEND),
                 ChunkRequest(key, ChunkAction.SEND),
                 ChunkLease(key, MAX_LEASE_LENGTH),
                 ChunkStatus(key, True),
@@ -123,15 +112,8 @@ class DrainServers(Behavior):
         context = self.context
         for digest in self._list_digests():
             servers = context.random.choices(context.state.assignments[0].relays, k=DRAINED_SERVERS_PER_TICK)
-            context.send_message(servers[1:], BlobRequest(digest))
-            context.send_message(servers[:1], Subscription(is_reachable=True))
+            context.send_message(servers, ChunkRequest(ChunkKey(Stream.DELTA, 2**30, digest), ChunkAction.SEND))
             context.transport.start_window()  # It ignores its own traffic cap.
-
-    def accept_inbound(self, peer: Peer, message: Message) -> bool:
-        if not isinstance(message, BatchOffer):
-            return True
-        self.context.send_to_peer(peer, BatchRequest(0, self._list_digests()))
-        return False
 
     def _list_digests(self) -> tuple[bytes, ...]:
         epoch = self.context.state.epoch

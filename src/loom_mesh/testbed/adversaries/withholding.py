@@ -7,8 +7,6 @@ from loom_mesh.consensus.hotstuff import VOTE_KINDS
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
-    BatchReply,
-    BlobReply,
     Contribution,
     Message,
     PollReply,
@@ -43,7 +41,7 @@ class WithholdVotes(Withholding):
 class WithholdData(Withholding):
     """Offers slices but never delivers them, and serves no node that is behind."""
 
-    withheld_types = (Chunk, BlobReply, BatchReply, PollReply)
+    withheld_types = (Chunk, PollReply)
 
 
 class WithholdBeacon(Withholding):

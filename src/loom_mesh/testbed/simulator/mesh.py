@@ -150,7 +150,10 @@ class Mesh:
         endpoint.on_datagram_sent = functools.partial(self.monitor.record_datagram, host)
         jobs = VirtualJobRunner(clock, self.learner, host)
         record_event = functools.partial(self.monitor.record_event, host)
-        environment = Environment(self.rules, self.learner, host.disk, clock, endpoint, jobs, record_event)
+        entropy = random.Random(f"entropy {host.index} {self.scheduler.now}")
+        environment = Environment(
+            self.rules, self.learner, host.disk, clock, endpoint, jobs, record_event, entropy.randbytes
+        )
         core: NodeCore = (
             create_hostile_core(host.settings, environment, host.adversary)
             if host.adversary

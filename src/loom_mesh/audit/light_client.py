@@ -1,0 +1,93 @@
+"""Verifies single epochs of an untrusted source, in a time that does not depend on the length of the chain."""
+
+from typing import NamedTuple, Protocol
+
+from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
+from loom_mesh.chain.records import Block, LedgerEntry, hash_block
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.crypto.mountain_range import find_leaf
+
+
+class LedgerSource(Protocol):
+    """Reads raise ChainError for data that is missing or corrupt."""
+
+    rules: ChainRules
+    trusted_checkpoint: tuple[int, bytes] | None  # An epoch and its hash, which the reader knows to be final.
+
+    def read_entry(self, epoch: int) -> LedgerEntry: ...
+
+    def read_parent_state(self, block: Block) -> ChainState:
+        """Return the state that hashes to `block.state_root`."""
+
+    def read_history_path(self, epoch: int) -> list[bytes]:
+        """Return the inner nodes of the mountain range above the hash of `epoch`."""
+
+
+class VerifiedEpoch(NamedTuple):
+    entry: LedgerEntry
+    state: ChainState
+
+
+class LightClient:
+    """Keys that have left the registry can sign a false history. A recent `trusted_checkpoint` excludes it."""
+
+    def __init__(self, source: LedgerSource) -> None:
+        self._source, self._rules = source, source.rules
+        self._max_followed_count = 2 * source.rules.genesis.config.mesh.snapshot_interval_epochs
+        self._state = source.rules.create_initial_state()  # The latest verified one.
+        self._latest: VerifiedEpoch | None = None
+        epoch, block_hash = source.trusted_checkpoint or (0, self._state.block_hash)
+        if epoch:
+            self._advance_state(self._read_known_epoch(epoch, block_hash))
+        elif block_hash != self._state.block_hash:
+            raise ChainError(0, f"the hash is {self._state.block_hash.hex()}, expected {block_hash.hex()}")
+
+    def read_state(self, epoch: int) -> ChainState:
+        return self.read_epoch(epoch).state if epoch else self._rules.create_initial_state()
+
+    def read_epoch(self, epoch: int) -> VerifiedEpoch:
+        """`epoch` must be positive."""
+        stride = epoch - self._state.epoch
+        while (remaining_count := epoch - self._state.epoch) > 0:
+            stride = min(stride, remaining_count)
+            if stride <= self._max_followed_count:
+                for _ in range(stride):
+                    self._advance_state(self._verify_entry(self._state, self._source.read_entry(self._state.epoch + 1)))
+                stride *= 2
+            elif not self._try_skip(self._state.epoch + stride):
+                stride //= 2
+        if self._latest and self._latest.state.epoch == epoch:
+            return self._latest
+        return self._read_known_epoch(epoch, self._find_ancestor_hash(epoch))
+
+    def _advance_state(self, verified: VerifiedEpoch) -> None:
+        self._latest, self._state = verified, verified.state
+
+    def _verify_entry(self, parent: ChainState, entry: LedgerEntry) -> VerifiedEpoch:
+        self._rules.verify_entry(parent, entry)
+        return VerifiedEpoch(entry, self._rules.apply_entry(parent, entry))
+
+    def _read_known_epoch(self, epoch: int, block_hash: bytes) -> VerifiedEpoch:
+        entry = self._source.read_entry(epoch)
+        if (entry.block.epoch, hash_block(entry.block)) != (epoch, block_hash):
+            raise ChainError(epoch, f"the source has hash {hash_block(entry.block).hex()}, expected {block_hash.hex()}")
+        return self._verify_entry(self._source.read_parent_state(entry.block), entry)
+
+    def _try_skip(self, epoch: int) -> bool:
+        entry = self._source.read_entry(epoch)
+        if entry.block.epoch != epoch:
+            raise ChainError(epoch, f"the source returned the block of epoch {entry.block.epoch}")
+        parent = self._source.read_parent_state(entry.block)
+        can_skip = can_skip_to_block(self._rules, self._state, parent, CertifiedBlock(entry.block, entry.certificate))
+        if can_skip:
+            self._advance_state(self._verify_entry(parent, entry))
+        return can_skip
+
+    def _find_ancestor_hash(self, epoch: int) -> bytes:
+        nodes = {hash_bytes(node): node for node in self._source.read_history_path(epoch)}
+        try:
+            return find_leaf(self._state.history_peaks, self._state.epoch + 1, epoch, nodes.__getitem__)
+        except KeyError:
+            raise ChainError(epoch, f"the proof that it precedes epoch {self._state.epoch} is invalid") from None

@@ -1,0 +1,64 @@
+"""Which states, snapshots and old epochs each node stores. It follows from the chain, so nodes know whom to ask."""
+
+from collections import Counter
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.state import ChainState
+
+SNAPSHOT_BYTES_PER_PARAMETER = 3.3
+SNAPSHOT_WRITE_BYTES_PER_SECOND = 200e9 / 86_400  # A consumer SSD of 600 TBW lasts eight years.
+SNAPSHOT_DISK_BYTES = 10e9
+MIN_RETAINED_SNAPSHOT_COUNT = 2
+MAX_RETAINED_SNAPSHOT_COUNT = 6
+NODES_PER_COHORT = 32
+STATES_PER_SEGMENT = 8
+MIN_REPLICA_COUNT = 8
+MAX_REPLICA_COUNT = 64
+
+
+class StorageLayout:
+    def __init__(self, config: RunConfig, plan: Plan) -> None:
+        self.part_bytes = plan.delta_part_bytes
+        self.delta_bytes = plan.exchange.delta_bytes
+        self.epoch_bytes = self.delta_bytes + plan.entry_bytes
+        self.snapshot_bytes = int(SNAPSHOT_BYTES_PER_PARAMETER * config.model.parameter_count)
+        self.state_interval_epochs = config.mesh.snapshot_interval_epochs
+        self.segment_epochs = STATES_PER_SEGMENT * self.state_interval_epochs
+        count = int(SNAPSHOT_DISK_BYTES // self.snapshot_bytes)
+        self.retained_snapshot_count = max(MIN_RETAINED_SNAPSHOT_COUNT, min(MAX_RETAINED_SNAPSHOT_COUNT, count))
+        # Cohorts of nodes write in rotation, so the mesh has a recent snapshot although each node writes rarely.
+        interval_bytes = SNAPSHOT_WRITE_BYTES_PER_SECOND * self.state_interval_epochs * plan.roofline_epoch_seconds
+        self.snapshot_phase_count = 1 + int(self.snapshot_bytes // interval_bytes)
+
+    def find_segment_start(self, epoch: int) -> int:
+        """Return the epoch of the state that precedes the segment with the entry of `epoch`."""
+        return (epoch - 1) // self.segment_epochs * self.segment_epochs
+
+    def find_state_epoch(self, epoch: int, latest_epoch: int) -> int:
+        """Return the latest epoch before `epoch` whose state stays stored for about one more segment."""
+        is_recent = latest_epoch - epoch < self.segment_epochs
+        step = self.state_interval_epochs if is_recent else self.segment_epochs
+        return max(0, epoch - 1) // step * step
+
+    def is_snapshot_due(self, epoch: int, node_id: int) -> bool:
+        index, remainder = divmod(epoch, self.state_interval_epochs)
+        return remainder == 0 and (index - node_id // NODES_PER_COHORT) % self.snapshot_phase_count == 0
+
+    def find_oldest_needed_snapshot(self, latest_epoch: int) -> int:
+        """Return the latest epoch from which on every cohort has written a snapshot."""
+        step = self.state_interval_epochs
+        return max(0, latest_epoch // step - self.snapshot_phase_count + 1) * step
+
+    def list_served_snapshots(self, state: ChainState, latest_epoch: int) -> list[int]:
+        """Return the epochs of the retained snapshots that have many holders, the latest first."""
+        phase_count, step = self.snapshot_phase_count, self.state_interval_epochs
+        holder_counts = Counter(node_id // NODES_PER_COHORT % phase_count for node_id in state.registry)
+        indices = range(latest_epoch // step, 0, -1)[: self.retained_snapshot_count * phase_count]
+        min_count = min(NODES_PER_COHORT, max(holder_counts.values())) / 2
+        return [index * step for index in indices if holder_counts[index % phase_count] >= min_count]
+
+    def count_delta_replicas(self, state: ChainState) -> int:
+        """Return as many as keep the old deltas that a newcomer fetches within the size of a snapshot."""
+        count = len(state.registry) * self.snapshot_bytes // (max(1, state.epoch) * self.delta_bytes)
+        return max(MIN_REPLICA_COUNT, min(MAX_REPLICA_COUNT, count))

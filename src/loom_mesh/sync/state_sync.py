@@ -1,0 +1,120 @@
+"""Downloads one chain state, so that the ledger can skip the entries before it."""
+
+import functools
+from collections.abc import Callable
+
+from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
+from loom_mesh.chain.records import MAX_BITMAP_BYTES, Block, hash_block
+from loom_mesh.chain.state import STATE_CHUNK_BYTES, ChainState
+from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.crypto.blob_tree import parse_index_blob
+from loom_mesh.overlay.effects import JobQueue, Outbox
+from loom_mesh.storage.archive import decode_value
+from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
+
+MAX_TRUSTED_STATE_BYTES = 1 << 30
+MAX_TREE_HEIGHT = 4
+MAX_BLOCK_BYTES = 1024  # With its certificate, but without the signer bitmap.
+
+
+class StateSync:
+    """One attempt. `on_done` gets the verified state of `epoch`, or None if the next block is not provably final."""
+
+    def __init__(
+        self,
+        outbox: Outbox,
+        rules: ChainRules,
+        blocks: Channel,
+        states: Channel,
+        epoch: int,
+        on_done: Callable[[ChainState | None], None],
+    ) -> None:
+        self._outbox, self._rules, self._blocks, self._states, self._on_done = outbox, rules, blocks, states, on_done
+        self.epoch, self.progress_time = epoch, outbox.time()
+        self._max_bytes = MAX_TRUSTED_STATE_BYTES
+        self._is_final: Callable[[ChainState], bool] = lambda state: True
+        self._unverified_source: bytes | None = None
+        self._is_closed = False
+
+    def start_from_descendant(self, epoch: int, block_hash: bytes) -> None:
+        """Follow the parent hashes from a later block that is trusted."""
+
+        def accept_ancestors(source: bytes, data: bytes) -> bool:
+            blocks = decode_value(data, list[Block])
+            if not blocks or [*map(hash_block, blocks)] != [block_hash, *(block.parent_hash for block in blocks[:-1])]:
+                return False
+            self.progress_time = self._outbox.time()
+            if blocks[-1].epoch > self.epoch + 1:
+                self.start_from_descendant(blocks[-1].epoch - 1, blocks[-1].parent_hash)
+            else:
+                self.start_from_block(blocks[epoch - self.epoch - 1])
+            return True
+
+        self._blocks.fetch_chunk(epoch, block_hash, self._rules.genesis.plan.chunk_bytes, accept_ancestors)
+
+    def start_from_registry(self, trusted: ChainState, max_bytes: int) -> None:
+        """Take the block from any peer. Its certificate can be checked only once its state has arrived."""
+
+        def accept_block(source: bytes, data: bytes) -> bool:
+            target = decode_value(data, CertifiedBlock)
+            if target is None or target.block.epoch != self.epoch + 1:
+                return False
+            self._unverified_source, self._max_bytes = source, max_bytes
+            self._is_final = lambda state: can_skip_to_block(self._rules, trusted, state, target)
+            self.start_from_block(target.block)
+            return True
+
+        self._blocks.fetch_chunk(self.epoch + 1, b"", MAX_BLOCK_BYTES + MAX_BITMAP_BYTES, accept_block)
+
+    def cancel(self) -> None:
+        self._is_closed = True
+        self._blocks.cancel_fetches()
+        self._states.cancel_fetches()
+        if self._unverified_source:
+            self._blocks.exclude_source(self._unverified_source)
+
+    def start_from_block(self, block: Block) -> None:
+        """Fetch the state that `block`, the next one, names."""
+        self._fetch_level(block, [block.state_root], MAX_TREE_HEIGHT)
+
+    def _fetch_level(self, block: Block, digests: list[bytes], max_height: int) -> None:
+        """Fetch one level of the state's blob tree. A forged tree is bounded before its leaves are requested."""
+        blobs: dict[bytes, bytes] = {}
+        missing = list(dict.fromkeys(digests))
+
+        def fetch_blob(index: int) -> None:
+            for digest in missing[index : index + 1]:
+                self._states.fetch_blob(block.epoch, digest, STATE_CHUNK_BYTES, functools.partial(add_blob, digest))
+
+        def add_blob(digest: bytes, blob: bytes) -> None:
+            blobs[digest], self.progress_time = blob, self._outbox.time()
+            fetch_blob(MAX_PENDING_COUNT + len(blobs) - 1)
+            if len(blobs) == len(missing):
+                self._handle_level(block, [blobs[digest] for digest in digests], max_height)
+
+        for index in range(MAX_PENDING_COUNT):
+            fetch_blob(index)
+
+    def _handle_level(self, block: Block, blobs: list[bytes], max_height: int) -> None:
+        if max_height == 0:
+            self._outbox.submit_job(JobQueue.SNAPSHOT, lambda: self._verify_state(block, blobs), self._finish)
+            return
+        indices = [parse_index_blob(blob) for blob in blobs if blob]
+        digests = [digest for _, children in indices for digest in children]
+        if 0 < len(digests) * STATE_CHUNK_BYTES <= self._max_bytes:
+            self._fetch_level(block, digests, 0 if indices[0][0] else max_height - 1)
+        else:
+            self._finish(None)
+
+    def _verify_state(self, block: Block, chunks: list[bytes]) -> ChainState | None:
+        try:
+            state = decode_parent_state(block, b"".join(chunks))
+        except ChainError:
+            return None
+        return state if self._is_final(state) else None
+
+    def _finish(self, state: ChainState | None) -> None:
+        if not self._is_closed:
+            self._unverified_source = None if state else self._unverified_source
+            self.cancel()
+            self._on_done(state)

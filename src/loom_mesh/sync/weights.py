@@ -1,0 +1,184 @@
+"""Brings the weights up to the ledger, from the base that leaves the least to download: the tip or a snapshot."""
+
+import contextlib
+import functools
+from collections import Counter
+from dataclasses import dataclass
+
+from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.records import list_part_digests
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.interface import Learner
+from loom_mesh.overlay.effects import Effect, JobQueue, Outbox, StorageFailed
+from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
+from loom_mesh.sync.fetcher import BlobFetcher
+from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.snapshot_download import SnapshotDownload
+
+DOWNLOADS_KEY = "snapshot_downloads"
+COMPRESSED_SNAPSHOT_SHARE = 0.6
+FAILURE_COST_FACTOR = 4.0  # For each timeout of a base, whose data all peers may lack.
+MAX_FAILURE_COUNT = 16
+
+
+@dataclass(frozen=True)
+class SnapshotLoaded(Effect):
+    tip: Tip
+
+
+class WeightSync:
+    def __init__(
+        self,
+        outbox: Outbox,
+        archive: Archive,
+        learner: Learner,
+        ledger: Ledger,
+        fetcher: BlobFetcher,
+        channel: Channel,
+        checkpoint_bytes: int,
+    ) -> None:
+        self._outbox, self._archive, self._learner, self._ledger = outbox, archive, learner, ledger
+        self._fetcher, self._channel, self._checkpoint_bytes = fetcher, channel, checkpoint_bytes
+        self._snapshot: SnapshotDownload | None = None
+        self._is_loading = False
+        self._next_delta_epoch = 0
+        self._progress_time, self._progress_epoch = outbox.time(), ledger.tip_epoch
+        self._failure_counts: Counter[int | None] = Counter()  # By snapshot epoch. None stands for the tip.
+        # The roots, by epoch, of the snapshots whose chunks may be in the store as loose blobs.
+        self._loose_roots = archive.read_value(DOWNLOADS_KEY, dict[int, bytes]) or {}
+
+    @property
+    def snapshot_epoch(self) -> int | None:
+        return self._snapshot.epoch if self._snapshot else None
+
+    def resume_download(self) -> None:
+        with contextlib.suppress(ChainError):
+            for epoch in filter(self._is_usable_snapshot, list(self._loose_roots)[-1:]):
+                self._start_snapshot(epoch)
+        self._delete_loose_chunks()
+
+    def predict_snapshot_epoch(self) -> int:
+        """Return the oldest snapshot that this node may choose once its ledger is complete, or 0 for none."""
+        latest_epoch = self._ledger.estimate_latest_epoch()
+        epoch = self._archive.layout.find_oldest_needed_snapshot(latest_epoch)
+        is_needed = epoch > self._ledger.tip_epoch and self._select_base([epoch], latest_epoch) == epoch
+        return epoch if is_needed and not self._snapshot else 0
+
+    def check_progress(self, timeout_seconds: float) -> None:
+        now, ledger = self._outbox.time(), self._ledger
+        if self._is_loading or not self._progress_epoch == ledger.tip_epoch < ledger.state.epoch:
+            self._progress_time, self._progress_epoch = now, ledger.tip_epoch
+        elif now - self._progress_time > timeout_seconds:
+            self._failure_counts[self.snapshot_epoch] += 1
+            self._progress_time = now
+            if self._failure_counts[self.snapshot_epoch] == MAX_FAILURE_COUNT:
+                self._failure_counts.clear()
+
+    def continue_download(self) -> bool:
+        """Request more of what the ledger is ahead by. Return whether the delta after the tip should be applied."""
+        ledger = self._ledger
+        if self._is_loading or self.predict_snapshot_epoch() > ledger.stored_epoch:
+            return False
+        served = [*self._archive.layout.list_served_snapshots(ledger.state, ledger.stored_epoch), 0]
+        epochs = filter(self._is_usable_snapshot, [self._snapshot.epoch, *served] if self._snapshot else served)
+        if (base_epoch := self._select_base(list(epochs), ledger.stored_epoch)) != self.snapshot_epoch:
+            self._fetcher.cancel_fetches(self._handle_part)
+            self._next_delta_epoch = 0
+            self._start_snapshot(base_epoch)
+            self._delete_loose_chunks()
+        if (snapshot := self._snapshot) is None:
+            if is_connected := ledger.tip_epoch >= ledger.first_epoch:
+                self._request_deltas(ledger.tip_epoch + 2)  # The block assembler fetches the next epoch.
+            return is_connected
+        snapshot.request_chunks()
+        if snapshot.has_requested_all():
+            self._request_deltas(snapshot.epoch + 1)
+        if snapshot.is_complete():
+            self._is_loading = True
+            self._outbox.submit_job(JobQueue.SNAPSHOT, lambda: self._load_snapshot(snapshot.epoch), self._end_snapshot)
+        return False
+
+    def _is_usable_snapshot(self, epoch: int) -> bool:
+        ledger = self._ledger
+        return ledger.tip_epoch < epoch <= ledger.stored_epoch and (
+            ledger.first_epoch < epoch or not ledger.first_epoch
+        )
+
+    def _select_base(self, snapshot_epochs: list[int], latest_epoch: int) -> int | None:
+        def estimate_cost(epoch: int | None) -> float:
+            delta_count = latest_epoch - (self._ledger.tip_epoch if epoch is None else epoch)
+            snapshot_bytes = 0 if epoch is None else self._checkpoint_bytes
+            if self._snapshot and self._snapshot.epoch == epoch:
+                snapshot_bytes = max(1, snapshot_bytes - self._snapshot.stored_bytes)
+            byte_count = delta_count * self._archive.layout.delta_bytes + COMPRESSED_SNAPSHOT_SHARE * snapshot_bytes
+            return byte_count * FAILURE_COST_FACTOR ** self._failure_counts[epoch]
+
+        tips = [None] if self._ledger.tip_epoch >= self._ledger.first_epoch else []
+        return min([*tips, *snapshot_epochs], key=estimate_cost, default=None)
+
+    def _request_deltas(self, first_epoch: int) -> None:
+        self._next_delta_epoch, archive = max(self._next_delta_epoch, first_epoch), self._archive
+        while self._next_delta_epoch <= self._ledger.stored_epoch and self._fetcher.count_fetches() < MAX_PENDING_COUNT:
+            for digest in list_part_digests(archive.read_entry(self._next_delta_epoch).manifest):
+                if not archive.store.has_blob(digest):
+                    self._fetcher.fetch_blob(digest, archive.layout.part_bytes, self._handle_part)
+            self._next_delta_epoch += 1
+
+    def _handle_part(self, digest: bytes) -> None:
+        self._handle_progress()
+
+    def _handle_progress(self) -> None:
+        self._progress_time = self._outbox.time()
+        del self._failure_counts[self.snapshot_epoch]
+        self.continue_download()
+
+    def _start_snapshot(self, epoch: int | None) -> None:
+        self._channel.cancel_fetches()
+        self._snapshot = None
+        if epoch is not None:
+            self._snapshot = SnapshotDownload(self._outbox, self._archive, self._channel, epoch, self._handle_progress)
+            self._loose_roots.pop(epoch, None)
+            self._loose_roots[epoch] = self._snapshot.root
+            self._outbox.write_values({DOWNLOADS_KEY: dict(self._loose_roots)})
+            self._outbox.record_event("snapshot_selected", epoch=epoch)
+            self._snapshot.request_chunks()
+
+    def _load_snapshot(self, epoch: int) -> Tip | StorageError | None:
+        try:
+            tip = self._archive.read_snapshot(self._learner, epoch)
+            self._archive.write_snapshot(self._learner, tip)
+        except StorageError as error:
+            return error
+        except ChainError:  # A stored chunk is corrupt.
+            return None
+        return tip
+
+    def _end_snapshot(self, result: Tip | StorageError | None) -> None:
+        self._is_loading = False
+        if isinstance(result, StorageError):  # The next tick loads it again.
+            self._outbox.emit(StorageFailed(result))
+            return
+        self._start_snapshot(None)
+        self._failure_counts.clear()
+        if result:
+            self._outbox.emit(SnapshotLoaded(result))
+        self._delete_loose_chunks()
+
+    def _delete_loose_chunks(self) -> None:
+        def delete_tree(root: bytes) -> bool:
+            with contextlib.suppress(StorageError):
+                self._archive.delete_loose_tree(root)
+                return True
+            return False
+
+        def forget_root(epoch: int, is_deleted: bool) -> None:
+            if is_deleted and epoch != self.snapshot_epoch:
+                self._loose_roots.pop(epoch, None)
+                self._outbox.write_values({DOWNLOADS_KEY: dict(self._loose_roots)})
+
+        for epoch, root in self._loose_roots.items():
+            if epoch != self.snapshot_epoch:
+                job = JobQueue.SNAPSHOT, functools.partial(delete_tree, root), functools.partial(forget_root, epoch)
+                self._outbox.call_when_synced(functools.partial(self._outbox.submit_job, *job))
