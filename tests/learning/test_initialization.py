@@ -8,8 +8,9 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.training_config import TrainingConfig
 
 
-def test_attention_patterns_predict_repeated_tokens():
-    model = ModelConfig(layer_count=2)
+@pytest.mark.parametrize("key_value_head_count", [4, 2, 1])
+def test_attention_patterns_predict_repeated_tokens(key_value_head_count):
+    model = ModelConfig(layer_count=2, key_value_head_count=key_value_head_count)
     tokens = np.tile(np.random.default_rng(0).integers(0, 256, (2, 20)), 7)[:, :129]
     losses = [
         Decoder(model, NumpyBackend()).compute_loss(create_initial_weights(model, training), tokens)

@@ -1,6 +1,5 @@
 """Reads a run's initial weights: an export of an earlier run, or an imported Hugging Face Llama model."""
 
-import functools
 import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -10,9 +9,10 @@ import numpy as np
 import safetensors
 
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.data.config import DataConfig, DataError
-from loom_mesh.learning.data.dataset import open_store
-from loom_mesh.learning.data.file_store import FileStore, HttpStore
+from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
+from loom_mesh.learning.data.dataset import list_locations
+from loom_mesh.learning.data.file_store import FileRange, ReplicatedStore
+from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file
 from loom_mesh.learning.model_config import ModelConfig, split_llama_tensors
 
@@ -27,27 +27,37 @@ def load_exported_weights(
     """Read the weights file that lies beside the training data, on disk or on a mirror, one tensor at a time."""
     max_bytes = 4 * model.parameter_count + _MAX_HEADER_BYTES
     with tempfile.TemporaryDirectory() as directory:
-        fetch_file = functools.partial(_fetch_file, Path(directory, WEIGHTS_FILE_NAME), max_bytes, initial_weights_hash)
-        tensors = read_llama_tensors(model, [open_store(data, data_location_override).read_verified(fetch_file)])
+        errors = []
+        for location in list_locations(data, data_location_override):
+            try:
+                path = _fetch_file(ReplicatedStore([location]), Path(directory), max_bytes, initial_weights_hash)
+                break
+            except (OSError, DataError) as error:
+                errors.append(str(error))
+        else:
+            raise DataUnavailableError("; ".join(errors))
         weights = {name: np.empty(shape, np.float32) for name, shape in model.weight_shapes.items()}
         targets = split_llama_tensors(model, weights)
-        for name, tensor in tensors:
+        for name, tensor in read_llama_tensors(model, [path]):
             np.add(tensor, 0.0, out=targets[name], dtype=np.float32)  # The addition removes negative zeros.
     return weights
 
 
-def _fetch_file(download_path: Path, max_bytes: int, initial_weights_hash: str, store: FileStore) -> Path:
-    """Return the path of a verified copy. A download continues where an earlier attempt failed."""
+def _fetch_file(store: ReplicatedStore, download_directory: Path, max_bytes: int, initial_weights_hash: str) -> Path:
+    """Return the path of a verified copy. A failed request repeats one range."""
+
+    def read_range(offset: int, length: int) -> FileRange:
+        return store.read_verified(lambda mirror: mirror.read_range(WEIGHTS_FILE_NAME, offset, length))
+
     path = Path(store.location, WEIGHTS_FILE_NAME)
-    if isinstance(store, HttpStore):
-        path, file_size = download_path, store.read_range(WEIGHTS_FILE_NAME, 0, 1).file_size
+    if is_url(store.location):
+        path, file_size = download_directory / WEIGHTS_FILE_NAME, read_range(0, 1).file_size
         if file_size > max_bytes:
             raise DataError(f"{store.location}/{WEIGHTS_FILE_NAME} has {file_size=}; the model allows {max_bytes=}")
-        with path.open("ab") as target:
-            for offset in range(target.tell(), file_size, _RANGE_BYTES):
-                target.write(store.read_range(WEIGHTS_FILE_NAME, offset, _RANGE_BYTES).content)
+        with path.open("wb") as target:
+            for offset in range(0, file_size, _RANGE_BYTES):
+                target.write(read_range(offset, _RANGE_BYTES).content)
     if (actual_hash := hash_weights_file(path)) != initial_weights_hash:
-        download_path.unlink(missing_ok=True)
         raise DataError(
             f"{store.location}/{WEIGHTS_FILE_NAME} has SHA-256 {actual_hash}, but the run requires "
             f"{initial_weights_hash=}"

@@ -1,6 +1,7 @@
 import base64
 import contextlib
 import http.server
+import itertools
 import json
 import re
 import shutil
@@ -12,10 +13,14 @@ import msgspec
 import numpy as np
 import pytest
 
+from loom_mesh.learning import exported_weights
 from loom_mesh.learning.data import file_store
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
 from loom_mesh.learning.data.dataset import load_tokenizer_definition, open_dataset, pin_data_config
 from loom_mesh.learning.data.prepare import prepare_shards
+from loom_mesh.learning.export import hash_weights_file, write_weights_file
+from loom_mesh.learning.model import initialize_weights
+from loom_mesh.learning.model_config import MODEL_PRESETS, split_llama_tensors
 
 SHARD_BYTES = 600_000  # More than one block of hashes, and not a multiple of the block size.
 TOKENS = np.append(np.random.default_rng(0).integers(32, 127, 1_300_000), 0).astype("u1")
@@ -282,3 +287,22 @@ def test_credentials_are_sent_but_neither_printed_nor_pinned(config, mirror):
         with pytest.raises((OSError, ValueError), match=r"status 401|percent-encoded") as failure:
             open_dataset(config, 256, location)
         assert "secret" not in str(failure.value)
+
+
+def test_mirrors_replace_a_directory_that_only_the_operator_has(config, mirror, tmp_path):
+    config = msgspec.structs.replace(config, location=str(tmp_path / "missing"), mirrors=(mirror.url,))
+    assert open_dataset(config, 256).token_count == len(TOKENS)
+    assert len(mirror.response_sizes) == 2
+
+
+def test_initial_weights_come_from_an_unreliable_mirror_if_the_local_file_is_wrong(
+    mirror, data_directory, tmp_path, monkeypatch
+):
+    model, path = MODEL_PRESETS["tiny"], data_directory / "model.safetensors"
+    weights, statuses = initialize_weights(model, 0), itertools.cycle([503, 206])
+    write_weights_file(split_llama_tensors(model, weights), path)
+    (tmp_path / path.name).write_bytes(b"damaged")
+    monkeypatch.setattr(exported_weights, "_RANGE_BYTES", 8000)
+    mirror.transform_response = lambda _, headers, body: (next(statuses), headers, body)
+    config = DataConfig("shards", str(tmp_path), mirrors=(mirror.url,))
+    np.testing.assert_equal(exported_weights.load_exported_weights(model, config, hash_weights_file(path)), weights)

@@ -37,20 +37,23 @@ def open_dataset(
     if config.source == "directory":
         _check_vocabulary_size(location, BYTE_VOCABULARY_SIZE, vocabulary_size)
         return (_open_pinned_directory if config.content_hash else _open_directory)(config, location)
-    cache = MirrorCache(cache_directory) if cache_directory and is_url(location) else None
-    datasets = _open_shards(config, open_store(config, location_override), cache)
+    store = ReplicatedStore(list_locations(config, location_override))
+    cache = MirrorCache(cache_directory) if cache_directory and is_url(store.location) else None
+    datasets = _open_shards(config, store, cache)
     for dataset in datasets:
-        _check_vocabulary_size(redact_url(location), dataset.manifest.vocabulary_size, vocabulary_size)
+        _check_vocabulary_size(store.location, dataset.manifest.vocabulary_size, vocabulary_size)
         if not dataset.is_cached:
             dataset.probe_shards()
     return MixtureDataset(datasets, [item.weight for item in config.mixture]) if config.mixture else datasets[0]
 
 
-def open_store(config: DataConfig, location_override: str | Path | None) -> ReplicatedStore:
+def list_locations(config: DataConfig, location_override: str | Path | None) -> list[str]:
     location = resolve_location(config, location_override)
-    if location_override and not is_url(location) and not Path(location).is_dir():  # Mirrors must not hide a typo.
+    if is_url(location) or Path(location).is_dir():
+        return [location, *config.mirrors]
+    if location_override or not config.mirrors:  # Mirrors must not hide a typo.
         raise FileNotFoundError(f"{location} is not a directory")
-    return ReplicatedStore([location, *config.mirrors])
+    return list(config.mirrors)
 
 
 def _open_shards(config: DataConfig, store: ReplicatedStore, cache: MirrorCache | None = None) -> list[ShardDataset]:
@@ -92,7 +95,9 @@ def load_tokenizer_definition(
     if config.source != "shards":
         return create_byte_tokenizer_definition(vocabulary_size)
     try:
-        return _open_shards(config, open_store(config, location_override))[0].read_tokenizer_definition()
+        return _open_shards(config, ReplicatedStore(list_locations(config, location_override)))[
+            0
+        ].read_tokenizer_definition()
     except OSError as error:
         advice = "pass a mirror, or a directory with the run's manifest.json and tokenizer.json, as --training-data"
         raise DataError(f"cannot read the tokenizer: {error}; {advice}") from error
