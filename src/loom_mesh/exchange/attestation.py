@@ -16,7 +16,6 @@ from loom_mesh.chain.state import Assignment
 from loom_mesh.exchange.channel import Channel, decode_chunk, get_attestation_stream
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import ChunkKey
-from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.overlay.resolver import MAX_BACKOFF_EXPONENT
 from loom_mesh.overlay.timers import Timers
@@ -69,11 +68,11 @@ class VoteCollector:
         if self._attestation is None:
             self._attestation = self._combine_votes(vote.digest)
             if self._attestation:
-                self._channel.send_chunk(self._tree.sources, self._key, self._attestation, Priority.CONTROL)
+                self._channel.send_chunk(self._tree.sources, self._key, self._attestation)
                 return msgspec.msgpack.encode(self._attestation)
         elif vote.is_retry and sender not in self._answered_voters:  # The roots may be silent.
             self._answered_voters.add(sender)
-            self._channel.send_chunk([sender], self._key, self._attestation, Priority.CONTROL)
+            self._channel.send_chunk([sender], self._key, self._attestation)
         return None
 
     def list_false_results(self) -> list[FalseResult]:
@@ -113,7 +112,7 @@ class RoleVoter:
         self._on_vote, self._on_attested = on_vote, on_attested
         self._topic, self._collectors = create_topic(assignment, schedule, role), schedule.list_collectors(role)
         tree, stream = schedule.get_attestation_tree(self._topic.group), get_attestation_stream(role)
-        self._route = channel.add_route(stream, assignment.epoch, tree, ATTESTATION_BYTES, Priority.CONTROL)
+        self._route = channel.add_route(stream, assignment.epoch, tree, ATTESTATION_BYTES)
         self._timers = Timers(channel.outbox)
         self._vote_time = math.inf
         self.attestation: Attestation | None = None
@@ -156,8 +155,8 @@ class RoleVoter:
     def _send_vote(self, vote: ResultVote, attempt: int) -> None:
         channel, epoch, count = self._channel, vote.epoch, len(self._collectors)
         preferred_rank = channel.collector_ranks.get(self._role, 0)
-        ranks = [epoch + 2 * attempt - 1, epoch + 2 * attempt] if attempt else [epoch]
-        collectors = [self._collectors[rank % count] for rank in (preferred_rank, *ranks)]
+        ranks = (epoch + 2 * attempt - 1, epoch + 2 * attempt) if attempt else (preferred_rank, epoch)
+        collectors = [self._collectors[rank % count] for rank in ranks]
 
         def retry_vote() -> None:
             self._send_vote(msgspec.structs.replace(vote, is_retry=True), attempt + 1)

@@ -11,7 +11,6 @@ from loom_mesh.chain.state import Assignment
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.channel import BODY_STREAM, Channel, decode_chunk
 from loom_mesh.network.chunks import ChunkKey
-from loom_mesh.network.interface import Priority
 from loom_mesh.overlay.timers import Timers
 
 HEADER_BYTES = 64
@@ -29,7 +28,7 @@ class BodyTransfer:
     def __init__(self, channel: Channel, assignment: Assignment, tree: Tree, on_body: Callable[[], None]) -> None:
         self._channel, self._assignment, self._on_body = channel, assignment, on_body
         max_bytes = channel.local.plan.body_bytes + HEADER_BYTES
-        self._route = channel.add_route(BODY_STREAM, assignment.epoch, tree, max_bytes, Priority.URGENT)
+        self._route = channel.add_route(BODY_STREAM, assignment.epoch, tree, max_bytes)
         self._timers = Timers(channel.outbox)
         self._bodies: dict[bytes, Body] = {}  # By digest.
         self._named_digest = b""
@@ -57,7 +56,7 @@ class BodyTransfer:
         self._named_digest = hash_bytes(operations)
         signature = channel.local.sign_vote(Topic(Kind.BODY, self._assignment.epoch, view), self._named_digest)
         signed = SignedBody(view, operations, signature)
-        channel.send_chunk(route.tree.sources, route.key, signed, route.priority)
+        channel.send_chunk(route.tree.sources, route.key, signed)
         self._accept_body(channel.node_id, msgspec.msgpack.encode(signed))
         return self.body
 

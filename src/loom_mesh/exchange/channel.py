@@ -34,6 +34,10 @@ def get_attestation_stream(role: int) -> int:
     return BODY_STREAM + 1 + 2 * role
 
 
+def is_attestation_stream(stream: int) -> bool:
+    return (stream - BODY_STREAM) % 2 == 1
+
+
 def get_output_stream(output: int) -> int:
     return BODY_STREAM + 2 + 2 * output
 
@@ -51,7 +55,6 @@ class Route(NamedTuple):
     key: ChunkKey
     tree: Tree
     max_bytes: int
-    priority: Priority
 
 
 class Channel:
@@ -59,11 +62,15 @@ class Channel:
         self.outbox, self.local, self._transport = outbox, local, transport
         account = TrafficAccount.EXCHANGE
         self.resolver = Resolver(outbox, transport, account, self._get_peer, local.timing)
-        self.server = ChunkServer(outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority)
+        self.server = ChunkServer(
+            outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
+        )
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
         self.deadline_factor = 1.0
+        self.repair_bytes = 0
+        self._published_epochs: dict[int, int] = {}  # By stream, the latest.
         self.received_payload_bytes = 0
         self.delta_time = -math.inf  # When the latest delta became ready.
         self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
@@ -74,8 +81,8 @@ class Channel:
     def node_id(self) -> int:
         return -1 if self.local.node_id is None else self.local.node_id
 
-    def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int, priority: Priority) -> Route:
-        self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes, priority)
+    def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
+        self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes)
         return self._routes[stream]
 
     def drop_epochs(self, first_epoch: int) -> None:
@@ -109,16 +116,17 @@ class Channel:
     def publish_chunk(self, route: Route, data: bytes, sender: int, version: bytes = b"") -> None:
         """Serve and push `data`. A later `version` of the chunk is pushed under that name."""
         versioned_key = msgspec.structs.replace(route.key, digest=version)
+        self._published_epochs[route.key.stream] = max(route.key.index, self._published_epochs.get(route.key.stream, 0))
         is_first = route.key not in self._chunks
         self._chunks[route.key] = self._chunks[versioned_key] = data
         if sender == self.node_id:
             self.resolver.cancel_fetch(route.key, is_computed=sender in route.tree.sources)
         self.server.publish_chunk(route.key if is_first else versioned_key, sender)
 
-    def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record, priority: Priority) -> None:
+    def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record) -> None:
         """Send `record` without a lease, as the origin of a chunk does to the roots of its tree."""
         self.outbox.send_message(
-            receivers, Chunk(key, msgspec.msgpack.encode(record)), TrafficAccount.EXCHANGE, priority
+            receivers, Chunk(key, msgspec.msgpack.encode(record)), TrafficAccount.EXCHANGE, self._get_priority(key)
         )
 
     def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
@@ -176,4 +184,21 @@ class Channel:
         return self._chunks.get(key)
 
     def _get_priority(self, key: ChunkKey) -> Priority:
-        return self._routes[key.stream].priority if key.stream in self._routes else Priority.BULK
+        """The oldest epoch goes first."""
+        lead = max(0, key.index - self.local.state.epoch - 1)
+        return (
+            Priority.CONTROL
+            if is_attestation_stream(key.stream)
+            else Priority(min(Priority.URGENT + lead, Priority.PREFETCH))
+        )
+
+    def _count_reserved_bytes(self, key: ChunkKey) -> int:
+        """Return the bytes that this node needs for its own repairs, and for the pushes of earlier epochs."""
+        if is_attestation_stream(key.stream):
+            return 0
+        return self.repair_bytes + sum(
+            route.max_bytes * len(self.server.list_subscribers(stream, epoch))
+            for epoch in range(self.local.state.epoch + 1, key.index)
+            for stream, route in self._routes.items()
+            if stream != BODY_STREAM and self._published_epochs.get(stream, 0) < epoch
+        )

@@ -8,13 +8,12 @@ deadline, and signs again if more arrive while nothing is attested. If two versi
 import functools
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
 
-from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.records import Certificate, FalseResult, Forgery, hash_statement
+from loom_mesh.chain.records import Certificate, Commitment, FalseResult, Forgery, hash_statement
 from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.chain.state import Assignment
 from loom_mesh.exchange.attestation import MAX_VOTES_PER_MEMBER, RoleVoter, VoteCollector, create_topic
@@ -31,9 +30,8 @@ from loom_mesh.exchange.parts import (
     extract_slice,
     merge_slices,
 )
-from loom_mesh.learning.interface import Learner, Update
+from loom_mesh.learning.interface import Learner
 from loom_mesh.network.chunks import ChunkKey
-from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.overlay.effects import Effect, JobQueue
 from loom_mesh.overlay.timers import Timers
@@ -108,9 +106,9 @@ class EpochExchange:
     def end_wait(self) -> None:
         self._delta_inputs.end_wait()
 
-    def submit_update(self, group: int, update: Update) -> None:
+    def submit_sketch(self, group: int, slices: Sequence[bytes], commitment: Commitment) -> None:
         if group in self._voters:
-            self._submit_result(group, build_result(update.slices, 1 << group, create_commitment(update)))
+            self._submit_result(group, build_result(slices, 1 << group, commitment))
 
     def handle_vote(self, sender: int, vote: ResultVote) -> None:
         channel, role = self._channel, vote.role
@@ -162,14 +160,11 @@ class EpochExchange:
 
     def _get_route(self, output: int) -> Route:
         if output not in self._routes:
-            # A later stage belongs to an older epoch, or is closer to finalizing this one.
-            is_early = self._topology.get_stage(self._topology.get_role(output)) == 0 < self._topology.row_count
             self._routes[output] = self._channel.add_route(
                 get_output_stream(output),
                 self._epoch,
                 self.schedule.get_output_tree(output),
                 self.schedule.get_part_bytes(output),
-                Priority.PREFETCH if is_early else Priority.BULK,
             )
         return self._routes[output]
 

@@ -1,15 +1,17 @@
 """The exchange of a registered node: one `EpochExchange` per epoch in the pipeline, on one channel."""
 
+import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TypeGuard
 
+from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import is_public
-from loom_mesh.chain.records import Operation
+from loom_mesh.chain.records import Commitment, Operation
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.epoch_exchange import EpochExchange
-from loom_mesh.learning.interface import Learner
+from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, ChunkLease, ChunkRequest
 from loom_mesh.network.interface import Transport
@@ -25,6 +27,9 @@ CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and le
 MAX_UPLINK_SHARE = 0.7  # Of an epoch. A node accepts no unscheduled lease beyond it.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
+MIN_TIMER_SECONDS = 0.001
+RELEASE_INTERVAL = 1.0
+UPDATES_PER_WINDOW = 1.5  # On average.
 
 
 def is_exchange_message(message: Message) -> TypeGuard[ChunkMessage | ResultVote]:
@@ -47,6 +52,8 @@ class Exchange:
         self._channel = Channel(outbox, transport, local)
         self._timers = Timers(outbox)
         self._early_messages: deque[tuple[int, ChunkMessage | ResultVote]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
+        self._held_updates: dict[int, tuple[int, Sequence[bytes], Commitment]] = {}
+        self._update_allowance, self._release_time = 1.0, -math.inf
         self.epochs: dict[int, EpochExchange] = {}
 
     @property
@@ -75,6 +82,7 @@ class Exchange:
             self.epochs[epoch].close()
             if epoch <= state.epoch - RETAINED_EPOCH_COUNT:
                 del self.epochs[epoch]
+        self._update_allowance = min(DELTAS_PER_WINDOW, self._update_allowance + UPDATES_PER_WINDOW)
         channel.drop_epochs(state.epoch + 1 - RETAINED_EPOCH_COUNT)
         if not state.degraded_epoch_count:  # Other epochs last as long as the deadlines, which would then keep growing.
             channel.period_seconds = local.timing.epoch_seconds
@@ -98,8 +106,30 @@ class Exchange:
         for sender, message in messages:
             self.handle_message(sender, message)
         self._update_quota()
+        self._release_updates()
         channel.server.start_window()
         self._timers.schedule("idle", 0, self._check_activity)
+
+    def submit_update(self, epoch: int, group: int, update: Update) -> None:
+        self._held_updates[epoch] = group, update.slices, create_commitment(update)
+        self._release_updates()
+
+    def _release_updates(self) -> None:
+        """Sketches enter the network no faster than the links and the traffic windows can carry their epochs."""
+        local, now = self._channel.local, self._outbox.time()
+        for epoch in sorted(self._held_updates):
+            if epoch > local.state.epoch + 1 and (self._update_allowance < 1 or now < self._release_time):
+                if now < self._release_time:
+                    self._timers.schedule(
+                        "release", self._release_time - now + MIN_TIMER_SECONDS, self._release_updates
+                    )
+                return
+            arguments = self._held_updates.pop(epoch)
+            if exchange := self.epochs.get(epoch):
+                exchange.submit_sketch(*arguments)
+            if epoch > local.state.epoch:
+                self._update_allowance = max(0, self._update_allowance - 1)
+                self._release_time = now + RELEASE_INTERVAL * local.plan.roofline_epoch_seconds
 
     def handle_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
         channel, last_epoch = self._channel, max(self.epochs, default=-1)
@@ -128,9 +158,9 @@ class Exchange:
     def _update_quota(self) -> None:
         channel, plan = self._channel, self._channel.local.state.assignments[-1].era.exchange
         outbound_bytes = min(channel.count_leased_bytes(), self._count_max_upload_bytes())
-        outbound_bytes += CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count)
-        inbound_bytes = sum(route.max_bytes for _, route in channel.list_parents())
-        self._transport.budget.set_quota(TrafficAccount.EXCHANGE, outbound_bytes, DELTAS_PER_WINDOW * inbound_bytes)
+        channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + 2 * plan.part_bytes[-1]
+        inbound_bytes = plan.delta_inbound_bytes // 2 + sum(route.max_bytes for _, route in channel.list_parents())
+        self._transport.budget.set_quota(TrafficAccount.EXCHANGE, outbound_bytes + channel.repair_bytes, inbound_bytes)
         channel.server.max_peer_bytes = plan.delta_inbound_bytes
 
     def _check_activity(self) -> None:

@@ -574,5 +574,4 @@ class NodeCore:
             self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
-        if exchange := self.exchange.epochs.get(epoch):
-            exchange.submit_update(group, update)
+        self.exchange.submit_update(epoch, group, update)

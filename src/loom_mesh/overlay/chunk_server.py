@@ -33,10 +33,15 @@ class ChunkServer(Generic[PeerId]):
         get_peer: Callable[[PeerId], Peer],
         read_chunk: Callable[[PeerId, ChunkKey], bytes | None],
         get_priority: Callable[[ChunkKey], Priority],
+        count_reserved_bytes: Callable[[ChunkKey], int] = lambda key: 0,
     ) -> None:
-        """`read_chunk` returns None for a chunk that this node lacks, or that the peer may not have now."""
+        """`read_chunk` returns None for a chunk that this node lacks, or that the peer may not have now.
+
+        `count_reserved_bytes` tells how much of the account a chunk must leave for more urgent transfers.
+        """
         self._outbox, self._transport, self._account = outbox, transport, account
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
+        self._count_reserved_bytes = count_reserved_bytes
         self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
         self._leases: dict[int, dict[PeerId, tuple[float, range]]] = {}  # By stream: each peer's rank and indices.
         self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
@@ -48,7 +53,7 @@ class ChunkServer(Generic[PeerId]):
         """Call when the traffic budget has been renewed."""
         self._served_bytes.clear()
         pushes, self._deferred_pushes = self._deferred_pushes, []
-        self._push_chunks(pushes)
+        self._push_chunks(sorted(pushes, key=lambda push: push[1].index))
 
     def list_subscribers(self, stream: int, index: int) -> list[PeerId]:
         """Return the peers whose leases reach `index` or later ones."""
@@ -109,21 +114,21 @@ class ChunkServer(Generic[PeerId]):
             self._send_reply(peer, ChunkStatus(key, False), Priority.CONTROL)
         if data is None:
             self._queries.append((peer, key))
-        elif self._can_reply(peer, estimate_wire_bytes(len(data))):
+        elif self._can_reply(peer, key, estimate_wire_bytes(len(data))):
             self._offer_chunk(peer, key)
 
     def _offer_chunk(self, peer: PeerId, key: ChunkKey) -> None:
         """The offer waits behind the queued chunks, so the holder whose link is idle first gets the request."""
         self._send_reply(peer, ChunkStatus(key, True), self._get_priority(key))
 
-    def _can_reply(self, peer: PeerId, byte_count: int) -> bool:
-        available_bytes = self._transport.budget.get_available_bytes(self._account)
+    def _can_reply(self, peer: PeerId, key: ChunkKey, byte_count: int) -> bool:
+        available_bytes = self._transport.budget.get_available_bytes(self._account) - self._count_reserved_bytes(key)
         return byte_count <= available_bytes and self._served_bytes[peer] < self.max_peer_bytes
 
     def _send_reply(self, peer: PeerId, reply: Chunk | ChunkStatus, priority: Priority) -> bool:
         data_bytes = len(reply.data) if isinstance(reply, Chunk) else 0
         byte_count = estimate_wire_bytes(data_bytes)
-        if not self._can_reply(peer, byte_count):
+        if not self._can_reply(peer, reply.key, byte_count):
             return False
         self._served_bytes[peer] += byte_count
         self.sent_data_bytes += data_bytes
@@ -135,10 +140,11 @@ class ChunkServer(Generic[PeerId]):
         for peer, key in pushes:
             if (data := self._read_chunk(peer, key)) is None:
                 continue
-            available_bytes -= estimate_wire_bytes(len(data))
-            if available_bytes < 0:
+            byte_count = estimate_wire_bytes(len(data))
+            if byte_count + self._count_reserved_bytes(key) > available_bytes:
                 self._deferred_pushes.append((peer, key))
             else:
+                available_bytes -= byte_count
                 self.sent_data_bytes += len(data)
                 receiver, priority = self._get_peer(peer), self._get_priority(key)
                 self._outbox.send_to_peer(receiver, Chunk(key, data), self._account, priority, (peer, key))

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable
 
 from loom_mesh.chain.records import Certificate
-from loom_mesh.exchange.channel import BODY_STREAM, get_attestation_stream
+from loom_mesh.exchange.channel import BODY_STREAM, is_attestation_stream
 from loom_mesh.network import wire
 from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
@@ -22,7 +22,7 @@ def classify_payload(payload: bytes) -> tuple[str, Message | None]:
         case Certificate() | Contribution():
             label += f" {message.topic.kind.name.lower()}"
         case Chunk(key) if key.stream >= BODY_STREAM:
-            is_attestation = key.stream % 2 == get_attestation_stream(0) % 2
+            is_attestation = is_attestation_stream(key.stream)
             label += " body" if key.stream == BODY_STREAM else " attestation" if is_attestation else " part"
         case ChunkRequest():
             label += f" {message.action.name.lower()}"
