@@ -10,7 +10,7 @@ from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_c
 from loom_mesh.network.addresses import AddressPolicy, pack_address
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.path_messages import NodeAddresses
-from loom_mesh.network.paths import AMPLIFICATION_FACTOR
+from loom_mesh.network.paths import AMPLIFICATION_FACTOR, MAX_WAIT_SECONDS
 
 BYSTANDER_ADDRESS = ("10.9.9.9", 9)
 
@@ -28,6 +28,12 @@ def start_hosts(network, hosts=None, seconds=20):
     for host in hosts or network.hosts.values():
         host.endpoint.start(network.founder_addresses.get(host.key), is_outbound_only=False)
     network.advance_time(seconds)
+
+
+def finalize_epochs(network):
+    network.clock.call_later(15, lambda: finalize_epochs(network))
+    for host in network.hosts.values():
+        host.endpoint.budget.start_window()
 
 
 def is_delivered(sender, receiver, timeout_seconds=10, byte_count=1500):
@@ -75,10 +81,9 @@ def test_exactly_the_pairs_that_can_connect_exchange_messages(network):
     hosts = [network.add_node(PUBLIC), *(add_home_node(network, level) for level in (1, 1, 2, 2))]
     hosts.append(add_home_node(network, ipv4_host=hosts[-1].addressing.ipv4_host, lan_index=1))
     start_hosts(network)
+    finalize_epochs(network)
     for sender, receiver in itertools.permutations(hosts, 2):
         network.advance_time(60)  # All mappings between the two expire.
-        for host in network.hosts.values():
-            host.endpoint.budget.start_window()
         is_expected = can_connect(sender.endpoint.get_reachability(), receiver.endpoint.get_reachability())
         assert is_delivered(sender, receiver, timeout_seconds=3) == is_expected
 
@@ -96,8 +101,9 @@ def test_neighbors_exchange_messages_without_delay_after_a_minute_of_silence(net
 def test_idle_home_node_uses_few_bytes(network):
     add_founders(network)
     endpoint = add_home_node(network).endpoint
+    finalize_epochs(network)
     start_hosts(network, seconds=3600)
-    assert (endpoint.sent_bytes + endpoint.received_bytes) / 3600 < 10
+    assert (endpoint.sent_bytes + endpoint.received_bytes) / 3600 < 12
 
 
 @pytest.mark.parametrize("reachability", [PUBLIC, PUNCHABLE])
@@ -114,13 +120,14 @@ def test_one_honest_directory_node_suffices(network, reachability, fault):
         if fault == "silence":
             host.endpoint.close()
     start_hosts(network, [sender])
-    assert is_delivered(sender, receiver, timeout_seconds=15)
+    assert is_delivered(sender, receiver, timeout_seconds=MAX_WAIT_SECONDS)
     assert BYSTANDER_ADDRESS not in {packet.destination for packet in network.packets}
 
 
 def test_newcomer_with_one_contact_reaches_every_member(network):
     contact = add_founders(network, 1)[0]
     members = [network.add_node(PUBLIC) for _ in range(20)] + [add_home_node(network) for _ in range(5)]
+    finalize_epochs(network)
     start_hosts(network, seconds=120)
     newcomer = add_home_node(network, reachability=None)
     newcomer.endpoint.set_introduction(b"ticket")

@@ -45,7 +45,8 @@ class AddressBook:
     def sign_own_record(self, number: int, reachability: Reachability, addresses: NodeAddresses) -> None:
         number = max(number, self.own_record.number + 1 if self.own_record else 1)
         record = AddressRecord(self.key.transport_key[:KEY_PREFIX_BYTES], number, reachability, addresses)
-        self.own_record = msgspec.structs.replace(record, signature=self.key.sign_message(self._hash_record(record)))
+        signature = self.key.sign_message(self._hash_record(record)) if PUBLIC in split_levels(reachability) else b""
+        self.own_record = msgspec.structs.replace(record, signature=signature)
 
     def find_signer(self, record: AddressRecord) -> bytes | None:
         """Return the transport key of the registered node that signed `record`, if any did."""

@@ -37,6 +37,7 @@ class Connectivity:
         self.tester.continue_test()
         self._directory.publish_record()
         self._paths.maintain_neighbors()
+        self._paths.continue_tests()
 
     def close(self) -> None:
         self._paths.close()

@@ -30,6 +30,7 @@ class Directory:
         self._paths, self._book = paths, paths.book
         self._publications: dict[bytes, _Publication] = {}  # By the key of the directory node.
         self.publisher_addresses: deque[Address] = deque(maxlen=_MAX_PUBLISHER_COUNT)  # Sources of keepalives.
+        self._early_lookups: deque[tuple[Session, Address, Lookup]] = deque(maxlen=_MAX_PUBLISHER_COUNT)
 
     def publish_record(self) -> None:
         """Send this node's record where it is missing, and keep the NAT open for the directory nodes that hold it."""
@@ -49,12 +50,18 @@ class Directory:
         """The session authenticates the sender's own record. Those who fetch it verify the signature."""
         key = session.transport_key
         if key in self._book.get_peer_table().entries and key[:KEY_PREFIX_BYTES] == record.prefix:
+            if not (record.signature and self._book.records.get(key, record).signature):
+                self._book.records.pop(key, None)  # Numbers order only the records that peers store.
             self._book.add_record(key, record)
             self.publisher_addresses.append(address)
             if stored := self._book.records.get(key):
                 self._paths.send_reply(
                     session, address, RecordStored(stored.number, None if stored == record else stored)
                 )
+            for early in [early for early in self._early_lookups if early[2].prefix == record.prefix]:
+                self._early_lookups.remove(early)
+                if self._paths.is_active(early[0]):
+                    self.handle_lookup(*early)
 
     def handle_record_stored(self, session: Session, stored: RecordStored) -> None:
         book, publication = self._book, self._publications.get(session.transport_key)
@@ -83,15 +90,20 @@ class Directory:
             record, target = self._book.records.get(key), paths.sessions.get_session(key)
             if record and lookup.number is not None and record.number > lookup.number:
                 paths.send_reply(session, address, LookupReply(lookup.prefix, record))
-                continue
-            if target and target.path.address and (record or paths.is_active(target)):
-                if lookup.addresses != NodeAddresses():
+            is_forwarded = False
+            if lookup.addresses != NodeAddresses() and target and target.path.address:
+                is_forwarded = bool(record) or (lookup.number is None and paths.is_active(target))
+                if is_forwarded:
                     short_key = requester_key[:KEY_PREFIX_BYTES] if requester_key in table.entries else requester_key
-                    paths.sender.send_path_message(target, target.path.address, Connect(short_key, lookup.addresses))
-                if record is None:
-                    paths.send_reply(target, target.path.address, RecordStored(0))
-            if record is None and (referral := self._find_referral(key, requester_key)):
+                    paths.forward_message(target, target.path.address, Connect(short_key, lookup.addresses))
+            if record or is_forwarded:
+                continue
+            if referral := self._find_referral(key, requester_key):
                 paths.send_reply(session, address, LookupReply(lookup.prefix, referral))
+            elif (session, address, lookup) not in self._early_lookups:
+                self._early_lookups.append((session, address, lookup))
+            elif target and target.path.address:  # The record is overdue, so this node has lost it in a restart.
+                paths.send_reply(target, target.path.address, RecordStored(0))
 
     def _find_referral(self, transport_key: bytes, requester_key: bytes) -> AddressRecord | None:
         """Return the record of the first known directory node of `transport_key`, unless this node is one itself."""
@@ -100,19 +112,19 @@ class Directory:
         if len(nearer_keys) < DIRECTORY_NODE_COUNT:
             return None
         keys = (key for key in nearer_keys if key != requester_key and not self._paths.is_silent(key))
-        return next(filter(None, map(self._book.records.get, keys)), None)
+        return next((record for record in map(self._book.records.get, keys) if record and record.signature), None)
 
     def _maintain_publication(self, session: Session, publication: _Publication, record: AddressRecord) -> None:
         paths, now = self._paths, self._paths.clock.time()
-        if now >= publication.next_time:
+        if now >= publication.next_time and (not publication.unanswered_count or paths.try_count_retry()):
             if publication.unanswered_count > 1:
                 paths.attempt_connection(session)
-            publication.next_time = now + paths.timeout_seconds * 1.5 ** min(publication.unanswered_count, 10)
+            publication.next_time = now + paths.timeout_seconds * 2 ** min(publication.unanswered_count, 5)
             publication.unanswered_count += 1
             paths.send_request(session, record)
         elif session.path.address and (record.addresses.local or not is_public(record.reachability)):
             # One keepalive per epoch reopens a rebooted router within an epoch.
-            window_index = paths.sender.get_window_index()
+            window_index = paths.sender.budget.window_index
             is_new_epoch = window_index != publication.keepalive_window_index
             idle_seconds = now - max(publication.keepalive_time, session.path.send_time)
             if idle_seconds >= (paths.timeout_seconds if is_new_epoch else KEEPALIVE_SECONDS):

@@ -28,6 +28,7 @@ from loom_mesh.network.sessions import Session, SessionTable
 from loom_mesh.network.wire import Kind
 
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
+_MAX_PATH_QUEUE_SECONDS = 4.0
 _MAX_DUPLICATE_ALLOWANCE = 8
 _RESYNC_INTERVAL_SECONDS = 1.0
 
@@ -100,6 +101,12 @@ class Endpoint:
 
     def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
         self._paths.set_neighbors(transport_keys, tag)
+
+    def is_connected(self, transport_key: bytes) -> bool:
+        session = self._sessions.get_session(transport_key)
+        return bool(
+            self._paths.find_address(session) if session else self.address_book.list_public_addresses(transport_key)
+        )
 
     def set_introduction(self, payload: bytes) -> None:
         self._introduction = payload
@@ -298,6 +305,8 @@ class Endpoint:
     def send_path_message(
         self, session: Session, address: Address, message: PathMessage, max_bytes: float = math.inf
     ) -> int:
+        if self.get_queued_bytes(Priority.CONTROL) > _MAX_PATH_QUEUE_SECONDS * self.uplink_bytes_per_second:
+            return 0  # The peer would have asked another node by the time that this arrived.
         if isinstance(message, Lookup) and (introduction := self._create_introduction(session)):
             self._paths.submit_message(introduction)
         return self._send_maintenance(session, address, Kind.PATH, msgspec.msgpack.encode(message), max_bytes=max_bytes)

@@ -80,6 +80,9 @@ class Transport(Protocol):
     def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
         """Connect to these peers ahead of need, and keep the paths open for 80 s. It replaces the last set of `tag`."""
 
+    def is_connected(self, transport_key: bytes) -> bool:
+        """Return whether a message needs no lookup, which costs round trips and about 250 bytes at a public node."""
+
     def set_introduction(self, payload: bytes) -> None:
         """While this node has no account, send this message first to each peer, so that it counts as registered."""
 

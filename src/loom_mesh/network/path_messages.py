@@ -28,7 +28,10 @@ class NodeAddresses(PathStruct, frozen=True):
 
 
 class AddressRecord(PathStruct, frozen=True, tag=0):
-    """As a message, it asks a directory node to store the sender's record."""
+    """As a message, it asks a directory node to store the sender's record.
+
+    Only a record with a public address is signed. No peer stores any other, or sends more than an opener because of it.
+    """
 
     prefix: KeyPrefix
     number: Number  # A higher one replaces a lower one.
@@ -56,10 +59,10 @@ class Response(PathStruct, frozen=True, tag=3):
 
 
 class Lookup(PathStruct, frozen=True, tag=4):
-    """Asks for a record newer than `number`. If there is none, the directory node sends the target a Connect."""
+    """Asks for the target's record. With `addresses`, the directory node also sends the target a Connect."""
 
     prefix: KeyPrefix
-    number: Number | None  # None if the sender needs no record.
+    number: Number | None  # Of the record that the sender has, or None if it needs none.
     addresses: NodeAddresses = NodeAddresses()  # The sender's.
 
 

@@ -1,8 +1,8 @@
 """Finds, validates and keeps the address at which each peer receives, and holds its messages until then.
 
-An address is usable if it is public, or if the peer has recently sent from it. Otherwise this node sends openers, which
-create mappings in its own NAT, and asks a directory node to have the peer send first. That order matters: a Linux
-router that sees the peer's datagram before its own host's gives the mapping another port.
+An address is usable if it is public, or if the peer has recently sent from it. Otherwise a directory node tells each
+side the other's address. This node sends an opener, which creates a mapping only in its own NAT, and a moment later the
+peer sends a challenge. A Linux router that saw a peer's datagram before its own host's would map another port.
 """
 
 import functools
@@ -13,10 +13,11 @@ from collections import deque
 from collections.abc import Hashable, Iterable
 from typing import Protocol
 
-from loom_mesh.chain.reachability import PUBLIC, is_public
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.addresses import pack_address
+from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.interface import Address, Clock, DatagramSocket
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.pacer import OutboundMessage
@@ -39,17 +40,23 @@ FIRST_CONTACT_BYTES = 640  # Sent once, without validation, to the public addres
 DIRECTORY_NODE_COUNT = 4
 KEEPALIVE_SECONDS = 22.0
 MAPPING_SECONDS = 28.0  # Few routers drop an idle UDP mapping in less than 30 s.
-MAX_WAIT_SECONDS = 15.0
+MAX_WAIT_SECONDS = 20.0
 _MAX_CREDIT_BYTES = 4096
 _CHALLENGE_BYTES = 96  # Messages leave this much credit, so that their address can still be validated.
 _NEIGHBOR_SECONDS = 80.0  # By then, keepalives have cost as much as a new connection.
 _SILENT_COUNT = 3  # Of unanswered messages before an attempt, and of unanswered attempts before a peer is avoided.
 _AVOIDANCE_SECONDS = 60.0
 _MAX_PENDING_LOOKUPS = 32
+_MIN_TIMEOUT_SECONDS = 0.6
+_OPENER_SECONDS = 0.3  # By then, the directory node's reply has reached the requester too.
+_RETRY_INTERVAL_BYTES, _RETRY_BURST_COUNT = 6000, 3  # One retry in the time that the uplink needs for those bytes.
+_ONE_WAY_FACTOR = 4  # While epochs advance, a public node gets this many times more messages without a test.
 
 
 class PathSender(DatagramSocket, Protocol):
     """The endpoint, as its connectivity components use it. It drops what the traffic budget refuses."""
+
+    budget: TrafficBudget
 
     def send_path_message(
         self, session: Session, address: Address, message: PathMessage, max_bytes: float = math.inf
@@ -57,8 +64,6 @@ class PathSender(DatagramSocket, Protocol):
         """Return the IP bytes that were queued: none if they would exceed `max_bytes`."""
 
     def queue_message(self, message: OutboundMessage) -> None: ...
-
-    def get_window_index(self) -> int: ...
 
     def get_sequence_time(self) -> float: ...
 
@@ -68,14 +73,28 @@ class PathManager:
         self, clock: Clock, limits: TransportLimits, book: AddressBook, sessions: SessionTable, sender: PathSender
     ) -> None:
         self.clock, self.book, self.sessions, self.sender = clock, book, sessions, sender
-        self.timeout_seconds = 0.6 + 2 * limits.datagram_bytes / limits.uplink_bytes_per_second
+        # At the start of a run, every public node has several datagrams' worth of replies in its queue.
+        self._max_reply_seconds = self._reply_seconds = 3 * limits.datagram_bytes / limits.uplink_bytes_per_second
+        self._retry_time = -math.inf
         self.mtu = PathMtu()
         self.waiting_bytes = self.dropped_count = 0
         self._limits = limits
         self._token_key = hmac.digest(book.key.transport_secret, b"token %f" % sender.get_sequence_time(), "sha256")
         self._waiting: dict[Session, deque[tuple[float, OutboundMessage]]] = {}  # With expiry times.
         self._neighbors: dict[Hashable, tuple[float, list[bytes]]] = {}  # By tag, an expiry time and transport keys.
+        self._tested_sessions: dict[Session, None] = {}
         self._blocked_session: Session | None = None  # The latest peer whose large datagrams did not arrive.
+
+    @property
+    def timeout_seconds(self) -> float:
+        return _MIN_TIMEOUT_SECONDS + 3 * self._reply_seconds
+
+    def try_count_retry(self) -> bool:
+        """Limit the retries towards all peers together, since overloaded public nodes would cause ever more."""
+        now, interval_seconds = self.clock.time(), _RETRY_INTERVAL_BYTES / self._limits.uplink_bytes_per_second
+        if is_permitted := self._retry_time <= now:
+            self._retry_time = max(self._retry_time, now - _RETRY_BURST_COUNT * interval_seconds) + interval_seconds
+        return is_permitted
 
     def submit_message(self, message: OutboundMessage) -> None:
         session = message.session
@@ -97,18 +116,27 @@ class PathManager:
     def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable) -> None:
         keys = [key for key in transport_keys if key != self.book.key.transport_key]
         self._neighbors[tag] = self.clock.time() + _NEIGHBOR_SECONDS, keys
-        self.maintain_neighbors()
 
     def maintain_neighbors(self) -> None:
-        now = self.clock.time()
+        now, own_key = self.clock.time(), self.book.key.transport_key
         self._neighbors = {tag: entry for tag, entry in self._neighbors.items() if now < entry[0]}
         keys = dict.fromkeys(key for _, keys in self._neighbors.values() for key in keys)
         for session in filter(None, map(self.sessions.open_session, keys)):
-            if now - min(session.path.send_time, session.path.receive_time) >= KEEPALIVE_SECONDS:
-                address = self.find_address(session)
-                is_own_public = address and self.book.get_own_level(address) == PUBLIC
-                if not (address and is_own_public and self.book.is_public_address(session.transport_key, address)):
-                    self.attempt_connection(session)
+            path, idle_time = session.path, now - KEEPALIVE_SECONDS
+            if min(path.send_time, path.receive_time) <= idle_time and (
+                (address := self.find_address(session)) is None
+                or (path.send_time <= idle_time and not self.book.get_peer_table().is_public_node(own_key))
+                or (path.receive_time <= idle_time and not self.book.is_public_address(session.transport_key, address))
+            ):
+                self.attempt_connection(session)
+
+    def continue_tests(self) -> None:
+        """Finish the attempts that unanswered messages have started, even if no more messages follow."""
+        for session in list(self._tested_sessions):
+            if 0 < session.path.attempt_count <= _SILENT_COUNT:
+                self.attempt_connection(session)
+            else:
+                del self._tested_sessions[session]
 
     def reset_paths(self) -> None:
         """Call when this node's address has changed: the NATs of its peers admit only the previous one."""
@@ -160,16 +188,31 @@ class PathManager:
         path.credit_bytes -= byte_count
         return byte_count > 0
 
+    def forward_message(self, session: Session, address: Address, message: PathMessage) -> None:
+        """Send on behalf of a third node, and validate `address` before its credit runs out."""
+        self.send_reply(session, address, message)
+        if address not in session.path.validated_addresses and session.path.credit_bytes < 2 * _CHALLENGE_BYTES:
+            self._challenge_source(session, address)
+
     def attempt_connection(self, session: Session) -> None:
         """Challenge the known addresses, and from the second attempt on ask a directory node too. Attempts back off."""
         path, now = session.path, self.clock.time()
         if now < path.next_attempt_time:
             return
-        backoff_factor = 1.5 ** min(max(0, path.attempt_count - 2), 16)
-        path.next_attempt_time = now + min(backoff_factor * self.timeout_seconds, MAPPING_SECONDS)
+        addresses, is_active = self.book.list_public_addresses(session.transport_key), self.is_active(session)
+        can_start = (
+            addresses
+            or is_active
+            or self.book.own_record
+            or self.book.get_peer_table().is_public_node(session.transport_key)
+        )
+        if not can_start or (path.attempt_count and not self.try_count_retry()):
+            path.next_attempt_time = now + _MIN_TIMEOUT_SECONDS * 2 ** min(path.attempt_count, 5)
+            return
+        path.next_attempt_time = now + min(
+            2 ** min(max(0, path.attempt_count - 2), 6) * self.timeout_seconds, MAPPING_SECONDS
+        )
         path.attempt_count += 1
-        addresses = self.book.list_public_addresses(session.transport_key)
-        is_active = self.is_active(session)
         if path.address and is_active:
             self._challenge_source(session, path.address)
             # Otherwise one request with a forged source would cause a series of challenges to a recorded address.
@@ -178,7 +221,7 @@ class PathManager:
                 other for other in addresses if other != path.address and is_validated and path.attempt_count > 1
             ]
         self.challenge_addresses(session, addresses)
-        if path.attempt_count > 1 or not (is_active or addresses):
+        if path.attempt_count > bool(addresses) + (is_active or bool(addresses)):
             self._send_lookup(session, self._select_directory_key(session))
 
     def record_arrival(self, session: Session, address: Address, udp_bytes: int, is_newest: bool) -> None:
@@ -187,7 +230,7 @@ class PathManager:
         if address != previous_address:
             if not is_newest:
                 return
-            path.address, path.credit_bytes, path.next_challenge_time = address, 0, -math.inf
+            path.address, path.credit_bytes, path.challenge_time = address, 0, -math.inf
         byte_count = udp_bytes + get_ip_header_bytes(address)
         path.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
         self.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
@@ -240,6 +283,8 @@ class PathManager:
     def handle_response(self, session: Session, address: Address, response: Response) -> None:
         path = session.path
         if response.token == self._compute_token(session, address):
+            reply_seconds = min(self.clock.time() - path.challenge_time, self._max_reply_seconds)
+            self._reply_seconds += (reply_seconds - self._reply_seconds) / 4
             path.validated_addresses = tuple(dict.fromkeys((address, *path.validated_addresses)))[:3]
             path.mtu.confirmed_bytes = response.largest_received_bytes
             if response.max_datagram_bytes and not path.mtu.get_limit(self.clock.time()):
@@ -250,20 +295,26 @@ class PathManager:
         if table.is_public_node(session.transport_key):
             for key in table.find_keys(connect.key) or [connect.key]:
                 if requester := self.sessions.accept_session(key, session.transport_key.hex()):
-                    self.challenge_addresses(requester, self.book.list_usable_addresses(connect.addresses))
+                    addresses = self.book.list_usable_addresses(connect.addresses)
+                    self.clock.call_later(
+                        _OPENER_SECONDS, functools.partial(self.challenge_addresses, requester, addresses)
+                    )
 
     def handle_lookup_reply(self, session: Session, reply: LookupReply) -> None:
         """Verify at most one signature for each Lookup that this node sent."""
         target_key = session.path.pending_lookups.pop(reply.prefix, None)
         target = self.sessions.get_session(target_key) if target_key else None
-        if target is None or (signer_key := self.book.find_signer(reply.record)) is None:
+        if target is None or not target.path.attempt_count:
             return
-        if not self.book.add_record(signer_key, reply.record) or not target.path.attempt_count:
+        if not is_public(reply.record.reachability):
+            for address in self.book.list_usable_addresses(reply.record.addresses):
+                # Later attempts pass more routers, in case the provider has a NAT too.
+                self.sender.send_opener(address, 2 ** min(max(1, target.path.attempt_count - 1), 5))
+        signer_key = self.book.find_signer(reply.record) if reply.record.signature else None
+        if signer_key is None or not self.book.add_record(signer_key, reply.record):
             return
         if signer_key != target_key:
             self._send_lookup(target, signer_key)
-        elif not is_public(reply.record.reachability):
-            self._send_lookup(target, session.transport_key)
         elif target.path.address is None and self.find_address(target):
             target.path.attempt_count, target.path.next_attempt_time = 0, -math.inf
             self.release_messages(target)
@@ -302,12 +353,18 @@ class PathManager:
 
     def _count_unanswered_message(self, session: Session) -> None:
         """Test a path after several messages, sent over a whole epoch or `KEEPALIVE_SECONDS`, have had no answer."""
-        path, now, window_index = session.path, self.clock.time(), self.sender.get_window_index()
+        path, now, window_index = session.path, self.clock.time(), self.sender.budget.window_index
         if not path.unanswered_count:
             path.unanswered_time, path.unanswered_window_index = now, window_index
         path.unanswered_count += 1
-        timeout_seconds = self.timeout_seconds if window_index > path.unanswered_window_index + 1 else KEEPALIVE_SECONDS
-        if path.unanswered_count >= _SILENT_COUNT and now >= path.unanswered_time + timeout_seconds:
+        min_count, timeout_seconds = _SILENT_COUNT, KEEPALIVE_SECONDS
+        if window_index > path.unanswered_window_index + 1:
+            is_known_public = path.validated_addresses and self.book.get_peer_table().is_public_node(
+                session.transport_key
+            )
+            min_count, timeout_seconds = min_count * (_ONE_WAY_FACTOR if is_known_public else 1), self.timeout_seconds
+        if path.unanswered_count >= min_count and now >= path.unanswered_time + timeout_seconds:
+            self._tested_sessions[session] = None
             self.attempt_connection(session)
 
     def _select_directory_key(self, session: Session) -> bytes | None:
@@ -332,31 +389,29 @@ class PathManager:
         if entry is None or directory_key is None or (directory := self.sessions.open_session(directory_key)) is None:
             return
         path.asked_keys = (*path.asked_keys, directory_key)[-2 * DIRECTORY_NODE_COUNT :]
-        if (record := self.book.records.get(key)) and not self.is_active(session):
-            for address in self.book.list_usable_addresses(record.addresses):
-                if self.book.get_own_level(address) != PUBLIC and not self.book.is_public_address(key, address):
-                    # Later attempts pass more routers, in case the provider has a NAT too.
-                    self.sender.send_opener(address, 2 ** min(max(1, path.attempt_count - 1), 5))
         needs_record = is_public(entry.reachability) or not (own_record and is_public(own_record.reachability))
         number, prefix = self.book.get_record_number(key) if needs_record else None, key[:KEY_PREFIX_BYTES]
         pending_lookups = directory.path.pending_lookups
         pending_lookups[prefix] = key
         if len(pending_lookups) > _MAX_PENDING_LOOKUPS:
             del pending_lookups[next(iter(pending_lookups))]
-        self.send_request(directory, Lookup(prefix, number, own_record.addresses if own_record else NodeAddresses()))
+        needs_connect = not is_public(entry.reachability) or path.attempt_count > 1
+        self.send_request(
+            directory, Lookup(prefix, number, own_record.addresses if own_record and needs_connect else NodeAddresses())
+        )
 
     def _challenge_source(self, session: Session, address: Address) -> None:
         path, now = session.path, self.clock.time()
-        if now >= path.next_challenge_time and self.send_reply(
+        if now >= path.challenge_time + self.timeout_seconds and self.send_reply(
             session, address, self._create_challenge(session, address)
         ):
-            path.next_challenge_time = now + self.timeout_seconds
+            path.challenge_time = now
 
     def challenge_addresses(self, session: Session, addresses: Iterable[Address]) -> None:
         for address in addresses:
             self.sender.send_path_message(session, address, self._create_challenge(session, address))
             if address == session.path.address:
-                session.path.next_challenge_time = self.clock.time() + self.timeout_seconds
+                session.path.challenge_time = self.clock.time()
 
     def _create_challenge(self, session: Session, address: Address, probed_bytes: int = 0) -> Challenge:
         return Challenge(self._compute_token(session, address), pack_address(address), probed_bytes)

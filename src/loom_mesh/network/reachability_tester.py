@@ -31,6 +31,7 @@ _MIN_RELAY_CANDIDATES = 32  # With fewer public nodes, this node has sent to nea
 class _Test:
     token: int
     round_count: int = 0
+    dial_time: float = 0.0  # When the dial-backs of the latest round are due.
     helper_addresses: set[Address] = field(default_factory=set)
     observations: tuple[dict[Address, Address], ...] = field(default_factory=lambda: ({}, {}))  # By family and helper.
     dialed_addresses: set[Address] = field(default_factory=set)
@@ -54,7 +55,7 @@ class ReachabilityTester:
         self._reporter_keys: set[bytes] = set()  # These peers have caused a test that found no change.
 
     def continue_test(self) -> None:
-        if self._paths.clock.time() < self._next_time:
+        if self._paths.clock.time() < self._next_time and not (self._test and self._is_conclusive(self._test)):
             return
         if self._test is None:
             self._test = _Test(self._random.getrandbits(8 * TOKEN_BYTES))
@@ -115,7 +116,7 @@ class ReachabilityTester:
 
     def _start_round(self, test: _Test) -> None:
         paths = self._paths
-        test.round_count += 1
+        test.round_count, test.dial_time = test.round_count + 1, paths.clock.time() + paths.timeout_seconds / 3
         self._next_time = paths.clock.time() + paths.timeout_seconds
         # Some NATs admit any port of a host that they have sent to, so the dial-back should come from another host.
         public_keys = self._book.get_peer_table().public_node_keys
@@ -123,7 +124,13 @@ class ReachabilityTester:
         relay_keys = [
             key for key in relay_keys if key != self._book.key.transport_key and not paths.sessions.get_session(key)
         ]
-        addresses = tuple(map(pack_address, self._list_claimed_addresses()))
+        # A helper derives the other candidates from the source address.
+        claimed = (
+            item
+            for item in self._list_claimed_addresses()
+            if item == self.advertised_address or self._book.policy.get_family(item)
+        )
+        addresses = tuple(map(pack_address, claimed))
         if len(self._book.list_contacts()) < min(len(public_keys), _HELPERS_PER_ROUND * _MAX_ROUND_COUNT):
             key = self._random.choice(public_keys)
             is_unknown = key != self._book.key.transport_key and not self._book.list_public_addresses(key)
@@ -165,7 +172,10 @@ class ReachabilityTester:
         is_expected_public = self.advertised_address or self._book.get_peer_table().is_public_node(
             self._book.key.transport_key
         )
-        return level == PUBLIC or (level == PUNCHABLE and len(test.observations[0]) > 1 and not is_expected_public)
+        is_observed = len(test.observations[0]) >= (2 if level == PUNCHABLE else 3)
+        return level == PUBLIC or (
+            is_observed and not is_expected_public and self._paths.clock.time() >= test.dial_time
+        )
 
     def _classify_family(self, test: _Test, family: int) -> tuple[int, Address | None]:
         """Return the reachability level, and the address that peers should send to."""

@@ -50,7 +50,7 @@ class Path:
     unanswered_window_index: int = 0
     attempt_count: int = 0  # Connection attempts since the latest arrival.
     next_attempt_time: float = -math.inf
-    next_challenge_time: float = -math.inf
+    challenge_time: float = -math.inf
     retry_timer: Timer | None = None
     asked_keys: tuple[bytes, ...] = ()  # Directory nodes that were asked for this peer.
     pending_lookups: dict[bytes, bytes] = field(default_factory=dict)  # Keys that this peer was asked for, by prefix.
