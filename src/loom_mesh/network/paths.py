@@ -75,7 +75,7 @@ class PathManager:
         self.clock, self.book, self.sessions, self.sender = clock, book, sessions, sender
         # At the start of a run, every public node has several datagrams' worth of replies in its queue.
         self._max_reply_seconds = self._reply_seconds = 3 * limits.datagram_bytes / limits.uplink_bytes_per_second
-        self._retry_time = -math.inf
+        self._retry_times = [-math.inf, -math.inf]  # Token buckets, by whether a message waits.
         self.mtu = PathMtu()
         self.waiting_bytes = self.dropped_count = 0
         self._limits = limits
@@ -89,11 +89,12 @@ class PathManager:
     def timeout_seconds(self) -> float:
         return _MIN_TIMEOUT_SECONDS + 3 * self._reply_seconds
 
-    def try_count_retry(self) -> bool:
+    def try_count_retry(self, is_awaited: bool = False) -> bool:
         """Limit the retries towards all peers together, since overloaded public nodes would cause ever more."""
         now, interval_seconds = self.clock.time(), _RETRY_INTERVAL_BYTES / self._limits.uplink_bytes_per_second
-        if is_permitted := self._retry_time <= now:
-            self._retry_time = max(self._retry_time, now - _RETRY_BURST_COUNT * interval_seconds) + interval_seconds
+        retry_time = max(self._retry_times[is_awaited], now - _RETRY_BURST_COUNT * interval_seconds)
+        if is_permitted := retry_time <= now:
+            self._retry_times[is_awaited] = retry_time + interval_seconds
         return is_permitted
 
     def submit_message(self, message: OutboundMessage) -> None:
@@ -206,7 +207,7 @@ class PathManager:
             or self.book.own_record
             or self.book.get_peer_table().is_public_node(session.transport_key)
         )
-        if not can_start or (path.attempt_count and not self.try_count_retry()):
+        if not can_start or (path.attempt_count and not self.try_count_retry(session in self._waiting)):
             path.next_attempt_time = now + _MIN_TIMEOUT_SECONDS * 2 ** min(path.attempt_count, 5)
             return
         path.next_attempt_time = now + min(
