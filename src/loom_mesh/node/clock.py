@@ -1,26 +1,30 @@
-"""The core's clock. P4 needs it to advance while the machine is suspended, which the event loop's clock does not."""
+"""The core's clock. P4 needs it to advance while the machine sleeps, which some systems' monotonic clocks do not."""
 
 import asyncio
-import sys
 import time
 from collections.abc import Callable
 
 from loom_mesh.network.interface import Timer
 
+MIN_JUMP_SECONDS = 0.5  # Smaller differences between two readings come from slewing and scheduling.
+
 
 class SuspendAwareClock:
-    """Timers still follow the event loop, so after a suspension the core sees them fire late, as after SIGSTOP."""
+    """The monotonic clock plus every forward jump of the wall clock. A jump thus expires the evidence for a base.
+
+    Timers still follow the event loop, so after a suspension the core sees them fire late, as after SIGSTOP.
+    """
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._loop = loop
+        self._loop, self._jump_seconds = loop, 0.0
+        self._wall_offset_seconds = time.time() - loop.time()
 
     def time(self) -> float:
-        if sys.platform == "linux":
-            return time.clock_gettime(time.CLOCK_BOOTTIME)
-        elif sys.platform == "darwin":
-            return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
-        else:
-            return time.monotonic()  # On Windows it includes suspension.
+        wall_time, now = time.time(), self._loop.time()
+        if wall_time - now - self._wall_offset_seconds > MIN_JUMP_SECONDS:
+            self._jump_seconds += wall_time - now - self._wall_offset_seconds
+        self._wall_offset_seconds = wall_time - now
+        return now + self._jump_seconds
 
     def call_later(self, delay: float, callback: Callable[[], object], /) -> Timer:
         return self._loop.call_later(delay, callback)
