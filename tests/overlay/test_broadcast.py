@@ -10,7 +10,7 @@ from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
 from loom_mesh.chain.state import Roster
 from loom_mesh.network.messages import Announcement, BroadcastRequest, BroadcastSubscription, DeliveryMode
 from loom_mesh.overlay.broadcast import (
-    CORE_SIZE,
+    MAX_CORE_SIZE,
     MAX_OPEN_ANNOUNCEMENTS,
     MIN_FAN_OUT,
     SOURCE_COUNT,
@@ -74,7 +74,7 @@ def test_each_member_receives_one_copy_from_an_origin_behind_nat(create_mesh, re
     assert mesh.run_epoch(origin=relay_count) == relay_count + leaf_count
     copy_counts = mesh.count_messages(Certificate)
     assert copy_counts.total() <= relay_count + leaf_count and not mesh.count_messages(BroadcastRequest)
-    assert copy_counts.pop(relay_count) <= CORE_SIZE and max(copy_counts.values(), default=0) <= MIN_FAN_OUT
+    assert copy_counts.pop(relay_count) <= MAX_CORE_SIZE and max(copy_counts.values(), default=0) <= MIN_FAN_OUT
 
 
 @pytest.mark.parametrize("leaf_count", [0, 9])
@@ -99,7 +99,7 @@ def test_tree_loses_its_silent_relays_and_survives_a_new_era(create_mesh):
 def test_distant_subscribers_neither_displace_near_ones_nor_raise_the_traffic_of_a_relay(create_mesh):
     mesh = create_mesh(100, 300)
     ranking = rank_nodes(mesh.roster, mesh.era_seed)
-    for sender, relay in itertools.product(list(ranking.ranks)[-100:], ranking.relays[:CORE_SIZE]):
+    for sender, relay in itertools.product(list(ranking.ranks)[-100:], ranking.relays[:MAX_CORE_SIZE]):
         mesh.deliver_message(sender, relay, BroadcastSubscription(DeliveryMode.PUSH, 1))
     assert mesh.run_epoch(origin=399) == 400
     assert max(mesh.count_messages(Certificate).values()) <= 2.5 * MIN_FAN_OUT

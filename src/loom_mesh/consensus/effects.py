@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from loom_mesh.chain.records import Block, Certificate, Operation
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.overlay.effects import Effect
+from loom_mesh.overlay.timing import PhaseSeconds
 
 
 class BlockEffect(Effect):
@@ -67,7 +68,7 @@ class ViewEntered(Effect):
 class BlockCommitted(Effect):
     certificate: Certificate
     is_live: bool  # False if the certificate arrived before this node had finalized its parent.
-    phase_seconds: float | None  # Since the prepare certificate of the same view arrived, if it did.
+    phase_seconds: PhaseSeconds | None  # None unless view 0 succeeded.
 
 
 @dataclass(frozen=True)

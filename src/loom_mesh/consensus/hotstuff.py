@@ -50,7 +50,6 @@ MAX_FAILED_DELTA_COUNT = 2  # After this many valid blocks have failed, or after
 @dataclass
 class _HeldProposal:
     proposal: Proposal
-    arrival_time: float
     is_rejected: bool
     has_sibling: bool = False
 
@@ -82,6 +81,7 @@ class Consensus:
         self._aggregations: dict[Topic, Aggregation] = {}
         self._proposals: dict[int, _HeldProposal] = {}
         self._prepared_views: set[int] = set()
+        self._view_start_time = outbox.time()
         self.may_sign = False
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
@@ -98,10 +98,6 @@ class Consensus:
 
     def count_votes(self) -> int:
         return max((aggregation.count_votes() for aggregation in self._aggregations.values()), default=0)
-
-    def estimate_spread_seconds(self) -> float:
-        """Return how much later than this node others may hold and apply the same delta."""
-        return self.local.plan.roofline_epoch_seconds + 2 * self.local.timing.apply_seconds
 
     def enable_signing(self) -> None:
         if not self.may_sign:
@@ -170,12 +166,14 @@ class Consensus:
         is_valid = (lock or block.view == view) and self.local.rules.is_valid_header(self.local.state, block)
         proposal = replace(proposal, lock=lock)
         is_latest = not any(map(self._find_proposal, range(view, self.view + 1)))
-        self._proposals[view] = _HeldProposal(proposal, self._outbox.time(), not is_valid)
+        self._proposals[view] = _HeldProposal(proposal, not is_valid)
         if is_valid:
             self._outbox.emit(AddBlock(block))
             self._broadcast.publish_message(proposal, sender)
         if view == self.view or (is_valid and is_latest and self.log.view <= view < self.view):
             self._enter_view(view)
+        elif self._timers.is_scheduled("view"):
+            self._schedule_view_timeout()
 
     def _handle_equivocation(self, known: _HeldProposal, second: Proposal, sender: int | None) -> None:
         first, view = known.proposal, second.view
@@ -211,7 +209,7 @@ class Consensus:
                 self._registry,
                 self._relays,
                 TrafficAccount.CONSENSUS,
-                spread_seconds=self.estimate_spread_seconds() if kind != Kind.COMMIT else 0,
+                spread_seconds=self.local.timing.spread_seconds if kind != Kind.COMMIT else 0,
                 threshold=self.quorum,
                 on_certificate=self._accept_certificate,
             )
@@ -259,32 +257,32 @@ class Consensus:
             self._restart_view_timer()
 
     def _estimate_view_seconds(self) -> float:
-        timing, spread_seconds = self.local.timing, self.estimate_spread_seconds()
-        phase_seconds = timing.estimate_phase_seconds(len(self._registry)) + 2 * timing.hop_seconds
-        if self.has_proposal() or self.log.lock_view == self.view:
-            seconds = 2 * spread_seconds + 4 * phase_seconds  # Leaves time for a second set of aggregators.
-        elif self.view in self._proposals:
+        timing, view = self.local.timing, self.view
+        phase_seconds = timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds
+        if self.log.lock_view == view:
+            seconds = timing.spread_seconds / 2 + 4 * phase_seconds  # Leaves time for a second set of aggregators.
+        elif view in self._proposals and not self.has_proposal():
             seconds = 0
-        else:
-            seconds = spread_seconds / 2 + phase_seconds
-        return seconds * TIMEOUT_GROWTH ** min(self.view, MAX_TIMEOUT_EXPONENT)
+        elif self.has_proposal() and not any(map(self._find_proposal, range(view + 1, self.log.last_view + 1))):
+            seconds = 2 * timing.spread_seconds + 4 * phase_seconds
+        else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
+            seconds = timing.spread_seconds + phase_seconds
+        return seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
 
     def _restart_view_timer(self) -> None:
         # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         if self.is_ready and self.may_sign:
             self._timers.cancel("view")
-            self._timers.schedule("view", self._estimate_view_seconds(), self._handle_view_timeout)
+            self._view_start_time = self._outbox.time()
+            self._schedule_view_timeout()
+
+    def _schedule_view_timeout(self) -> None:
+        delay = self._view_start_time + self._estimate_view_seconds() - self._outbox.time()
+        self._timers.schedule("view", max(0, delay), self._handle_view_timeout)
 
     def _handle_view_timeout(self) -> None:
-        view = self.view
-        if self.has_proposal() and self.log.prepared_view == view:
-            # If two proposals have split the voters, the other view expires at about the same time.
-            old_time = self._outbox.time() - self._estimate_view_seconds() / 2
-            view = max(
-                other for other, held in self._proposals.items() if other == view or held.arrival_time < old_time
-            )
-        if view < self.log.last_view:
-            self._enter_view(view + 1)
+        if self.view < self.log.last_view:
+            self._enter_view(self.view + 1)
             return
         for topic, aggregation in self._aggregations.items():
             if topic.kind != Kind.TIMEOUT:

@@ -16,6 +16,7 @@ from loom_mesh.overlay.broadcast import Broadcast
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import PhaseSeconds
 
 MAX_EARLY_EPOCH_COUNT = 2
 MAX_EARLY_MESSAGES_PER_PEER = 16
@@ -37,6 +38,7 @@ class ConsensusService:
         self._reply_counts: Counter[tuple[int, object]] = Counter()
         self._relays: tuple[int, ...] = ()
         self._status_count = itertools.count()
+        self._ready_time: float | None = None
         self._lock_time: float | None = None
         self._is_replaying = False
         self.broadcast = Broadcast(outbox, local)
@@ -69,13 +71,14 @@ class ConsensusService:
         self.broadcast.handle_finalization(local)
         (self._relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
         self.instance = Consensus(self._outbox, local, log, self.broadcast, self._relays, self._handle_certificate)
-        self._lock_time = None
+        self._ready_time = self._lock_time = None
         self._open_heartbeats()
         self._schedule_status(0)
         self._timers.schedule("early", 0, self._replay_early_messages)
 
     def handle_delta_due(self) -> None:
         if self.instance and not self.instance.is_ready:
+            self._ready_time = self._outbox.time()
             self.instance.handle_delta_due()
             self._schedule_status(0)
 
@@ -158,7 +161,10 @@ class ConsensusService:
             return
         self._latest_certificate = certificate
         self._timers.cancel("status")
-        phase_seconds = None if self._lock_time is None else now - self._lock_time
+        phase_seconds = None
+        if self._lock_time is not None and topic.index == 0:
+            wait_seconds = 0 if self._ready_time is None else self._lock_time - self._ready_time
+            phase_seconds = PhaseSeconds(wait_seconds, now - self._lock_time)
         self._outbox.emit(BlockCommitted(certificate, not self._is_replaying, phase_seconds))
         self._send_heartbeat(topic.epoch)
 
@@ -203,7 +209,7 @@ class ConsensusService:
         timing = self._local.timing
         seconds = 2 * timing.estimate_phase_seconds(len(self._local.state.registry)) + timing.hop_seconds
         if self._lock_time is None:
-            seconds += self.instance.estimate_spread_seconds()
+            seconds += timing.spread_seconds
         if not (self.instance.is_ready or self._lock_time):
             seconds = max(seconds, OVERDUE_EPOCH_COUNT * timing.epoch_seconds)
         self._timers.cancel("status")

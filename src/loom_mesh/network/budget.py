@@ -40,7 +40,7 @@ _DEFAULT_SHARES = {
     TrafficAccount.TRANSPORT: (0.02, 0.02),
 }
 # Peers can make a node spend from these, so they cannot take the whole remainder.
-_AUXILIARY_ACCOUNTS = (TrafficAccount.MEMBERSHIP, TrafficAccount.POLLING, TrafficAccount.TRANSPORT)
+_AUXILIARY_ACCOUNTS = (TrafficAccount.MEMBERSHIP, TrafficAccount.POLLING)
 MAX_AUXILIARY_SHARE = 0.15
 
 

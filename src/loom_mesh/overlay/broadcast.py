@@ -33,7 +33,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 
 ANNOUNCEMENT_BYTES = 60  # At IP level.
-CORE_SIZE = 8
+MAX_CORE_SIZE = 8
 MAX_ORIGIN_COUNT = 4  # Each root of an aggregation can create the certificate.
 MIN_FAN_OUT = 4
 SOURCE_COUNT = 3
@@ -52,6 +52,7 @@ MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
 class Ranking(NamedTuple):
     relays: tuple[int, ...]
     ranks: dict[int, int]
+    core_size: int
     fan_out: float
 
     def get_source_rank(self, node_id: int) -> float:
@@ -59,7 +60,7 @@ class Ranking(NamedTuple):
         rank = self.ranks.get(node_id)
         if rank is None:
             return node_id % len(self.relays)
-        return rank if rank < CORE_SIZE else (rank - CORE_SIZE) / self.fan_out - 0.49
+        return rank if rank < self.core_size else (rank - self.core_size) / self.fan_out - 0.49
 
 
 @functools.lru_cache(maxsize=4)
@@ -67,8 +68,10 @@ def rank_nodes(roster: Roster, seed: bytes) -> Ranking:
     order, public_nodes = shuffle_nodes(roster.nodes, "broadcast", seed), set(roster.public_nodes or roster.nodes)
     relays = tuple(filter(public_nodes.__contains__, order))
     ranks = {node_id: rank for rank, node_id in enumerate(dict.fromkeys(relays + order))}
-    child_count = max(1, len(order) - CORE_SIZE)
-    return Ranking(relays, ranks, max(child_count / len(relays), min(MIN_FAN_OUT, child_count / CORE_SIZE)))
+    # The core outnumbers a tenth of the registry, or is very unlikely to lie within one.
+    core_size = min(MAX_CORE_SIZE if 2 * len(relays) < len(order) else MAX_CORE_SIZE // 2, 2 + len(order) // 10)
+    child_count = max(1, len(order) - core_size)
+    return Ranking(relays, ranks, core_size, max(child_count / len(relays), min(MIN_FAN_OUT, child_count / core_size)))
 
 
 def create_announcement(message: Certificate | Proposal) -> Announcement:
@@ -132,7 +135,7 @@ class Broadcast:
         ranking = self._ranking
         rank = ranking.ranks.get(self._local.node_id or 0, math.inf)
         announcement_bytes = SOURCE_COUNT * ANNOUNCEMENT_BYTES
-        inbound_bytes = (MAX_ORIGIN_COUNT if rank < CORE_SIZE else 1) * message_bytes + announcement_bytes
+        inbound_bytes = (MAX_ORIGIN_COUNT if rank < ranking.core_size else 1) * message_bytes + announcement_bytes
         is_source = rank < min(len(ranking.relays), len(ranking.ranks) / ranking.fan_out + SOURCE_COUNT)
         copy_count = max(len(self._list_children()), math.ceil(ranking.fan_out) * is_source)
         return Quota(copy_count * (message_bytes + announcement_bytes) + announcement_bytes, inbound_bytes)
@@ -145,7 +148,7 @@ class Broadcast:
         announcers = self._announcers.pop(announcement, [])
         self._timers.cancel(announcement)
         # After failed views, the whole core may be silent.
-        core = relays[: CORE_SIZE * (1 if announcement.topic.index < 3 else 2)] if sender is None else ()
+        core = relays[: self._ranking.core_size * (1 if announcement.topic.index < 3 else 2)] if sender is None else ()
         core = shuffle_nodes(core, self._local.node_id)  # The origins of a certificate start with different relays.
         holders = {sender, *announcers}
         pushed = [node for node in (*core, *self._list_children()) if node not in holders]
@@ -236,7 +239,7 @@ class Broadcast:
     def _get_mode(self, node_id: int) -> DeliveryMode:
         if node_id not in self.sources:
             return DeliveryMode.NONE
-        is_core = self._local.node_id in self._ranking.relays[:CORE_SIZE]  # The origins push to it.
+        is_core = self._local.node_id in self._ranking.relays[: self._ranking.core_size]  # The origins push to it.
         return DeliveryMode.PUSH if node_id == self._parent and not is_core else DeliveryMode.ANNOUNCE
 
     def _set_sources(self, sources: list[int], parent: int | None) -> None:

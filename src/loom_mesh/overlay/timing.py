@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from loom_mesh.chain.planner import Plan
 
@@ -13,7 +14,10 @@ MIN_SAMPLE_COUNT = 3
 PROPAGATION_SECONDS = 0.1  # Assumed until it is measured.
 MAX_PROPAGATION_SECONDS = 0.4
 MIN_HOP_SECONDS = 0.02  # An event loop can be late by this much.
-HOP_BYTES = 450  # Leave an uplink ahead of a message and with it, besides a signer bitmap.
+HOP_BYTES = 800  # A short message and the rest of a datagram ahead of it, besides a signer bitmap.
+HOP_RANGE = 3  # A measured hop stays within this factor of the planned transmission time.
+ROOFLINE_FACTOR = 2  # Until epochs are measured, they are assumed to take this multiple of the least possible time.
+CEILING_FACTOR = 4
 MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
 MAX_RETRY_EPOCHS = 1.5
 
@@ -23,13 +27,18 @@ def count_phase_hops(node_count: int) -> float:
     return max(2.0, math.log2(node_count) - 2)
 
 
+class PhaseSeconds(NamedTuple):
+    prepare: float  # From this node's complete delta to the prepare certificate.
+    commit: float  # From there to the commit certificate.
+
+
 @dataclass(frozen=True)
 class Timing:
     epoch_seconds: float  # The usual interval between two finalizations.
     task_seconds: float  # A training task on this machine.
     hop_seconds: float  # A short message on a loaded link, from its sender's queue to its receiver.
     uplink_bytes_per_second: float
-    apply_seconds: float = 0.0  # Applying a delta on this machine.
+    spread_seconds: float = 0.0  # How much later than this node a quorum may hold and apply the same delta.
     min_epoch_seconds: float = 0.0  # An estimate that neither this machine, nor one peer, nor an outage can inflate.
 
     def estimate_transfer_seconds(self, byte_count: int) -> float:
@@ -52,15 +61,17 @@ class TimingEstimator:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
         self._hop_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._spread_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._epoch_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._apply_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._peer_epoch_seconds: Sequence[float] = (0.0,)
         self._task_seconds = 0.0
         self._transmission_seconds = (HOP_BYTES + plan.node_count / 8) / plan.uplink_bytes_per_second
 
-    def record_phase(self, seconds: float, node_count: int) -> None:
-        ceiling = 2 * self._transmission_seconds + MAX_PROPAGATION_SECONDS
-        self._hop_samples.append(min(seconds / count_phase_hops(node_count), ceiling))
+    def record_phase(self, seconds: PhaseSeconds, node_count: int) -> None:
+        ceiling = HOP_RANGE * self._transmission_seconds + MAX_PROPAGATION_SECONDS
+        self._hop_samples.append(min(seconds.commit / count_phase_hops(node_count), ceiling))
+        self._spread_samples.append(seconds.prepare - seconds.commit)
 
     def record_epoch(self, seconds: float) -> None:
         self._epoch_samples.append(seconds)
@@ -78,26 +89,34 @@ class TimingEstimator:
     def estimate_timing(self) -> Timing:
         samples, network_seconds = sorted(self._epoch_samples), self._estimate_network_seconds()
         work_seconds = self._task_seconds or min(self._peer_epoch_seconds)
+        ceiling = CEILING_FACTOR * (network_seconds + work_seconds)
         if len(samples) < MIN_SAMPLE_COUNT:
-            epoch_seconds = max(network_seconds, work_seconds, min(self._peer_epoch_seconds))
+            prior_seconds = max(ROOFLINE_FACTOR * network_seconds, work_seconds, min(self._peer_epoch_seconds))
+            epoch_seconds = max(prior_seconds, min([*samples, ceiling]) if samples else 0)
             min_seconds = max(network_seconds, statistics.median_low(self._peer_epoch_seconds))
         else:
             # Pipelined epochs alternate between short and long. The longest sample may be a pause.
-            epoch_seconds = min(statistics.fmean(samples[:-1]), 3 * (network_seconds + work_seconds))
-            epoch_seconds, min_seconds = max(epoch_seconds, network_seconds), statistics.fmean(samples[:-2])
+            epoch_seconds = max(network_seconds, min(statistics.fmean(samples[:-1]), ceiling))
+            min_seconds = statistics.fmean(samples[:-2])
+        if len(self._spread_samples) < MIN_SAMPLE_COUNT:
+            spread_seconds = ROOFLINE_FACTOR * self._plan.roofline_epoch_seconds
+        else:
+            spread_seconds = max(
+                self._plan.roofline_epoch_seconds / 2, min(sorted(self._spread_samples)[-2], epoch_seconds)
+            )
         return Timing(
             epoch_seconds=epoch_seconds,
             task_seconds=self._task_seconds,
             hop_seconds=self._estimate_hop_seconds(),
             uplink_bytes_per_second=self._plan.uplink_bytes_per_second,
-            apply_seconds=statistics.median(self._apply_samples or [0]),
+            spread_seconds=spread_seconds + statistics.median(self._apply_samples or [0]),
             min_epoch_seconds=min(min_seconds, epoch_seconds),
         )
 
     def _estimate_hop_seconds(self) -> float:
         if len(self._hop_samples) < MIN_SAMPLE_COUNT:
             return self._transmission_seconds + PROPAGATION_SECONDS
-        return max(statistics.median(self._hop_samples), self._transmission_seconds + MIN_HOP_SECONDS)
+        return max(statistics.median(self._hop_samples), self._transmission_seconds / HOP_RANGE + MIN_HOP_SECONDS)
 
     def _estimate_network_seconds(self) -> float:
         """Return the least duration of an epoch without tasks."""

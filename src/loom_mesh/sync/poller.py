@@ -28,11 +28,12 @@ CONFIRMATION_COUNT = 3
 # Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry to confirm it.
 # The same holds after a pause or a partition, when the three fastest replies may all be lies.
 MAX_CONFIRMATION_COUNT = 12  # Unless the node may have lost its disk.
-POLLS_PER_CONFIRMATION = 1.5
+POLLS_PER_CONFIRMATION = 1.4
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
 PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful reply releases as many more.
-ROUND_HOPS = 4
+ROUND_HOPS = 6
+MAX_ROUND_COUNT = 3  # Per epoch, for an observation. Those of the peers expire at the same time.
 # Per epoch duration.
 MAX_REPLIES_PER_PEER = 8
 MAX_UNKNOWN_PEER_REPLIES = 48
@@ -196,12 +197,16 @@ class Poller:
         may_have_lost_disk = not (state.epoch or self._ledger.is_caught_up or self._has_vote_log)
         return count if may_have_lost_disk else min(count, MAX_CONFIRMATION_COUNT)
 
-    def _count_confirmations(self) -> None:
-        ledger, state, count = self._ledger, self._ledger.state, self._get_confirmation_count()
+    def _count_needed_peers(self) -> tuple[int, int]:
+        """Return how many peers must confirm the tip before this node votes, and before it trains."""
+        state, count = self._ledger.state, self._get_confirmation_count()
         peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {self._local.node_id})
         needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
         # One of two relays must suffice to vote, since the other may be down. To train, it could be the hostile one.
-        trusted_count = max(needed, min(peer_count, 2) if state.epoch and len(state.registry) > 3 else 0)
+        return needed, max(needed, min(peer_count, 2) if state.epoch and len(state.registry) > 3 else 0)
+
+    def _count_confirmations(self) -> None:
+        ledger, state, (needed, trusted_count) = self._ledger, self._ledger.state, self._count_needed_peers()
         # Every node with an empty disk reports epoch 0, so such replies do not end a resync at epoch 1.
         min_epoch = state.epoch if state.epoch == 1 and not ledger.is_caught_up else state.epoch - 1
         recent = [item for item in self._confirmations.items() if item[1].epoch >= min_epoch]
@@ -236,27 +241,30 @@ class Poller:
         idle_epoch_count, delay = self._count_idle_epochs(), FOLLOWING_INTERVAL * timing.epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
             poll_count, delay = 1, timing.epoch_seconds
-        elif not ledger.is_caught_up or (self._needs_observation() and (idle_epoch_count < 2 or not state.epoch)):
-            poll_count = math.ceil(POLLS_PER_CONFIRMATION * min(self._get_confirmation_count(), MAX_CONFIRMATION_COUNT))
-            poll_count = 1 if ledger.reported_epoch > ledger.certified_epoch else poll_count
+        elif max(ledger.reported_epoch, ledger.state.epoch) > state.epoch:
+            poll_count = 1
+        elif not ledger.is_caught_up or (
+            self._needs_observation() and (self._round_count < MAX_ROUND_COUNT or not state.epoch)
+        ):
+            poll_count = max(1, *self._count_needed_peers())
             delay = ROUND_HOPS * timing.hop_seconds
         else:
             poll_count = not state.is_finished and (
                 idle_epoch_count > OVERDUE_DELAY
                 or max(self._claims, default=0) > ledger.certified_epoch
-                or ledger.state.epoch > state.epoch
                 or self._local.node_id not in state.registry  # Nothing is broadcast to it.
             )
-        self._timers.schedule("tick", timing.compute_backoff_seconds(delay, self._round_count // 3), self._handle_tick)
+        self._timers.schedule("tick", timing.compute_backoff_seconds(delay, self._round_count // 2), self._handle_tick)
         if poll_count:
             self._poll_peers(poll_count)
 
     def _poll_peers(self, count: int) -> None:
         """While most peers are unreachable, repeating whole rounds would use up the reply quota of the others."""
         confirmed = set(filter(self._has_confirmed, self._confirmations))
+        count = int(POLLS_PER_CONFIRMATION * max(1, count - len(confirmed)))
         peers = self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, count + len(confirmed))
         peers.sort(key=lambda peer: peer.transport_key in confirmed)
-        self._unpolled_peers = peers[: max(1, count - len(confirmed))]
+        self._unpolled_peers = peers[:count]
         self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)
         self._round_count += 1
         if not (peers and self._ledger.is_caught_up):

@@ -1,0 +1,55 @@
+import pytest
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import create_plan
+from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import PhaseSeconds, TimingEstimator
+from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
+
+NODE_COUNT = 64
+
+
+@pytest.fixture
+def estimator():
+    return TimingEstimator(create_plan(RunConfig(), NODE_COUNT))
+
+
+def test_samples_that_consist_of_timeouts_do_not_lengthen_the_timeouts_without_bound(estimator):
+    timings = [estimator.estimate_timing()]
+    for _ in range(100):
+        seconds = 3 * timings[-1].epoch_seconds
+        estimator.record_epoch(seconds)
+        estimator.record_phase(PhaseSeconds(2 * seconds, seconds), NODE_COUNT)
+        timings.append(estimator.estimate_timing())
+    assert timings[0] != timings[50] == timings[100]
+
+
+def test_one_pause_does_not_change_the_estimates(estimator):
+    for seconds in (12, 12, 12, 12, 5000):
+        estimator.record_epoch(seconds)
+    timing = estimator.estimate_timing()
+    assert timing.epoch_seconds == timing.min_epoch_seconds == 12
+
+
+def test_own_slow_task_lengthens_deadlines_but_not_the_evidence_for_a_base(estimator):
+    expected_seconds = estimator.estimate_timing().min_epoch_seconds
+    estimator.record_task(300)
+    timing = estimator.estimate_timing()
+    assert (timing.epoch_seconds, timing.min_epoch_seconds) == (300, expected_seconds)
+
+
+def test_one_peer_cannot_lengthen_any_estimate(estimator):
+    estimator.record_peer_estimates([60, 60, 1000])
+    timing = estimator.estimate_timing()
+    assert timing.epoch_seconds == timing.min_epoch_seconds == 60
+
+
+def test_timer_keeps_its_earliest_deadline_and_ends_with_its_set():
+    scheduler, expiries = Scheduler(), []
+    timers = Timers(ProcessClock(scheduler))
+    for name, delay in [("first", 2), ("first", 1), ("first", 3), ("second", 9)]:
+        timers.schedule(name, delay, lambda: expiries.append(scheduler.now))
+    scheduler.advance_time(5)
+    timers.close()
+    scheduler.advance_time(10)
+    assert expiries == [1]
