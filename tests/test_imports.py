@@ -51,6 +51,6 @@ def test_modules_have_no_import_cycle(imports):
     assert set(graphlib.TopologicalSorter(imports).static_order()) >= set(imports)  # A cycle raises CycleError.
 
 
-@pytest.mark.parametrize("package", ["chain", "consensus", "exchange", "gossip", "membership", "overlay", "sync"])
+@pytest.mark.parametrize("package", ["chain", "consensus", "exchange", "membership", "overlay", "sync"])
 def test_protocol_package_imports_no_io_module(imports, package):
     assert [module for module, names in imports.items() if get_package(module) == package and names & IO_MODULES] == []

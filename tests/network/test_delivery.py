@@ -145,4 +145,6 @@ def test_duplicate_that_a_nack_caused_counts_in_the_window(network):
     send_requested(sender, receiver, bytes(1800))
     network.advance_time(5.01)
     assert receiver.payloads == [bytes(1800)] and receiver.get_counter("discarded_bytes") > 0
-    assert receiver.endpoint.get_window_bytes() == receiver.endpoint.sent_bytes + receiver.endpoint.received_bytes
+    assert (
+        receiver.endpoint.budget.count_window_bytes() == receiver.endpoint.sent_bytes + receiver.endpoint.received_bytes
+    )

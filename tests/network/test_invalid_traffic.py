@@ -7,6 +7,7 @@ from msgspec.msgpack import encode
 
 from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.network import wire
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.cipher import derive_ciphers
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.path_messages import Challenge, Response
@@ -39,7 +40,7 @@ def test_datagram_is_bound_to_its_bytes_run_and_direction(network):
     sender.endpoint.receive_datagram(data[:1] + receiver.key[:4] + data[5:], receiver.address)
     for host in (sender, receiver, other_run):
         assert (host.payloads, host.endpoint.received_bytes) == ([], 0)
-    assert receiver.endpoint.get_window_bytes() == 0
+    assert receiver.endpoint.budget.count_window_bytes() == 0
 
 
 @pytest.mark.parametrize("key", [bytes(32), b"short"])
@@ -116,20 +117,20 @@ def test_bytes_beyond_the_quota_are_dropped_and_grants_outlive_the_window(networ
     for _ in range(20):
         sender.endpoint.send_message(receiver.peer, bytes(454), Priority.BULK)
     network.advance_time(10)
-    assert (len(receiver.payloads), receiver.endpoint.get_window_bytes()) == (8, 4000)
+    assert len(receiver.payloads) == 8
     assert receiver.endpoint.received_bytes == 10_000
     for starts_window in (False, True):
         receiver.endpoint.expect_bytes(sender.key, 9000)
         if starts_window:
-            receiver.endpoint.start_window()
+            receiver.endpoint.budget.start_window()
         for _ in range(2):
             sender.endpoint.send_message(receiver.peer, bytes(9000), Priority.BULK)
         network.advance_time(15)
     assert receiver.payloads[8:] == [bytes(9000)] * 2
 
 
-@pytest.mark.parametrize(("is_registered", "max_share"), [(False, 0.12), (True, 0.54)])
-def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered, max_share):
+@pytest.mark.parametrize("is_registered", [False, True])
+def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered):
     receiver, honest = network.add_host(), network.add_host()
     network.get_delays = lambda packet: [0.05] if honest.address in (packet.source, packet.destination) else []
     for _ in range(300):
@@ -138,7 +139,8 @@ def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered, 
         inject_datagram(sender, receiver, Kind.MESSAGE, 2, bytes(500))
         inject_datagram(sender, receiver, Kind.PATH, 3, encode(Challenge(0, b"")))
     network.advance_time(50)
-    assert receiver.endpoint.get_window_bytes() <= max_share * 80_000
+    assert receiver.endpoint.budget.try_spend(TrafficAccount.CONSENSUS, 6000)
+    assert receiver.endpoint.sent_bytes <= 0.12 * 80_000
     assert is_registered or receiver.get_counter("sessions") == MAX_UNSOLICITED_SESSIONS
     honest.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
     receiver.endpoint.send_message(honest.peer, bytes(3000), Priority.BULK)

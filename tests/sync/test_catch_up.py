@@ -211,7 +211,7 @@ def test_joiner_registers_after_peers_reported_an_extreme_latency():
         handle_message(peer, payload)
 
     core.handle_message = inflate_latency
-    assert simulation.run_until(lambda: core.context.timing.latency_seconds > 1000)
+    assert simulation.run_until(lambda: core.local.timing.epoch_seconds > 1000)
     del core.handle_message
     assert simulation.run_until(lambda: joiner.index not in simulation.list_lagging_hosts(3))
 
@@ -238,7 +238,7 @@ def test_confirmations_of_epoch_zero_do_not_confirm_epoch_one(restart_with_empty
     for node_id in range(1, 5):
         if node_id == 4:
             core.ledger.append_entry(simulation.monitor.chain[1].entry)
-        peer = core.context.get_peer(node_id)
-        core._poller._send_times[peer.transport_key, 0] = core.context.clock.time()
+        peer = core.local.get_peer(node_id)
+        core._poller._send_times[peer.transport_key, 0] = core.outbox.time()
         core._poller.handle_reply(peer, PollReply(0, 0, None))
     assert not core.ledger.is_caught_up

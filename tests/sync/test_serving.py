@@ -8,6 +8,7 @@ from loom_mesh.chain.reachability import PeerTable
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
@@ -120,7 +121,7 @@ def test_node_with_an_inflated_latency_estimate_catches_up():
     simulation = Simulation(create_small_config(node_count=8, loss_fraction=0.05))
     simulation.run_to_epoch(30)
     joiner = simulation.admit_host()
-    joiner.process.core.context.timing.record_training(seconds=200)  # A task that spanned a pause.
+    joiner.process.core._estimator.record_task(seconds=200)  # A task that spanned a pause.
     assert wait_for_registration(simulation, joiner)
 
 
@@ -144,5 +145,5 @@ def test_node_with_a_slow_uplink_and_a_backlog_of_polls_catches_up():
     host.link.uplink_bytes_per_second /= 6
     simulation.start_process(host)
     for _ in range(200):
-        host.process.core.context.send_message([1], Poll(0, 0))
+        host.process.core.outbox.send_message([1], Poll(0, 0), TrafficAccount.POLLING)
     assert simulation.run_until(lambda: host.process.core.tip.state.epoch >= 3, 400)

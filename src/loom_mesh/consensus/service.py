@@ -23,7 +23,7 @@ MAX_EARLY_MESSAGES_PER_PEER = 16
 MAX_ATTENDANCE_AGE_EPOCHS = 6
 STATUS_RECEIVER_COUNT = 2
 OVERDUE_EPOCH_COUNT = 1.25
-RESERVED_VIEW_COUNT = 3  # The quota covers the prepare votes of this many views, and one commit phase.
+RESERVED_VIEW_COUNT = 2  # The quota covers the prepare votes of this many views, and one commit phase.
 PROPOSAL_BYTES = 400
 CONTRIBUTIONS_PER_PHASE = 8  # One retry.
 

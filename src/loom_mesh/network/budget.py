@@ -78,6 +78,14 @@ class TrafficBudget:
         """This window lasts until the node has caught up on `epoch_count` more epochs, each of which funds RESYNC."""
         self._lag_epoch_count = epoch_count
 
+    def count_window_bytes(self) -> int:
+        return (
+            self._counters.sent_bytes
+            - self._start_sent_bytes
+            + self._counters.received_bytes
+            - self._start_received_bytes
+        )
+
     def get_available_bytes(self, account: TrafficAccount) -> int:
         counters, spent = self._counters, self._spent_bytes
         received_bytes = counters.received_bytes - self._start_received_bytes

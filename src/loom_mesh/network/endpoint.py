@@ -29,7 +29,6 @@ from loom_mesh.network.wire import Kind
 
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_PATH_QUEUE_SECONDS = 4.0
-_MAX_DUPLICATE_ALLOWANCE = 8
 _RESYNC_INTERVAL_SECONDS = 1.0
 
 
@@ -65,9 +64,9 @@ class Endpoint:
             find_transport_keys,
             self.get_sequence_time,
         )
-        self._meter = Meter(clock, limits)
         self.budget = TrafficBudget(limits.window_limit_bytes, self)
-        self._pacer = Pacer(clock, limits, self._meter, self._send_fragment)
+        self._meter = Meter(clock, limits, self.budget)
+        self._pacer = Pacer(clock, limits, self._send_fragment)
         self._repair_buffer = RepairBuffer(limits)
         self._reassembler = Reassembler(clock, limits, self._send_nack)
         self._paths = PathManager(clock, limits, address_book, self._sessions, self)
@@ -137,26 +136,8 @@ class Endpoint:
     def get_jitter_seconds(self) -> float:
         return self._reassembler.get_jitter_seconds()
 
-    def start_window(self) -> None:
-        self._meter.start_window()
-        self._pacer.send_due_datagrams()
-
-    def set_renewal(self, window_seconds: float | None) -> None:
-        self._meter.set_renewal(window_seconds or math.inf)
-        self._pacer.send_due_datagrams()
-
     def get_window_index(self) -> int:
-        return self._meter.get_window().index
-
-    def get_window_bytes(self) -> int:
-        window = self._meter.get_window()
-        return max(window.used_bytes, window.bulk_bytes + window.reserved_bytes)
-
-    def get_carried_bytes(self) -> int:
-        return self._meter.get_window().carried_bytes
-
-    def reserve_bytes(self, byte_count: int) -> None:
-        self._meter.get_window().reserved_bytes = byte_count
+        return self.budget.window_index
 
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         self._on_over_quota_message = handler
@@ -214,7 +195,7 @@ class Endpoint:
                     self._paths.record_arrival(session, address, len(data), is_newest=False)
                 payload = self._add_fragment(message, fragment, byte_count)
             elif not session.accept_sequence(sequence):
-                self._discard_duplicate(session, byte_count, is_fragment)
+                self._counters["discarded_bytes"] += byte_count
                 if kind != Kind.RESYNC and not (fragment and fragment.fragment_index):
                     self._send_resync(session, address)
             else:
@@ -240,7 +221,6 @@ class Endpoint:
             if not is_registered:
                 self._on_over_quota_message(Peer(session.transport_key, session.path.address), payload)
             return None
-        self._meter.charge_received(admission, byte_count)
         return payload
 
     def _receive_first_fragment(
@@ -257,31 +237,23 @@ class Endpoint:
 
     def _add_fragment(self, message: PartialMessage, fragment: wire.Fragment, byte_count: int) -> bytes | None:
         if not message.is_missing(fragment):
-            self._discard_duplicate(message.session, byte_count, is_fragment=True)
+            self._counters["discarded_bytes"] += byte_count
             return None
-        self._meter.charge_received(message.admission, byte_count)
         return self._reassembler.add_fragment(message, fragment)
-
-    def _discard_duplicate(self, session: Session, byte_count: int, is_fragment: bool) -> None:
-        """A fragment that was only delayed arrives twice after a NACK. Unlike a replay, this node asked for it."""
-        self._counters["discarded_bytes"] += byte_count
-        if is_fragment and session.duplicate_allowance:
-            session.duplicate_allowance -= 1
-            self._meter.charge_received(Admission.UNREQUESTED, byte_count)
 
     def _receive_maintenance(
         self, session: Session, is_registered: bool, kind: int, body: bytes, address: Address, byte_count: int
     ) -> None:
         """Handle the transport's own datagrams. Beyond the peer's quota they still take effect but get no reply."""
         is_within_quota = self._meter.try_spend_quota(session, is_registered, byte_count)
-        if is_within_quota:
-            self._meter.charge_received(Admission.UNREQUESTED, byte_count)
         if kind == Kind.NACK:
             message = self._repair_buffer.get_message(session, wire.decode_sequence(body))
             if message is None:
                 if is_within_quota:
                     self._send_maintenance(session, address, Kind.ABORT, body[: wire.SEQUENCE_BYTES])
-            elif indices := select_repairs(message, wire.decode_nack(body)):
+            elif (indices := select_repairs(message, wire.decode_nack(body))) and self.budget.try_spend(
+                TrafficAccount.TRANSPORT, sum(map(message.get_datagram_bytes, indices))
+            ):
                 message.repair_count += len(indices)
                 self._counters["repaired_fragments"] += len(indices)
                 self._pacer.queue_repairs(message, indices)
@@ -297,8 +269,8 @@ class Endpoint:
         session = message.session
         is_known = session.is_locally_initiated or self._sessions.is_registered(session.transport_key)
         if not is_known and message.priority != Priority.BACKGROUND:
-            allowance = self._meter.get_window().unregistered
-            if message.fragment_count > 1 or not allowance.try_spend(message.get_wire_bytes()):
+            is_short = message.fragment_count == 1
+            if not (is_short and self._meter.try_spend_unregistered_quota(message.get_wire_bytes())):
                 message.priority = Priority.BACKGROUND
         self._pacer.queue_message(message)
 
@@ -342,9 +314,6 @@ class Endpoint:
 
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
         if address := message.session.path.address:
-            nack = wire.decode_nack(body)
-            allowance = message.session.duplicate_allowance + nack.tail_count + len(nack.lost_indices)
-            message.session.duplicate_allowance = min(allowance, _MAX_DUPLICATE_ALLOWANCE)
             is_requested = message.admission is Admission.REQUESTED
             self._send_maintenance(message.session, address, Kind.NACK, body, is_requested)
 

@@ -48,12 +48,11 @@ class Peer(NamedTuple):
 class Priority(IntEnum):
     """Lower values leave first; messages of one priority leave in order, one after another."""
 
-    FINALIZATION = 0  # Asks for a commit certificate. A few pass a full window, since only the answer ends it.
-    CONTROL = 1
-    URGENT = 2
-    BULK = 3
-    PREFETCH = 4
-    BACKGROUND = 5
+    CONTROL = 0
+    URGENT = 1
+    BULK = 2
+    PREFETCH = 3
+    BACKGROUND = 4
 
 
 class NetworkStatus(Struct, frozen=True):
@@ -105,23 +104,6 @@ class Transport(Protocol):
 
     def get_jitter_seconds(self) -> float:
         """Return how long a missing datagram may still be under way. It is 0 unless repairs have proved needless."""
-
-    def start_window(self) -> None:
-        """Start a new accounting window. Sending stops while `get_window_bytes()` is at the window limit."""
-
-    def set_renewal(self, window_seconds: float | None) -> None:
-        """A window ends by itself after `window_seconds`, or if that is None, only once it has stayed full."""
-
-    def get_window_index(self) -> int: ...
-
-    def get_window_bytes(self) -> int:
-        """Return the IP bytes sent and received in this window, less what peers sent beyond their quota."""
-
-    def get_carried_bytes(self) -> int:
-        """If the window has renewed itself exactly once since `start_window`, return the bytes before that; else 0."""
-
-    def reserve_bytes(self, byte_count: int) -> None:
-        """Until this window ends, `get_window_bytes` counts at least `byte_count` besides the bulk data so far."""
 
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         """`handler` receives the one-datagram messages of unknown keys that are otherwise dropped for lack of quota."""

@@ -14,16 +14,11 @@ class TransportLimits:
     datagram_bytes: int  # Largest IP packet sent.
     max_message_bytes: int  # Largest payload sent or accepted.
     window_limit_bytes: int  # Sent plus received.
-    window_seconds: float  # A window ends by itself after this long, until `Transport.set_renewal` changes that.
+    window_seconds: float  # The peers' quotas renew after this long at the latest.
     peer_quota_bytes: int  # Unrequested bytes accepted from one peer in one window.
 
     link_overhead_bytes: int = 14  # Paced but not metered: a shaper also counts each packet's Ethernet header.
-    control_reserve_share: float = 0.08  # Only CONTROL may send in this last part of the window.
-    finalization_share: float = 0.005  # FINALIZATION may exceed the window by this.
-    background_stop_share: float = 0.8  # BACKGROUND stops once the window is this full...
-    background_share: float = 0.25  # ...or once it has itself sent this much.
     unregistered_share: float = 0.08  # All unregistered peers together, apart from requested and BACKGROUND bytes.
-    unrequested_share: float = 0.5  # Unrequested bytes beyond this are delivered but not metered.
 
     def __post_init__(self) -> None:
         for name in ("uplink_bytes_per_second", "max_message_bytes", "window_limit_bytes", "window_seconds"):

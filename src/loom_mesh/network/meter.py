@@ -1,9 +1,10 @@
-"""Traffic accounting: the window that caps a node's bytes, and the quotas that keep peers from exhausting it."""
+"""The quotas that bound what each peer can make this node process."""
 
 import math
 from enum import Enum, auto
 
-from loom_mesh.network.interface import Clock, Priority
+from loom_mesh.network.budget import TrafficBudget
+from loom_mesh.network.interface import Clock
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.sessions import Session
 
@@ -16,88 +17,13 @@ class Admission(Enum):
     REQUESTED = auto()
 
 
-class Allowance:
-    """A share of one window."""
-
-    def __init__(self, byte_count: float) -> None:
-        self.remaining_bytes = byte_count
-
-    def try_spend(self, byte_count: int) -> bool:
-        if byte_count > self.remaining_bytes:
-            return False
-        self.remaining_bytes -= byte_count
-        return True
-
-
-class Window:
-    def __init__(self, index: int, end_time: float, limits: TransportLimits) -> None:
-        def create_allowance(share: float) -> Allowance:
-            return Allowance(max(share * limits.window_limit_bytes, limits.datagram_bytes))
-
-        self.index = index
-        self.end_time, self.unblock_time = end_time, math.inf
-        self.used_bytes = 0
-        self.bulk_bytes = 0  # Those of `used_bytes` that were requested, or sent below CONTROL.
-        self.reserved_bytes = self.carried_bytes = 0
-        self.is_renewal = False
-        self.background = create_allowance(limits.background_share)
-        self.unregistered = create_allowance(limits.unregistered_share)
-        self.unrequested = create_allowance(limits.unrequested_share)
-        self.finalization = create_allowance(limits.finalization_share)
-
-
 class Meter:
-    def __init__(self, clock: Clock, limits: TransportLimits) -> None:
-        self._clock = clock
-        self._limits = limits
-        self._window_seconds = self._max_blocked_seconds = limits.window_seconds
-        self._window = Window(0, clock.time() + self._window_seconds, limits)
-        shares = {Priority.FINALIZATION: 1.0, Priority.CONTROL: 1.0, Priority.BACKGROUND: limits.background_stop_share}
-        self._send_limits = [
-            shares.get(priority, 1 - limits.control_reserve_share) * limits.window_limit_bytes for priority in Priority
-        ]
+    """Quotas renew with each window of the budget, and after `window_seconds`."""
 
-    def start_window(self) -> None:
-        self._window = Window(self._window.index + 1, self._clock.time() + self._window_seconds, self._limits)
-
-    def set_renewal(self, window_seconds: float) -> None:
-        if window_seconds != self._window_seconds:
-            window = self.get_window()
-            window.end_time = min(window.unblock_time, self._clock.time() + window_seconds)
-            self._window_seconds = window_seconds
-        if window_seconds < math.inf:
-            self._max_blocked_seconds = window_seconds
-
-    def get_window(self) -> Window:
-        if self._clock.time() >= self._window.end_time:
-            previous = self._window
-            self.start_window()
-            self._window.is_renewal = True
-            self._window.carried_bytes = 0 if previous.is_renewal else previous.used_bytes
-        return self._window
-
-    def try_charge_sent(self, priority: Priority, byte_count: int) -> bool:
-        """Meter a datagram if the window has room for it at `priority`."""
-        window = self.get_window()
-        is_full = window.used_bytes + byte_count > self._send_limits[priority]
-        if is_full and not (priority == Priority.FINALIZATION and window.finalization.try_spend(byte_count)):
-            if priority <= Priority.CONTROL:  # The quorum may need this node, even if views keep changing without it.
-                window.unblock_time = min(window.unblock_time, self._clock.time() + self._max_blocked_seconds)
-                window.end_time = min(window.end_time, window.unblock_time)
-            return False
-        if priority == Priority.BACKGROUND and not window.background.try_spend(byte_count):
-            return False
-        window.used_bytes += byte_count
-        window.bulk_bytes += 0 if priority <= Priority.CONTROL else byte_count
-        return True
-
-    def charge_received(self, admission: Admission, byte_count: int) -> None:
-        window = self.get_window()
-        if admission is Admission.REQUESTED or (
-            admission is Admission.UNREQUESTED and window.unrequested.try_spend(byte_count)
-        ):
-            window.used_bytes += byte_count
-            window.bulk_bytes += byte_count if admission is Admission.REQUESTED else 0
+    def __init__(self, clock: Clock, limits: TransportLimits, budget: TrafficBudget) -> None:
+        self._clock, self._limits, self._budget = clock, limits, budget
+        self._window_index = self._budget_window_index = -1
+        self._end_time, self._unregistered_bytes = -math.inf, 0
 
     def add_grant(self, session: Session, byte_count: int) -> None:
         self._expire_grants(session)
@@ -121,15 +47,30 @@ class Meter:
         return Admission.REQUESTED if 2 * granted_bytes >= byte_count else Admission.UNREQUESTED
 
     def try_spend_quota(self, session: Session, is_registered: bool, byte_count: int) -> bool:
-        window = self.get_window()
-        if session.window_index != window.index:
-            session.window_index, session.quota_used_bytes = window.index, 0
+        self._renew_quotas()
+        if session.window_index != self._window_index:
+            session.window_index, session.quota_used_bytes = self._window_index, 0
         if session.quota_used_bytes + byte_count > self._limits.peer_quota_bytes:
             return False
-        if not is_registered and not window.unregistered.try_spend(byte_count):
+        if not is_registered and not self.try_spend_unregistered_quota(byte_count):
             return False
         session.quota_used_bytes += byte_count
         return True
+
+    def try_spend_unregistered_quota(self, byte_count: int) -> bool:
+        """All unregistered peers share this quota, for both directions."""
+        self._renew_quotas()
+        limits = self._limits
+        quota_bytes = max(limits.unregistered_share * limits.window_limit_bytes, limits.datagram_bytes)
+        is_spent = self._unregistered_bytes + byte_count <= quota_bytes
+        self._unregistered_bytes += is_spent * byte_count
+        return is_spent
+
+    def _renew_quotas(self) -> None:
+        now = self._clock.time()
+        if now >= self._end_time or self._budget_window_index != self._budget.window_index:
+            self._budget_window_index, self._end_time = self._budget.window_index, now + self._limits.window_seconds
+            self._window_index, self._unregistered_bytes = self._window_index + 1, 0
 
     def _expire_grants(self, session: Session) -> None:
         now = self._clock.time()

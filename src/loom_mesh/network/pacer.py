@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from loom_mesh.network.congestion import RateController
 from loom_mesh.network.interface import Address, Clock, Priority, Timer
 from loom_mesh.network.limits import TransportLimits
-from loom_mesh.network.meter import Meter
 from loom_mesh.network.sessions import Session
 from loom_mesh.network.wire import Kind, compute_overhead_bytes, count_fragments, get_ip_header_bytes
 
@@ -57,13 +56,11 @@ class Pacer:
         self,
         clock: Clock,
         limits: TransportLimits,
-        meter: Meter,
         send_fragment: Callable[[OutboundMessage, int, bool], None],
     ) -> None:
         self.overflow_count = 0
         self._clock = clock
         self._limits = limits
-        self._meter = meter
         self._send_fragment = send_fragment
         self._queues: list[deque[OutboundMessage]] = [deque() for _ in Priority]
         self._queued_bytes = [0] * len(Priority)
@@ -141,9 +138,6 @@ class Pacer:
             due_time -= (2 * limits.datagram_bytes - byte_count) / limits.uplink_bytes_per_second
         if due_time > now + 1e-6:
             self._set_timer(due_time, now)
-            return False
-        if not self._meter.try_charge_sent(message.priority, byte_count):
-            self._set_timer(min(self._meter.get_window().end_time, now + limits.window_seconds), now)
             return False
         duration = (byte_count + limits.link_overhead_bytes) / limits.uplink_bytes_per_second
         if message.rate_controller:

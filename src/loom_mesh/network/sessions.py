@@ -79,7 +79,6 @@ class Session:
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
 
     inbound_progress_bytes: int = 0
-    duplicate_allowance: int = 0  # Duplicate fragments that this node's own NACKs may still cause.
     jitter_end_time: float = float("-inf")  # Until then, a missing fragment is more probably delayed than lost.
     fragment_interval_seconds: float | None = None
     repair_seconds: float = 0.15  # From a NACK to the first fragment that it asked for.

@@ -9,7 +9,6 @@ import dataclasses
 import functools
 from collections.abc import Callable, Sequence
 
-import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.api.status import NodeStatus
@@ -44,9 +43,6 @@ from loom_mesh.consensus.service import ConsensusService
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.exchange.epoch_exchange import DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
-from loom_mesh.gossip.context import NodeContext
-from loom_mesh.gossip.timing import EPOCHS_PER_LATENCY, Timers
-from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
 from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
@@ -61,8 +57,8 @@ from loom_mesh.network.messages import (
     TicketProof,
     decode_message,
 )
-from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
+from loom_mesh.node.effect_runner import EffectRunner
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.store_writer import StoreWriter
@@ -70,91 +66,91 @@ from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.node.trainer import TaskFinished, TaskMeasured, Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import (
-    CancelMessages,
     Effect,
     IgnoreSender,
-    Outbox,
-    RecordEvent,
-    SendMessage,
-    StartTimer,
     StorageFailed,
-    SubmitJob,
     WriteValues,
 )
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.admission import TicketExchange
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, EntriesSkipped, EntryVerified, LedgerAdvanced
 from loom_mesh.sync.poller import EpochClaimed, PeerEstimatesReceived, Poller, TipConfirmed
+from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS
 from loom_mesh.sync.service import SyncService
 from loom_mesh.sync.weights import SnapshotLoaded
 
 MAX_TICK_SECONDS = 20
+SUBMISSION_HOPS = 6  # By then a new body has arrived, which shows what needs no repeat.
 MEMBERSHIP_LOG_KEY = "membership_log"
 
 
 class NodeCore:
     def __init__(self, settings: NodeSettings, environment: Environment) -> None:
-        self.settings, self._outside = settings, environment
-        self.outbox = clock = Outbox(environment.clock.time)
-        self.environment = environment = dataclasses.replace(environment, clock=clock, jobs=self.outbox)
-        rules = environment.rules
+        self.settings, self.transport, rules = settings, environment.transport, environment.rules
         self.archive = Archive(rules, environment.store)
         try:
             self.tip, has_weights = self.archive.read_latest_tip(environment.learner), True
         except ChainError:  # The initial weights of a successor run must be downloaded. These have their size.
             self.tip = Tip(rules.create_initial_state(), environment.learner.create_initial_checkpoint())
             has_weights = False
-        context = NodeContext(
-            rules, settings.key, self.tip.state, clock, environment.transport, environment.record_event
-        )
-        self.context = context
-        self._timers = Timers(clock)
-        self._writer = StoreWriter(environment, context.report_storage_error)
+        self._estimator = TimingEstimator(rules.genesis.plan)
+        local = LocalState(rules, settings.key, self.tip.state, self._estimator.estimate_timing())
+        self._runner = EffectRunner(environment, local, self._route_effect)
+        self.outbox = self._runner.outbox
+        self.environment = environment = dataclasses.replace(environment, clock=self.outbox, jobs=self.outbox)
+        self._timers = Timers(self.outbox)
+        self._finalization_time = self.outbox.time()
+        self._writer = StoreWriter(environment, lambda error: self.outbox.emit(StorageFailed(error)))
         self._votes = VoteStore(self.archive, settings.key.transport_key, self._writer, environment.generate_entropy)
         checkpoint_bytes = count_checkpoint_bytes(environment.learner, self.tip.checkpoint)
-        self.exchange = Exchange(
-            self.outbox, environment.transport, environment.learner, context.local, self.is_training
-        )
+        self.exchange = Exchange(self.outbox, environment.transport, environment.learner, local, self.is_training)
         self._tickets, ticket = (
-            TicketExchange(self.outbox, environment.transport, context.local, settings.ticket),
+            TicketExchange(self.outbox, environment.transport, local, settings.ticket),
             settings.ticket,
         )
         self._sync = SyncService(
             self.outbox,
             environment.transport,
-            context.local,
+            local,
             self.archive,
             environment.learner,
-            trusted_checkpoint=(ticket.trusted_epoch, ticket.trusted_hash) if ticket else (0, context.run_id),
+            trusted_checkpoint=(ticket.trusted_epoch, ticket.trusted_hash) if ticket else (0, self.local.run_id),
             has_weights=has_weights,
             checkpoint_bytes=checkpoint_bytes,
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
-        self._poller = Poller(self.outbox, context.local, self.ledger, settings.bootstrap_peers)
+        self._poller = Poller(self.outbox, local, self.ledger, settings.bootstrap_peers)
         profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
-        if context.node_id is not None:
-            profile = self.tip.state.accounts[context.node_id].profile
+        if self.local.node_id is not None:
+            profile = self.tip.state.accounts[self.local.node_id].profile
             profile = Profile(profile.reachability, profile.uplink_bytes_per_second)
         applicant = Applicant(settings.name, settings.ticket, profile)
         membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
-        self.membership = Membership(self.outbox, context.local, applicant, membership_log)
-        self._trainer = Trainer(self.outbox, context.local, environment.learner, self.archive, self._is_base_current)
-        self._auditor = Auditor(self.outbox, context.local, environment.learner, self.archive)
-        self._reporter = StatusReporter(context, settings, self.ledger, self._votes)
-        self.consensus = ConsensusService(self.outbox, context.local)
-        self._window = TrafficWindow(self.outbox, environment.transport.budget, context.plan, self.tip.state.epoch)
+        self.membership = Membership(self.outbox, local, applicant, membership_log)
+        self._trainer = Trainer(self.outbox, local, environment.learner, self.archive, self._is_base_current)
+        self._auditor = Auditor(self.outbox, local, environment.learner, self.archive)
+        self._reporter = StatusReporter(self.outbox, local, self.transport, settings, self.ledger, self._votes)
+        self.consensus = ConsensusService(self.outbox, local)
+        self._window = TrafficWindow(self.outbox, environment.transport.budget, self.local.plan, self.tip.state.epoch)
         self._ignored_keys: set[bytes] = set()  # Of the accounts that have sent an invalid signature.
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = False
 
+    @property
+    def local(self) -> LocalState:
+        return self._runner.local
+
     def start(self) -> None:
         self._sync.start()
         if epoch := self.tip.state.epoch:
-            self.consensus.handle_finalization(self.context.local, self.archive.read_entry(epoch).certificate)
+            self.consensus.handle_finalization(self.local, self.archive.read_entry(epoch).certificate)
         if self.ledger.tip_epoch >= 0:
-            self._trainer.add_tip(self.context.local, self.tip)
+            self._trainer.add_tip(self.local, self.tip)
             self._start_next_epoch()
         self._poller.start(is_first_start=not self._votes.has_votes(), has_vote_log=self._votes.has_log())
         self._handle_tick()
@@ -174,44 +170,27 @@ class NodeCore:
     def fetch_epoch(self, epoch: int, needs_delta: bool) -> bool:
         self._sync.history.request_epoch(epoch, needs_delta)
         self.apply_effects()
-        return self.ledger.state.registry != (self.context.node_id,)
+        return self.ledger.state.registry != (self.local.node_id,)
 
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
-        idle_seconds = self.context.get_idle_seconds()
+        idle_seconds = self.outbox.time() - self._finalization_time
         status = self._reporter.build_status(
             self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes
         )
         return replace(status, data_error=self._trainer.data_error, task_seconds=self._trainer.task_seconds)
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
-        self._run_event(self._route_message, peer, payload)
-
-    def apply_effects(self) -> None:
-        """Every event ends with this call."""
-        for effect in self.outbox.take_effects():
-            self._apply_effect(effect)
-
-    def _run_event(self, handler: Callable[..., object], *arguments: object) -> None:
-        handler(*arguments)
+        self._route_message(peer, payload)
         self.apply_effects()
 
-    def _apply_effect(self, effect: Effect) -> None:
-        outside = self._outside
+    def apply_effects(self) -> None:
+        self._runner.apply_effects()
+
+    def _route_effect(self, effect: Effect) -> None:
         match effect:
-            case SendMessage():
-                self._send_message(effect)
-            case StartTimer():
-                if effect.callback:
-                    outside.clock.call_later(
-                        effect.delay_seconds, functools.partial(self._run_event, effect.handle_expiry)
-                    )
-            case RecordEvent(name, fields):
-                outside.record_event(name, fields)
-            case SubmitJob():
-                self._submit_job(effect)
             case TaskMeasured(seconds):
-                self.context.estimator.record_task(seconds)
+                self._estimator.record_task(seconds)
                 self._update_timing()
             case TaskFinished(epoch, group, update, is_signable, seconds):
                 self.membership.record_result(epoch, group, update.change_hash)
@@ -239,7 +218,7 @@ class NodeCore:
             case DeltaProgress(epoch):
                 self._handle_delta_progress(epoch)
             case StorageFailed(error):
-                self.context.report_storage_error(error)
+                self._reporter.record_storage_error(error)
             case BlockEffect():
                 if self._assembler and self.consensus.instance and not self._is_finalizing:
                     self._apply_block_effect(self._assembler, effect)
@@ -252,32 +231,17 @@ class NodeCore:
             case SubmitOperation(operation):
                 self.membership.submit_operations([operation])
             case PeerAhead(node_id):
-                self._poller.schedule_poll(self.context.get_peer(node_id))
+                self._poller.schedule_poll(self.local.get_peer(node_id))
             case IgnoreSender(node_id):
-                self._ignored_keys.add(self.context.get_peer(node_id).transport_key)
+                self._ignored_keys.add(self.local.get_peer(node_id).transport_key)
                 self.consensus.broadcast.remove_source(node_id)
             case TipConfirmed():
                 self._handle_confirmation()
             case PeerEstimatesReceived(epoch_seconds):
-                self.context.estimator.record_peer_estimates(epoch_seconds)
+                self._estimator.record_peer_estimates(epoch_seconds)
                 self._update_timing()
-            case CancelMessages(tag):
-                outside.transport.cancel_messages(tag)
             case _:
                 raise TypeError(f"NodeCore has no handler for {effect=}")
-
-    def _submit_job(self, effect: SubmitJob) -> None:
-        """A job that cannot read its training data runs again later."""
-
-        def run_job() -> Callable[[], object]:
-            try:
-                return functools.partial(effect.on_done, effect.job())
-            except DataUnavailableError as error:
-                return functools.partial(
-                    self.outbox.call_later, error.retry_after_seconds, lambda: self._submit_job(effect)
-                )
-
-        self._outside.jobs.submit_job(effect.queue, run_job, self._run_event)
 
     def _apply_block_effect(self, assembler: BlockAssembler, effect: BlockEffect) -> None:
         match effect:
@@ -293,12 +257,18 @@ class NodeCore:
                 assembler.fetch_certified_block(certificate, on_fetched)
 
     def _record_apply(self, start_time: float, on_applied: Callable[[], None]) -> None:
-        self.context.estimator.record_apply(self.outbox.time() - start_time)
+        self._estimator.record_apply(self.outbox.time() - start_time)
         self._update_timing()
         on_applied()
 
+    def _update_local_state(self) -> LocalState:
+        self._runner.local = dataclasses.replace(
+            self.local, state=self.tip.state, timing=self._estimator.estimate_timing()
+        )
+        return self.local
+
     def _update_timing(self) -> None:
-        local = self.context.local
+        local = self._reporter.local = self._update_local_state()
         self._trainer.update_local_state(local)
         self.consensus.update_local_state(local)
         self._poller.update_local_state(local)
@@ -307,32 +277,22 @@ class NodeCore:
 
     def _handle_tick(self) -> None:
         """Do what must continue while no epoch is finalized."""
-        timing, instance = self.context.local.timing, self.consensus.instance
+        timing, instance = self.local.timing, self.consensus.instance
         self._timers.schedule("tick", min(timing.epoch_seconds / 2, MAX_TICK_SECONDS), self._handle_tick)
         self._update_timing()
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
-        self.context.transport.set_neighbors(self.context.get_peer(node_id).transport_key for node_id in neighbors)
+        self.transport.set_neighbors(self.local.get_peer(node_id).transport_key for node_id in neighbors)
         is_in_first_round = instance and instance.may_sign and instance.view < VIEWS_PER_ROUND - 1
         is_stalled = self._is_finalizing or not is_in_first_round
-        self.context.transport.set_renewal(self.context.plan.nominal_epoch_seconds if is_stalled else None)
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds)
         self.apply_stored_entries()
 
-    def _send_message(self, effect: SendMessage) -> None:
-        context, transport = self.context, self._outside.transport
-        payload, is_unknown = msgspec.msgpack.encode(effect.message), context.node_id is None
-        byte_count = compute_wire_bytes(len(payload), context.plan.datagram_bytes)
-        for receiver in effect.receivers:
-            if receiver != context.node_id and transport.budget.try_spend(effect.account, byte_count):
-                peer = context.get_peer(receiver) if isinstance(receiver, int) else receiver
-                transport.send_message(peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown)
-
     def _route_message(self, peer: Peer, payload: bytes) -> None:
-        state = self.context.state
+        state = self.local.state
         sender = state.find_node_id(peer.transport_key)
         if (
-            peer.transport_key == self.context.key.transport_key
+            peer.transport_key == self.local.key.transport_key
             or peer.transport_key in self._ignored_keys
             or (sender in state.banned and sender not in state.registry)
         ):
@@ -350,8 +310,6 @@ class NodeCore:
             case TicketProof():
                 self._tickets.handle_proof(peer, message)
             case _ if isinstance(message, SyncMessage):
-                if self.ledger.estimate_latest_epoch() > state.epoch + 1:
-                    self.context.transport.start_window()  # The budget alone limits a resync.
                 self._sync.handle_message(peer.transport_key, message, self._tickets.is_admitted(peer.transport_key))
             case _ if isinstance(message, MembershipMessage):
                 key = peer.transport_key
@@ -400,19 +358,19 @@ class NodeCore:
 
     def _train_on_block(self, assembled: AssembledBlock) -> None:
         content = BlockContent(assembled.block, assembled.body, assembled.manifest)
-        state = self.context.rules.apply_block(self.tip.state, content)
+        state = self.local.rules.apply_block(self.tip.state, content)
         self._trainer.add_tentative_tip(Tip(state, assembled.checkpoint))
 
     def _propose_successor(self) -> None:
         instance, exchange = self.consensus.instance, self.exchange.epochs.get(self.tip.state.epoch + 2)
-        is_due = exchange and exchange.is_delta_ready and exchange.assignment.leader == self.context.node_id
+        is_due = exchange and exchange.is_delta_ready and exchange.assignment.leader == self.local.node_id
         if instance and instance.log.lock and self._assembler and exchange and is_due:
             self._assembler.build_successor(instance.log.lock.digest, exchange, self.consensus.propose_successor)
 
     def _handle_commit(self, effect: BlockCommitted) -> None:
         epoch = self.ledger.certified_epoch = effect.certificate.topic.epoch
         if effect.phase_seconds is not None:
-            self.context.estimator.record_phase(effect.phase_seconds, len(self.tip.state.registry))
+            self._estimator.record_phase(effect.phase_seconds, len(self.tip.state.registry))
         if effect.is_live and self.ledger.reported_epoch <= epoch:
             self.outbox.record_event("window_started", epoch=epoch)
             self._window.start_window(epoch)
@@ -445,7 +403,7 @@ class NodeCore:
 
     def _is_voter(self) -> bool:
         state = self.ledger.state
-        return state.find_node_id(self.context.key.transport_key) in state.registry
+        return state.find_node_id(self.local.key.transport_key) in state.registry
 
     def _enable_signing(self) -> None:
         self._votes.enable_signing(self._is_voter() and not self.ledger.certified_epoch)
@@ -475,10 +433,10 @@ class NodeCore:
             return
         is_live &= self.ledger.reported_epoch <= entry.block.epoch
         is_latest = self.ledger.state.epoch == entry.block.epoch
-        state = self.ledger.state if is_latest else self.context.rules.apply_entry(self.tip.state, entry)
+        state = self.ledger.state if is_latest else self.local.rules.apply_entry(self.tip.state, entry)
         tip, layout = Tip(state, checkpoint), self.archive.layout
         is_recent = self.ledger.state.epoch - state.epoch < layout.segment_epochs
-        if is_recent and layout.is_snapshot_due(state.epoch, self.context.node_id or 0):
+        if is_recent and layout.is_snapshot_due(state.epoch, self.local.node_id or 0):
             job = functools.partial(self._write_snapshot, tip, self._sync.server.list_requested_snapshots())
             self.environment.jobs.submit_job(JobQueue.SNAPSHOT, job, lambda _: None)
         self._advance_tip(tip, entry.certificate, is_live and is_latest)
@@ -492,18 +450,19 @@ class NodeCore:
             self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate, is_live=False)
         elif self.ledger.tip_epoch < 0:
             self.tip = tip
-            self._sync.handle_finalization(self.context.local)
-            self._trainer.add_tip(self.context.local, tip)
+            self._sync.handle_finalization(self.local)
+            self._trainer.add_tip(self.local, tip)
             self._start_next_epoch()
         else:
             self.apply_stored_entries()
 
     def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
-        context, transport, epoch = self.context, self.context.transport, tip.state.epoch
-        self.tip, epoch_seconds = tip, context.get_idle_seconds()
-        context.set_state(tip.state)
-        context.storage_error = None
-        context.record_event(
+        transport, epoch, now = self.transport, tip.state.epoch, self.outbox.time()
+        if is_live and self._was_live:
+            self._estimator.record_epoch(now - self._finalization_time)
+        self.tip, self._finalization_time, self._was_live = tip, now, is_live
+        self._update_local_state()
+        self.outbox.record_event(
             "finalized",
             epoch=epoch,
             hash=tip.state.block_hash.hex(),
@@ -513,25 +472,20 @@ class NodeCore:
             received_bytes=transport.received_bytes,
             payload_bytes=self.exchange.payload_bytes,
         )
-        if is_live and self._was_live:
-            context.estimator.record_epoch(epoch_seconds)
-            context.timing.record_latency(EPOCHS_PER_LATENCY * context.local.timing.epoch_seconds)
-        self._was_live = is_live
         if epoch >= max(self.ledger.state.epoch, self.ledger.reported_epoch):
             self._window.start_window(epoch)
-        self.membership.handle_finalization(context.local)
-        transport.start_window()
-        self._tickets.local = context.local
-        self._sync.handle_finalization(context.local)
-        self.consensus.handle_finalization(context.local, certificate)
-        self._poller.handle_finalization(context.local)
-        self.exchange.handle_finalization(context.local)
-        self._trainer.add_tip(context.local, tip)
-        self._reporter.handle_finalization()
+        self.membership.handle_finalization(self.local)
+        self._tickets.local = self.local
+        self._sync.handle_finalization(self.local)
+        self.consensus.handle_finalization(self.local, certificate)
+        self._poller.handle_finalization(self.local)
+        self.exchange.handle_finalization(self.local)
+        self._trainer.add_tip(self.local, tip)
+        self._reporter.handle_finalization(self.local)
         self._start_next_epoch()
 
     def _start_next_epoch(self) -> None:
-        context, state = self.context, self.tip.state
+        state = self.tip.state
         if self._assembler:
             self._assembler.close()
         self._assembler, self._is_finalizing = None, False
@@ -544,33 +498,33 @@ class NodeCore:
             self.exchange.open_epochs()
         exchange, select_body = self.exchange.epochs.get(state.epoch + 1), self.membership.select_body
         self._assembler = BlockAssembler(
-            context.local, self.outbox, self.environment, self.tip, exchange, self._fetcher, select_body
+            self.local, self.outbox, self.environment, self.tip, exchange, self._fetcher, select_body
         )
         if not is_latest:
             self.apply_stored_entries()
             return
         self.consensus.open_epoch(self._votes.get_log(state.epoch + 1))
-        context.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
+        self.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
         if self.ledger.is_caught_up:
             self._enable_signing()
             self._trainer.start_next_task()
             self.membership.start_epoch()
-            self._timers.schedule("submit", context.timing.submission_seconds, self._submit_operations)
+            self._timers.schedule("submit", SUBMISSION_HOPS * self.local.timing.hop_seconds, self._submit_operations)
         self._timers.schedule("delta", 0, lambda: self._handle_delta_progress(self.tip.state.epoch + 1))
 
     def _submit_operations(self) -> None:
         previous = self.exchange.epochs.get(self.tip.state.epoch - 1)
         operations = self._auditor.handle_finalization(
-            self.context.local, previous.list_training_attestations() if previous else []
+            self.local, previous.list_training_attestations() if previous else []
         )
         self.membership.submit_operations(operations + self.exchange.list_evidence())
         self._submit_registration(self.tip.state)
 
     def _submit_registration(self, state: ChainState) -> None:
-        if reachability := self.context.transport.get_reachability():
+        if reachability := self.transport.get_reachability():
             self.membership.update_profile(reachability=reachability)
         is_voter = self._is_voter() and self._votes.has_log()
-        if is_voter or self.ledger.tip_epoch >= state.epoch:
+        if is_voter or self.ledger.tip_epoch >= max(0, state.epoch - MAX_BASE_LAG_EPOCHS):
             self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:

@@ -4,11 +4,13 @@ from loom_mesh.api.status import NodeStatus, Phase
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
-from loom_mesh.gossip.context import NodeContext
 from loom_mesh.learning.interface import Update
+from loom_mesh.network.interface import Transport
 from loom_mesh.node.credit_log import CreditLog
 from loom_mesh.node.environment import NodeSettings
 from loom_mesh.node.vote_store import VoteStore
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.ledger import Ledger
 
 STALL_EPOCH_COUNT = 3
@@ -16,35 +18,50 @@ SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence
 
 
 class StatusReporter:
-    def __init__(self, context: NodeContext, settings: NodeSettings, ledger: Ledger, votes: VoteStore) -> None:
-        self._context, self._settings, self._ledger, self._votes = context, settings, ledger, votes
-        self._credit_log = CreditLog(context.state.epoch, context.config.pipeline_depth)
-        self._sync_start = context.clock.time(), context.state.epoch
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        transport: Transport,
+        settings: NodeSettings,
+        ledger: Ledger,
+        votes: VoteStore,
+    ) -> None:
+        self._outbox, self.local, self._transport = outbox, local, transport
+        self._storage_error: str | None = None  # The latest failed write since the last finalization.
+        self._settings, self._ledger, self._votes = settings, ledger, votes
+        self._credit_log = CreditLog(local.state.epoch, local.config.pipeline_depth)
+        self._sync_start = self._outbox.time(), local.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
 
     def record_task(self, epoch: int, update: Update | None) -> None:
         self._credit_log.record_result(epoch, create_commitment(update) if update else None)
 
-    def handle_finalization(self) -> None:
-        tip_epoch = self._context.state.epoch
-        self._credit_log.handle_finalization(self._context.state, self._context.node_id)
+    def record_storage_error(self, error: Exception) -> None:
+        self._storage_error = str(error)
+        self._outbox.record_event("storage_error", reason=self._storage_error)
+
+    def handle_finalization(self, local: LocalState) -> None:
+        self.local, self._storage_error = local, None
+        tip_epoch = self.local.state.epoch
+        self._credit_log.handle_finalization(self.local.state, self.local.node_id)
         if self._ledger.state.epoch == tip_epoch:
-            self._sync_start = self._context.clock.time(), tip_epoch
+            self._sync_start = self._outbox.time(), tip_epoch
 
     def build_status(
         self, consensus: Consensus | None, is_training: bool, idle_seconds: float, payload_bytes: int
     ) -> NodeStatus:
-        context, state, node_id = self._context, self._context.state, self._context.node_id
+        local, state, node_id = self.local, self.local.state, self.local.node_id
         view = consensus.view if consensus else 0
         target_epoch = max(self._ledger.state.epoch, self._ledger.reported_epoch)
         phase = self._get_phase(consensus, is_training)
-        synced_count, sync_seconds = state.epoch - self._sync_start[1], context.clock.time() - self._sync_start[0]
+        synced_count, sync_seconds = state.epoch - self._sync_start[1], self._outbox.time() - self._sync_start[0]
         has_eta = phase == "syncing" and synced_count > 0 and state.epoch >= self._ledger.first_epoch
         return NodeStatus(
             name=self._settings.name if node_id is None else state.accounts[node_id].identity.name,
             node_id=node_id,
-            public_key=context.key.public_key.hex(),
-            run_id=context.run_id.hex(),
+            public_key=local.key.public_key.hex(),
+            run_id=local.run_id.hex(),
             phase=phase,
             finalized_epoch=state.epoch,
             finalized_hash=state.block_hash.hex(),
@@ -60,22 +77,22 @@ class StatusReporter:
             seconds_since_finalization=idle_seconds,
             sync_target_epoch=target_epoch,
             sync_eta_seconds=(target_epoch - state.epoch) * sync_seconds / synced_count if has_eta else None,
-            epoch_traffic_bytes=context.transport.get_window_bytes(),
-            traffic_cap_bytes=context.plan.traffic_cap_bytes,
-            sent_bytes=context.transport.sent_bytes,
-            received_bytes=context.transport.received_bytes,
+            epoch_traffic_bytes=self._transport.budget.count_window_bytes(),
+            traffic_cap_bytes=local.plan.traffic_cap_bytes,
+            sent_bytes=self._transport.sent_bytes,
+            received_bytes=self._transport.received_bytes,
             payload_bytes=payload_bytes,
             credit=0 if node_id is None else state.credits[node_id],
-            network=context.transport.get_network_status(),
+            network=self._transport.get_network_status(),
             credit_refusals={} if phase == "syncing" else dict(self._credit_log.refusals),
             pending_audit_count=len(state.audits.pending),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             has_task=state.assignments[0].has_task,
-            epoch_seconds=context.timing.epoch_seconds,
+            epoch_seconds=local.timing.epoch_seconds,
         )
 
     def _get_phase(self, consensus: Consensus | None, is_training: bool) -> Phase:
-        state, node_id = self._context.state, self._context.node_id
+        state, node_id = self.local.state, self.local.node_id
         if state.is_finished:
             return "finished"
         if node_id in state.banned:
@@ -87,30 +104,30 @@ class StatusReporter:
         return "training" if is_training else "voting" if consensus.has_proposal() else "exchanging"
 
     def _measure_unchanged_seconds(self, name: str, value: int) -> float:
-        now = self._context.clock.time()
+        now = self._outbox.time()
         if name not in self._counters or self._counters[name][0] != value:
             self._counters[name] = value, now
         return now - self._counters[name][1]
 
     def _explain_stall(self, phase: Phase, consensus: Consensus | None, idle_seconds: float) -> str | None:
-        context = self._context
-        silent_seconds = self._measure_unchanged_seconds("received_bytes", context.transport.received_bytes)
-        if self._ledger.state.epoch > context.state.epoch:  # The download of blocks is progress too.
+        local = self.local
+        silent_seconds = self._measure_unchanged_seconds("received_bytes", self._transport.received_bytes)
+        if self._ledger.state.epoch > local.state.epoch:  # The download of blocks is progress too.
             idle_seconds = min(idle_seconds, self._measure_unchanged_seconds("epoch", self._ledger.state.epoch))
-        if context.storage_error:
-            return f"a write to the data directory failed, so check its disk and free space: {context.storage_error}"
-        if phase == "registering" and context.node_id is None and self._settings.ticket is None:
+        if self._storage_error:
+            return f"a write to the data directory failed, so check its disk and free space: {self._storage_error}"
+        if phase == "registering" and local.node_id is None and self._settings.ticket is None:
             return "this key is not in the registry and has no ticket, so the node only observes"
-        if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * context.timing.epoch_seconds:
+        if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
             return None
-        if context.transport.received_bytes == 0:
+        if self._transport.received_bytes == 0:
             return "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked"
         if silent_seconds > SILENT_STALL_SHARE * idle_seconds:
             return "no peer has answered recently; check whether this node's network is down, and otherwise wait"
         return f"{self._explain_mesh_delay(phase, consensus)}. No action is needed; keep the node running"
 
     def _explain_mesh_delay(self, phase: Phase, consensus: Consensus | None) -> str:
-        state = self._context.state
+        state = self.local.state
         if consensus is None or (phase == "syncing" and self._ledger.reported_epoch > state.epoch):
             return f"peers are slow to send the chain after epoch {state.epoch}"
         if consensus.commit_certificate:

@@ -13,6 +13,7 @@ from loom_mesh.chain.signing import Verifier, build_operation_message, build_vot
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.network.interface import Peer
 from loom_mesh.overlay.timing import Timing
 
 Signed = TypeVar("Signed", Join, Presence, Verdict)
@@ -44,6 +45,9 @@ class LocalState:
     @property
     def run_id(self) -> bytes:
         return self.rules.genesis.run_id
+
+    def get_peer(self, node_id: int) -> Peer:
+        return Peer(self.state.accounts[node_id].identity.transport_key)
 
     def sign_vote(self, topic: Topic, digest: bytes) -> bytes:
         return self.key.sign_message(build_vote_message(self.run_id, topic, digest))

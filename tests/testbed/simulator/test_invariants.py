@@ -97,7 +97,7 @@ def test_finalizing_without_storing_slices_breaks_durability(simulation):
 
 @pytest.mark.parametrize(("base_epoch", "expected"), [(2, set()), (1, {"stale_base"})])
 def test_base_may_lag_by_two_epochs(simulation, base_epoch, expected):
-    simulation.hosts[0].process.core.context.record_event("task_started", epoch=3, base_epoch=base_epoch)
+    simulation.monitor.record_event(simulation.hosts[0], "task_started", {"epoch": 3, "base_epoch": base_epoch})
     assert list_invariants(simulation) == expected
 
 

@@ -15,6 +15,7 @@ from loom_mesh.network.messages import Contribution, Message, ResultVote, Submis
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.adversaries.context import BehaviorContext
 
 
 class Behavior:
@@ -26,7 +27,7 @@ class Behavior:
 
     def __init__(self, core: NodeCore, learner: Learner, config: AdversaryConfig) -> None:
         """`learner` is the unaltered one."""
-        self.core, self.context, self.learner, self.config = core, core.context, learner, config
+        self.core, self.context, self.learner, self.config = core, BehaviorContext(core), learner, config
         self.initialize_state()
 
     def initialize_state(self) -> None:

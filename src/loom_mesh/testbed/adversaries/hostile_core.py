@@ -61,7 +61,7 @@ class HostileCore(NodeCore):
     def _tick_behaviors(self) -> None:
         for behavior in self._list_active_behaviors():
             behavior.handle_tick()
-        self.context.clock.call_later(self.context.plan.roofline_epoch_seconds / TICKS_PER_EPOCH, self._tick_behaviors)
+        self.outbox.call_later(self.local.plan.roofline_epoch_seconds / TICKS_PER_EPOCH, self._tick_behaviors)
 
     def _alter_training(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
         behaviors = self._list_active_behaviors(task.epoch)

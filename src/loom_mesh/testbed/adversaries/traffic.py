@@ -73,7 +73,6 @@ class SendOversized(Behavior):
     def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
         if not isinstance(message, Chunk):
             return [message]
-        self.context.transport.start_window()  # It ignores its own traffic cap.
         max_bytes = create_transport_limits(self.context.plan).max_message_bytes
         padding = bytes(max(0, max_bytes - len(msgspec.msgpack.encode(message)) - PADDING_HEADER_BYTES))
         return [replace(message, data=message.data + padding)]
@@ -86,7 +85,6 @@ class Flood(Behavior):
 
     def handle_tick(self) -> None:
         context, state = self.context, self.context.state
-        context.transport.start_window()  # It ignores its own traffic cap.
         for _ in range(MAX_FLOOD_MESSAGES_PER_TICK):
             if context.transport.get_queued_bytes(Priority.BULK) > context.plan.traffic_cap_bytes // 16:
                 return
@@ -113,7 +111,6 @@ class DrainServers(Behavior):
         for digest in self._list_digests():
             servers = context.random.choices(context.state.assignments[0].relays, k=DRAINED_SERVERS_PER_TICK)
             context.send_message(servers, ChunkRequest(ChunkKey(Stream.DELTA, 2**30, digest), ChunkAction.SEND))
-            context.transport.start_window()  # It ignores its own traffic cap.
 
     def _list_digests(self) -> tuple[bytes, ...]:
         epoch = self.context.state.epoch

@@ -1,1 +1,0 @@
-"""Signature aggregation, broadcast and the exchange of sketches, without I/O."""

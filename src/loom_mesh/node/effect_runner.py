@@ -1,0 +1,60 @@
+"""Applies the effects that need the outside world: messages, timers, jobs and the event log."""
+
+import functools
+from collections.abc import Callable
+
+import msgspec
+
+from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.node.environment import Environment
+from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
+from loom_mesh.overlay.local_state import LocalState
+
+
+class EffectRunner:
+    def __init__(self, environment: Environment, local: LocalState, route_effect: Callable[[Effect], None]) -> None:
+        """`route_effect` receives the effects that concern another state machine. The owner keeps `local` current."""
+        self._environment, self.local, self._route_effect = environment, local, route_effect
+        self.outbox = Outbox(environment.clock.time)
+
+    def apply_effects(self) -> None:
+        """Every event ends with this call."""
+        environment = self._environment
+        for effect in self.outbox.take_effects():
+            match effect:
+                case SendMessage():
+                    self._send_message(effect)
+                case StartTimer():
+                    if effect.callback:
+                        expire = functools.partial(self._run_event, effect.handle_expiry)
+                        environment.clock.call_later(effect.delay_seconds, expire)
+                case RecordEvent(name, fields):
+                    environment.record_event(name, fields)
+                case SubmitJob():
+                    environment.jobs.submit_job(effect.queue, functools.partial(self._run_job, effect), self._run_event)
+                case CancelMessages(tag):
+                    environment.transport.cancel_messages(tag)
+                case _:
+                    self._route_effect(effect)
+
+    def _run_event(self, handler: Callable[[], object]) -> None:
+        handler()
+        self.apply_effects()
+
+    def _run_job(self, effect: SubmitJob) -> Callable[[], object]:
+        """Return the event that follows. A job that cannot read its training data runs again later."""
+        try:
+            return functools.partial(effect.on_done, effect.job())
+        except DataUnavailableError as error:
+            retry = functools.partial(self.outbox.emit, effect)
+            return functools.partial(self.outbox.call_later, error.retry_after_seconds, retry)
+
+    def _send_message(self, effect: SendMessage) -> None:
+        local, transport = self.local, self._environment.transport
+        payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
+        byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
+        for receiver in effect.receivers:
+            if receiver != local.node_id and transport.budget.try_spend(effect.account, byte_count):
+                peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
+                transport.send_message(peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown)
