@@ -21,7 +21,7 @@ from loom_mesh.chain.state import Era
 
 FORWARDING_DELAY = 0.5  # In transmissions of one chunk at the planned rate, like all times in a tree.
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
-PUBLIC_SLOWDOWN = 1.3  # A public node also aggregates, relays certificates and serves most repairs.
+MAX_PUBLIC_SLOWDOWN = 4
 ROOT_COUNT = 3
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
@@ -119,6 +119,13 @@ class TrafficSchedule:
         return self._plan.part_bytes[self._topology.get_stage(self._topology.get_role(output))]
 
     @functools.cached_property
+    def _durations(self) -> dict[int, float]:
+        """By link, the time per chunk. The fewer nodes are public, the more votes and certificates each one carries."""
+        links = self._era.links
+        slowdown = min(MAX_PUBLIC_SLOWDOWN, len(links) / max(1, sum(map(self._is_public, self._nodes))))
+        return {link: (slowdown if is_public(get_reachability(link)) else 1) / get_weight(link) for link in set(links)}
+
+    @functools.cached_property
     def _hubs(self) -> list[int]:
         public_nodes = [node for node in self._nodes if self._is_public(node)]
         fast_nodes = list(filter(self._can_relay, public_nodes))
@@ -161,10 +168,7 @@ class TrafficSchedule:
         A node has at most `max_child_count` children in all of them, and `spare_count` more unless it is public.
         """
         links, trees = self._links, [Tree(nodes, dict.fromkeys(nodes, 0.0)) for nodes in sources]
-        durations = {
-            link: (PUBLIC_SLOWDOWN if is_public(get_reachability(link)) else 1) / get_weight(link)
-            for link in set(self._era.links)
-        }
+        durations = self._durations
         idle_times: dict[int, float] = {}
         child_counts: Counter[int] = Counter()
         # By tree and reachability class: each holder, under a lower bound on the time of its next delivery.

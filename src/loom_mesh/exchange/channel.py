@@ -11,9 +11,9 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from loom_mesh.chain.reachability import can_connect, is_public
+from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import Record
-from loom_mesh.chain.schedule import Tree
+from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, Tree
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
@@ -70,7 +70,6 @@ class Channel:
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
         self.deadline_factor = 1.0
         self.repair_bytes = 0
-        self._published_epochs: dict[int, int] = {}  # By stream, the latest.
         self.received_payload_bytes = 0
         self.delta_time = -math.inf  # When the latest delta became ready.
         self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
@@ -116,7 +115,6 @@ class Channel:
     def publish_chunk(self, route: Route, data: bytes, sender: int, version: bytes = b"") -> None:
         """Serve and push `data`. A later `version` of the chunk is pushed under that name."""
         versioned_key = msgspec.structs.replace(route.key, digest=version)
-        self._published_epochs[route.key.stream] = max(route.key.index, self._published_epochs.get(route.key.stream, 0))
         is_first = route.key not in self._chunks
         self._chunks[route.key] = self._chunks[versioned_key] = data
         if sender == self.node_id:
@@ -155,26 +153,30 @@ class Channel:
         parents = ((self.resolver.get_parent(stream), route) for stream, route in self._routes.items())
         return [(parent, route) for parent, route in parents if parent is not None]
 
-    def select_peers(self, nodes: list[int], seed: int) -> list[int]:
-        """Return a sample of the `nodes` that this node can reach. Public ones alternate with others, whose first
-        contact costs more, and nodes that have missed a heartbeat come last."""
-        state = self.local.state
+    def select_peers(self, nodes: Sequence[int], seed: int) -> list[int]:
+        """Return a sample of the `nodes` that this node can reach, with those that are slow or absent last."""
+        state, min_rate = self.local.state, MIN_RELAY_WEIGHT * self.local.plan.uplink_bytes_per_second
         own = state.accounts[self.node_id].profile.reachability
-        classes: tuple[list[int], list[int]] = [], []
-        for node in random.Random(seed << 32 | self.node_id).sample(nodes, min(len(nodes), 4 * BACKUP_SAMPLE_SIZE)):
-            reachability = state.accounts[node].profile.reachability
-            if node != self.node_id and can_connect(own, reachability):
-                classes[not is_public(reachability)].append(node)
-        peers = [node for pair in itertools.zip_longest(*classes) for node in pair if node is not None]
-        return sorted(peers, key=state.missed_heartbeats.__contains__)[:BACKUP_SAMPLE_SIZE]
+        sample = random.Random(seed << 32 | self.node_id).sample(nodes, min(len(nodes), 4 * BACKUP_SAMPLE_SIZE))
+        keys = {
+            node: (node in state.missed_heartbeats, 0 < profile.uplink_bytes_per_second < min_rate)
+            for node in sample
+            if node != self.node_id and can_connect(own, (profile := state.accounts[node].profile).reachability)
+        }
+        return sorted(keys, key=keys.__getitem__)[:BACKUP_SAMPLE_SIZE]
 
     def _list_holders(self, route: Route) -> list[int]:
-        """Nodes that are scheduled earlier come first, so that adopting one delays no subtree."""
-        times, stream = route.tree.arrival_times, route.key.stream
-        own_time, parent = route.tree.get_arrival_time(self.node_id), self.resolver.get_parent(stream)
-        earlier = self.select_peers([node for node, time in times.items() if time <= max(0, own_time - 1)], stream)
-        holders = [*earlier[: BACKUP_SAMPLE_SIZE // 3], *self.select_peers(list(times), stream)]
-        return holders if parent is None else [parent, *holders]
+        """Neighbors come first, because a first contact costs as much as several queries. Among them and among the
+        others, those that are scheduled earlier come first, so that adopting one delays no subtree."""
+        times, stream, epoch = route.tree.arrival_times, route.key.stream, route.key.index
+        neighbors = {parent for parent, _ in self.list_parents()}
+        neighbors.update(*(self.server.list_subscribers(other, epoch) for other in self._routes))
+        known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
+        max_time = max(0, route.tree.get_arrival_time(self.node_id) - 1)
+        earlier = self.select_peers([node for node, time in times.items() if time <= max_time], stream)
+        others = [*earlier[: BACKUP_SAMPLE_SIZE // 3], *self.select_peers(list(times), stream)]
+        holders = itertools.chain(*itertools.zip_longest(known[::2], known[1::2], others))
+        return [node for node in (self.resolver.get_parent(stream), *holders) if node is not None]
 
     def _get_peer(self, node_id: int) -> Peer:
         account = self.local.state.accounts[node_id]
@@ -185,7 +187,7 @@ class Channel:
 
     def _get_priority(self, key: ChunkKey) -> Priority:
         """The oldest epoch goes first."""
-        lead = max(0, key.index - self.local.state.epoch - 1)
+        lead = 0 if key.stream == BODY_STREAM else max(1, key.index - self.local.state.epoch)
         return (
             Priority.CONTROL
             if is_attestation_stream(key.stream)
@@ -193,12 +195,12 @@ class Channel:
         )
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
-        """Return the bytes that this node needs for its own repairs, and for the pushes of earlier epochs."""
-        if is_attestation_stream(key.stream):
+        """Return the bytes that this node needs for its own repairs, for bodies and for the parts of earlier epochs."""
+        if key.stream == BODY_STREAM or is_attestation_stream(key.stream):
             return 0
-        return self.repair_bytes + sum(
-            route.max_bytes * len(self.server.list_subscribers(stream, epoch))
-            for epoch in range(self.local.state.epoch + 1, key.index)
+        next_epoch = self.local.state.epoch + 1
+        return self.repair_bytes // (1 if key.index > next_epoch else 2) + sum(
+            route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
             for stream, route in self._routes.items()
-            if stream != BODY_STREAM and self._published_epochs.get(stream, 0) < epoch
+            if (key.index > next_epoch or stream == BODY_STREAM) and ChunkKey(stream, next_epoch) not in self._chunks
         )

@@ -38,7 +38,7 @@ from loom_mesh.overlay.timers import Timers
 
 ABSENT = bytes(VERSION_BYTES)
 TASK_SPREAD = 1.2  # Between the finishing times of groups, in tasks, times the square root of the group size.
-STAGE_WAIT_HOPS = 16  # For a vote timeout and two rounds of queries.
+STAGE_WAIT_HOPS = 12  # For a vote timeout and a round of queries.
 LEADER_SOURCE_COUNT = 2
 MAX_CATCH_UP_SOURCE_COUNT = 3
 NODES_PER_CATCH_UP_SOURCE = 8
@@ -51,13 +51,21 @@ class DeltaProgress(Effect):
     epoch: int
 
 
+@dataclass(frozen=True)
+class BodyDue(Effect):
+    """This node leads `epoch`, whose sketches have started to travel. Its body should travel with them."""
+
+    epoch: int
+
+
 class EpochExchange:
     def __init__(self, channel: Channel, learner: Learner, assignment: Assignment) -> None:
         self._channel, self._learner, self.assignment = channel, learner, assignment
         self._epoch, self._topology = assignment.epoch, assignment.era.exchange.topology
         self.schedule = schedule = create_schedule(assignment.era, assignment.mergers)
         self._timers = Timers(channel.outbox)
-        self.start_time = self.activity_time = channel.outbox.time()
+        self.activity_time = channel.outbox.time()
+        self.release_time = math.inf  # When this node's group had its sketch.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
         self.is_delta_ready = False
         self._routes: dict[int, Route] = {}  # By output.
@@ -107,6 +115,7 @@ class EpochExchange:
         self._delta_inputs.end_wait()
 
     def submit_sketch(self, group: int, slices: Sequence[bytes], commitment: Commitment) -> None:
+        self.release_time = min(self.release_time, self._channel.outbox.time())
         if group in self._voters:
             self._submit_result(group, build_result(slices, 1 << group, commitment))
 
@@ -181,10 +190,26 @@ class EpochExchange:
             channel.expect_chunk(route, functools.partial(self._accept_part, output, None))
 
         def request_output(output: int) -> None:
+            channel.resolver.reset_backoff(routes[output].key.stream)
             channel.fetch_chunk(routes[output], functools.partial(self._accept_part, output, None))
 
         stage = self._topology.get_stage(self._topology.get_role(outputs[0]))
-        return InputSet(channel, routes, functools.partial(self.estimate_wait_seconds, stage), request_output, on_due)
+        unlikely_outputs = {output for output in outputs if self._is_failing(self._topology.get_role(output))}
+        return InputSet(
+            channel,
+            routes,
+            unlikely_outputs if len(unlikely_outputs) < len(outputs) else set(),
+            functools.partial(self.estimate_wait_seconds, stage),
+            request_output,
+            on_due,
+        )
+
+    def _is_failing(self, role: int) -> bool:
+        """Return whether `role` is the training of a group that the latest delta lacks, and has had no reset since."""
+        state = self._channel.local.state
+        if role >= self._topology.group_count or self.assignment.residual_start_epochs[role] > state.epoch:
+            return False
+        return any(state.recent[-1].commitments) and role in state.omitting_leaders
 
     def _report_progress(self) -> None:
         self._channel.outbox.emit(DeltaProgress(self._epoch))
@@ -241,6 +266,9 @@ class EpochExchange:
         topology, stage = self._topology, self._topology.get_stage(role)
         self.activity_time = now = self._channel.outbox.time()
         self._channel.outbox.record_event("attested", epoch=self._epoch, stage=stage)
+        self.release_time = min(self.release_time, now)
+        if stage == 0 and self.assignment.leader == self._channel.node_id:
+            self._channel.outbox.emit(BodyDue(self._epoch))
         self._publish_result(role)
         for other, inputs in self._merge_inputs.items():
             if topology.get_stage(other) == stage + 1:

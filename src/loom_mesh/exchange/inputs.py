@@ -6,10 +6,12 @@ The outputs of one stage appear at about the same time, so the parts that have a
 import functools
 import math
 import statistics
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from loom_mesh.exchange.channel import Channel, Route
 from loom_mesh.overlay.timers import Timers
+
+UNLIKELY_WAIT_SHARE = 0.4
 
 
 class InputSet:
@@ -17,12 +19,17 @@ class InputSet:
         self,
         channel: Channel,
         routes: dict[int, Route],
+        unlikely_outputs: Set[int],
         estimate_wait_seconds: Callable[[], float],
         request_output: Callable[[int], None],
         on_due: Callable[[], None],
     ) -> None:
-        """`routes` is by output. `on_due` is called once, when all have arrived or the deadline has passed."""
-        self._channel, self._missing, self._input_count = channel, dict(routes), len(routes)
+        """`routes` is by output. `on_due` is called once, when all have arrived or the deadline has passed.
+
+        `unlikely_outputs` get a shorter wait, and are requested only on evidence that they exist.
+        """
+        self._channel, self._missing, self._input_count = channel, dict(routes), len(routes.keys() - unlikely_outputs)
+        self._unlikely_outputs = unlikely_outputs
         self._estimate_wait_seconds, self._request_output, self._on_due = estimate_wait_seconds, request_output, on_due
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
@@ -43,7 +50,7 @@ class InputSet:
         self._source_times.append(now - channel.estimate_arrival_seconds(route))
         if 2 * len(self._source_times) >= self._input_count:
             self._half_time = min(self._half_time, now)
-            for other in self._missing:
+            for other in self._missing.keys() - self._unlikely_outputs:
                 self.expect_output(other, statistics.median_high(self._source_times))
         self.start_deadline()
 
@@ -58,8 +65,10 @@ class InputSet:
         channel, now, wait_seconds = self._channel, self._channel.outbox.time(), self._estimate_wait_seconds()
         if now < self._first_time:
             self._first_time = now
-            for output in self._missing:
+            for output in self._missing.keys() - self._unlikely_outputs:
                 self.expect_output(output, now + wait_seconds / 3)
+        if self._missing.keys() <= self._unlikely_outputs:
+            wait_seconds *= UNLIKELY_WAIT_SHARE
         deadline = min(self._half_time + wait_seconds, self._first_time + 2 * wait_seconds) if self._missing else now
         period_seconds = max(channel.period_seconds, channel.local.timing.task_seconds)
         for key in (route.key for route in self._missing.values() if route.key.stream in channel.arrivals):

@@ -27,9 +27,7 @@ CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and le
 MAX_UPLINK_SHARE = 0.7  # Of an epoch. A node accepts no unscheduled lease beyond it.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
-MIN_TIMER_SECONDS = 0.001
 RELEASE_INTERVAL = 1.0
-UPDATES_PER_WINDOW = 1.5  # On average.
 
 
 def is_exchange_message(message: Message) -> TypeGuard[ChunkMessage | ResultVote]:
@@ -53,7 +51,6 @@ class Exchange:
         self._timers = Timers(outbox)
         self._early_messages: deque[tuple[int, ChunkMessage | ResultVote]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._held_updates: dict[int, tuple[int, Sequence[bytes], Commitment]] = {}
-        self._update_allowance, self._release_time = 1.0, -math.inf
         self.epochs: dict[int, EpochExchange] = {}
 
     @property
@@ -82,7 +79,6 @@ class Exchange:
             self.epochs[epoch].close()
             if epoch <= state.epoch - RETAINED_EPOCH_COUNT:
                 del self.epochs[epoch]
-        self._update_allowance = min(DELTAS_PER_WINDOW, self._update_allowance + UPDATES_PER_WINDOW)
         channel.drop_epochs(state.epoch + 1 - RETAINED_EPOCH_COUNT)
         if not state.degraded_epoch_count:  # Other epochs last as long as the deadlines, which would then keep growing.
             channel.period_seconds = local.timing.epoch_seconds
@@ -90,7 +86,7 @@ class Exchange:
             channel.deadline_factor = 1
             if successor := self.epochs.get(state.epoch + 1):
                 successor.activity_time = self._outbox.time()
-        elif state.recent[-1].assignment.has_task and state.epoch in self.epochs:
+        elif state.epoch in self.epochs and math.isfinite(self.epochs[state.epoch].release_time):
             channel.deadline_factor = min(MAX_DEADLINE_FACTOR, DEADLINE_GROWTH * channel.deadline_factor)
 
     def open_epochs(self) -> None:
@@ -115,21 +111,17 @@ class Exchange:
         self._release_updates()
 
     def _release_updates(self) -> None:
-        """Sketches enter the network no faster than the links and the traffic windows can carry their epochs."""
+        """One epoch is exchanged while its predecessor is finalized, so a traffic window holds at most those two."""
         local, now = self._channel.local, self._outbox.time()
-        for epoch in sorted(self._held_updates):
-            if epoch > local.state.epoch + 1 and (self._update_allowance < 1 or now < self._release_time):
-                if now < self._release_time:
-                    self._timers.schedule(
-                        "release", self._release_time - now + MIN_TIMER_SECONDS, self._release_updates
-                    )
+        for epoch in sorted(epoch for epoch in self._held_updates if epoch <= local.state.epoch + DELTAS_PER_WINDOW):
+            if epoch > local.state.epoch + 1 and self._timers.is_scheduled("release"):
                 return
             arguments = self._held_updates.pop(epoch)
             if exchange := self.epochs.get(epoch):
                 exchange.submit_sketch(*arguments)
-            if epoch > local.state.epoch:
-                self._update_allowance = max(0, self._update_allowance - 1)
-                self._release_time = now + RELEASE_INTERVAL * local.plan.roofline_epoch_seconds
+                self._timers.cancel("release")
+                delay = exchange.release_time + RELEASE_INTERVAL * local.plan.roofline_epoch_seconds - now
+                self._timers.schedule("release", max(0, delay), self._release_updates)
 
     def handle_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
         channel, last_epoch = self._channel, max(self.epochs, default=-1)
@@ -157,7 +149,10 @@ class Exchange:
 
     def _update_quota(self) -> None:
         channel, plan = self._channel, self._channel.local.state.assignments[-1].era.exchange
-        outbound_bytes = min(channel.count_leased_bytes(), self._count_max_upload_bytes())
+        scheduled = self.epochs[max(self.epochs)].schedule.count_traffic(channel.node_id)
+        outbound_bytes = min(
+            max(scheduled.outbound_bytes, channel.count_leased_bytes()), self._count_max_upload_bytes()
+        )
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + 2 * plan.part_bytes[-1]
         inbound_bytes = plan.delta_inbound_bytes // 2 + sum(route.max_bytes for _, route in channel.list_parents())
         self._transport.budget.set_quota(TrafficAccount.EXCHANGE, outbound_bytes + channel.repair_bytes, inbound_bytes)

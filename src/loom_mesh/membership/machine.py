@@ -3,7 +3,6 @@
 A leader may omit any operation, so each is repeated in every epoch until it no longer applies.
 """
 
-import functools
 import math
 import random
 import statistics
@@ -53,7 +52,7 @@ REFUSAL_INTERVAL_EPOCHS = 32
 SPEED_SAMPLE_COUNT = 7
 SPEED_TOLERANCE = 0.25
 COLLECTION_HOP_COUNT = 6  # A collector waits this long for further claims or departures.
-CONSENSUS_HOP_COUNT = 32  # From a proposal to its finalization.
+
 # A leaver stops waiting for its removal once no block has been finalized for this long.
 LEAVE_TIMEOUT_EPOCHS = 3
 MIN_LEAVE_TIMEOUT_SECONDS = 3
@@ -111,7 +110,7 @@ class Membership:
         """This node is caught up."""
         self._send_claims()
         self._send_held_operations()
-        self._schedule_publication()
+        self.handle_body_due(self._overdue_epoch)
 
     def handle_view(self, view: int) -> None:
         """The leader of every view gets the operations that keep the quorum alive, so that empty blocks carry them."""
@@ -130,7 +129,7 @@ class Membership:
         if epoch > self._local.state.epoch and self._bodies.get(epoch) != body:
             self._bodies[epoch], self._pending_state = body, None
             if self._overdue_epoch == epoch + 1:
-                self._publish_body(epoch + 1)
+                self.handle_body_due(epoch + 1)
 
     def select_body(self, epoch: int) -> Body:
         local = self._local
@@ -225,18 +224,7 @@ class Membership:
         ]
         return [leader for epoch, leader in enumerate(leaders, state.epoch + 1) if epoch not in self._bodies][:2]
 
-    def _schedule_publication(self) -> None:
-        """A late body holds recent operations, and an early one stays off the finalization path."""
-        local, timing = self._local, self._local.timing
-        hop_count = math.log(len(local.state.registry), 3)
-        lead_seconds = CONSENSUS_HOP_COUNT * timing.hop_seconds
-        lead_seconds += hop_count * timing.estimate_transfer_seconds(local.plan.body_bytes // 2)
-        for count, assignment in enumerate(local.state.assignments[:2], 1):
-            if assignment.leader == local.node_id:
-                delay = max(count * timing.epoch_seconds - lead_seconds, (count - 1) * timing.epoch_seconds / 2)
-                self._timers.schedule(assignment.epoch, delay, functools.partial(self._publish_body, assignment.epoch))
-
-    def _publish_body(self, epoch: int) -> None:
+    def handle_body_due(self, epoch: int) -> None:
         """Wait for the previous body, whose operations this one would otherwise repeat."""
         if epoch - 1 <= self._local.state.epoch or epoch - 1 in self._bodies:
             self._outbox.emit(PublishBody(epoch))

@@ -41,7 +41,7 @@ from loom_mesh.consensus.effects import (
 )
 from loom_mesh.consensus.service import ConsensusService
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
-from loom_mesh.exchange.epoch_exchange import DeltaProgress
+from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
 from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
@@ -212,6 +212,8 @@ class NodeCore:
                 self._handle_entries()
             case SnapshotLoaded(tip):
                 self._handle_snapshot(tip)
+            case BodyDue(epoch):
+                self.membership.handle_body_due(epoch)
             case PublishBody(epoch):
                 if epoch > self.tip.state.epoch and (exchange := self.exchange.epochs.get(epoch)):
                     exchange.bodies.provide_body(0, self.membership.select_body)

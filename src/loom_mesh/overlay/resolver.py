@@ -105,6 +105,12 @@ class Resolver(Generic[PeerId]):
             self._timers.schedule(key.stream, 0, functools.partial(self._send_queries, key.stream))
         self._send_requests(key.stream)
 
+    def reset_backoff(self, stream_id: int) -> None:
+        """Call on new evidence that a chunk exists."""
+        if (stream := self._streams.get(stream_id)) and stream.backoff_exponent > 1:
+            stream.backoff_exponent = 1
+            self._timers.schedule(stream_id, 0, functools.partial(self._send_queries, stream_id))
+
     def expect_chunk(
         self, key: ChunkKey, max_bytes: int, parent: PeerId | None, accept: Callable[[PeerId, bytes], bool]
     ) -> None:
