@@ -2,6 +2,7 @@ from collections import Counter
 
 import pytest
 
+from loom_mesh.chain import registry
 from loom_mesh.chain.records import Attendance, Departure, Join
 from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
@@ -100,10 +101,12 @@ def test_crashed_leader_is_evicted_by_the_first_four_distinct_leaders(pipeline_d
     simulation = start_long_epoch_mesh({"pipeline_depth": pipeline_depth})
     crashed = simulation.monitor.latest_state.assignments[-1].leader
     simulation.stop_process(simulation.hosts[crashed])
-    leaders, epoch = set(), 3
+    leaders, epoch = set(), 2
     while len(leaders) < 4:
         state = get_state(simulation, epoch := epoch + 1)
-        leaders.add(state.recent[-1].assignment.get_leader(simulation.monitor.chain[epoch].entry.block.view))
+        assert epoch <= 9
+        if crashed in state.missed_heartbeats or leaders:
+            leaders.add(state.recent[-1].assignment.get_leader(simulation.monitor.chain[epoch].entry.block.view))
     assert set(state.registry) == set(range(10)) - {crashed}
 
 
@@ -135,14 +138,27 @@ def test_hostile_node_neither_evicts_a_running_node_nor_protects_a_crashed_one(b
     assert set.intersection(*registries) == set(range(10)) - {crashed.index}
 
 
-def test_node_that_trails_by_one_delta_cancels_its_eviction():
-    simulation = start_long_epoch_mesh()
-    host = simulation.hosts[3]
-    host.process.core._outside.jobs._duration_factor = 0.95 * LONG_TASK_SECONDS / simulation.config.apply_seconds
-    host.process.clock.resume_time = simulation.scheduler.now + 1.5 * LONG_TASK_SECONDS
-    states = [get_state(simulation, epoch) for epoch in range(3, 13)]
-    assert any(state.missed_heartbeats.get(3, 0) >= 2 for state in states)
+def test_node_whose_heartbeats_are_all_lost_cancels_its_eviction(monkeypatch):
+    simulation = start_mesh()
+    monkeypatch.setattr(simulation.hosts[3].process.core.consensus, "_send_heartbeat", lambda epoch: None)
+    states = [get_state(simulation, epoch) for epoch in range(3, 25)]
+    assert any(state.missed_heartbeats.get(3, 0) >= 4 for state in states)
     assert all(3 in state.registry for state in states)
+
+
+def test_founder_whose_account_has_expired_returns_with_its_credit(monkeypatch):
+    monkeypatch.setattr(registry, "EXPIRY_MARGIN_EPOCHS", 12)
+    simulation = start_mesh({"era_epochs": 4})
+    founder = simulation.hosts[3]
+    stop_cleanly(simulation, [founder])
+    get_state(simulation, 28)
+    credit, newcomer = simulation.get_credit(founder), simulation.admit_host()
+    assert simulation.run_until(
+        lambda: simulation.monitor.latest_state.find_node_id(newcomer.settings.key.transport_key) == 3
+    )
+    simulation.start_process(founder)
+    assert simulation.run_until(lambda: simulation.get_credit(founder), timeout_seconds=400)
+    assert simulation.get_credit(founder) == credit > 0
 
 
 def test_newcomer_earns_credit_in_the_era_in_which_it_joins():

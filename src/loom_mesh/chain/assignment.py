@@ -106,7 +106,7 @@ def list_failed_leaders(parent: ChainState, view: int) -> tuple[int, ...]:
 
 def count_required_leaders(state: ChainState, limit: int) -> int:
     """Return `limit`, or fewer distinct leaders if they include an honest one for certain."""
-    return min(limit, (len(select_candidates(state).public_nodes) + 2) // 3)
+    return min(limit, (len(set(select_candidates(state).nodes).intersection(state.registry)) + 2) // 3)
 
 
 def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignment) -> tuple[int, ...]:
@@ -137,10 +137,7 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         era, residual_start_epochs = previous.era, _list_residual_start_epochs(state, epoch, previous)
         mergers = era.exchange.topology.replace_mergers(previous.mergers, state.merger_miss_counts)
     seed, candidates = hash_values("epoch", state.beacon, epoch), select_candidates(state)
-    reachable = state.roster.public_nodes or state.registry
-    active = [node_id for node_id in reachable if node_id not in state.missed_heartbeats]
-    relays = shuffle_nodes(active if 2 * len(active) > len(reachable) else reachable, "relays", seed)
-    leaders = list(filter(set(state.registry).__contains__, shuffle_nodes(candidates.public_nodes, "leader", seed)))
+    leaders = list(filter(set(state.registry).__contains__, shuffle_nodes(candidates.nodes, "leader", seed)))
     leader = state.next_leader if state.next_leader in state.registry else leaders[-1]
     next_leader = next((node_id for node_id in leaders if node_id not in state.failed_leaders), leaders[0])
     assignment = Assignment(
@@ -152,7 +149,7 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         residual_start_epochs,
         state.registry,
         candidates,
-        relays,
+        state.roster.public_nodes or state.registry,
         leader,
         state.controls,
         _derive_settings(genesis, era, state.controls),

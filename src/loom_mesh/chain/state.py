@@ -116,7 +116,7 @@ class Assignment(Record, frozen=True, dict=True):
     residual_start_epochs: tuple[int, ...]  # By group. The residual is zero at the start of that epoch.
     registry: tuple[int, ...]
     candidates: Roster  # Frozen before `seed` could be known. Some may have left `registry`.
-    relays: tuple[int, ...]  # Public nodes that sent their last heartbeat, in random order.
+    public_nodes: tuple[int, ...]  # Of `registry`.
     leader: int  # Leader of view 0.
     controls: TrainingControls
     settings: EpochSettings
@@ -143,8 +143,14 @@ class Assignment(Record, frozen=True, dict=True):
     @functools.cached_property
     def _leaders(self) -> tuple[int, ...]:
         """Nodes that are no candidates yet lead only after every candidate has failed."""
-        (drawn,) = self.draw_committees(1, len(self.candidates.public_nodes), "leaders", is_public=True)
-        return tuple(dict.fromkeys((self.leader, *drawn, *self.relays)))
+        (drawn,) = self.draw_committees(1, len(self.candidates.nodes), "leaders")
+        return tuple(dict.fromkeys((self.leader, *drawn, *self.registry)))
+
+    @functools.cached_property
+    def relays(self) -> tuple[int, ...]:
+        """The public candidates in random order, then the public nodes that are no candidates yet."""
+        (drawn,) = self.draw_committees(1, len(self.candidates.nodes), "relays", is_public=True)
+        return tuple(dict.fromkeys((*drawn, *self.public_nodes)))
 
     @functools.cached_property
     def _group_indices(self) -> dict[int | None, int]:
@@ -164,11 +170,9 @@ class Assignment(Record, frozen=True, dict=True):
         The committees are disjoint until the candidates run out. One can be smaller than `size`, or empty.
         """
         candidates = self.candidates.public_nodes if is_public else self.candidates.nodes
-        order, is_registered = (
-            itertools.cycle(shuffle_nodes(candidates, self.seed, *purpose)),
-            set(self.registry).__contains__,
-        )
-        return [tuple(filter(is_registered, itertools.islice(order, min(size, len(candidates))))) for _ in range(count)]
+        order = itertools.cycle(shuffle_nodes(candidates, self.seed, *purpose))
+        is_eligible = set(self.public_nodes if is_public else self.registry).__contains__
+        return [tuple(filter(is_eligible, itertools.islice(order, min(size, len(candidates))))) for _ in range(count)]
 
     @functools.cached_property
     def batch_seed(self) -> bytes:

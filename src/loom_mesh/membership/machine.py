@@ -9,11 +9,13 @@ import statistics
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import TypeAlias
 
 from msgspec import field
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import draw_integer
+from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Attendance,
@@ -38,8 +40,13 @@ from loom_mesh.membership.registration import (
     create_registration,
     explain_refused_admission,
 )
-from loom_mesh.membership.relay import RegistrationFilter, list_departure_collectors
-from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.membership.relay import (
+    REGISTRATION_PAIR_BYTES,
+    RegistrationFilter,
+    estimate_relayed_bytes,
+    list_departure_collectors,
+)
+from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import Claim, LeaveRequest, MembershipMessage, Submission
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -52,10 +59,13 @@ REFUSAL_INTERVAL_EPOCHS = 32
 SPEED_SAMPLE_COUNT = 7
 SPEED_TOLERANCE = 0.25
 COLLECTION_HOP_COUNT = 6  # A collector waits this long for further claims or departures.
+CLAIM_BYTES = 115  # In its datagram.
+RECEIPT_BYTES = 230
+# A leaver stops waiting for its removal once no block has been finalized for the sum of these.
+LEAVE_TIMEOUT_EPOCHS = 5
+LEAVE_TIMEOUT_HOPS = 128
 
-# A leaver stops waiting for its removal once no block has been finalized for this long.
-LEAVE_TIMEOUT_EPOCHS = 3
-MIN_LEAVE_TIMEOUT_SECONDS = 3
+QuorumOperation: TypeAlias = Attendance | Departure | Presence
 
 
 class MembershipLog(Record, frozen=True):
@@ -91,13 +101,14 @@ class Membership:
         self._sent: dict[Operation, None] = {}  # To leaders, in this epoch.
         self._speeds: deque[float] = deque(maxlen=SPEED_SAMPLE_COUNT)
         self._view, self._registration_epoch, self._overdue_epoch = 0, -1, -1
+        self._finalization_time = outbox.time()
         self._is_leaving = self._is_released = self.has_left = False
 
     def update_profile(self, **changes: int) -> None:
         self._applicant = self._applicant._replace(profile=replace(self._applicant.profile, **changes))
 
     def handle_finalization(self, local: LocalState) -> None:
-        self._local, epoch = local, local.state.epoch
+        self._local, self._finalization_time, epoch = local, self._outbox.time(), local.state.epoch
         self._bodies = {body_epoch: body for body_epoch, body in self._bodies.items() if body_epoch > epoch}
         self._held = {subject: item for subject, item in self._held.items() if item[0] >= epoch}
         self._pending_state, self._filter, self._sent, self._view = None, None, {}, 0
@@ -112,16 +123,22 @@ class Membership:
         self._send_held_operations()
         self.handle_body_due(self._overdue_epoch)
 
+    def estimate_quota(self) -> Quota:
+        """Return the bytes that this node's roles need in the current epoch."""
+        is_leader = self._local.node_id in self._list_leaders()
+        attendance_bytes = RECEIPT_BYTES + len(self._local.state.registry) // 8
+        inbound_bytes = CLAIMS_PER_EPOCH * CLAIM_BYTES + estimate_relayed_bytes(self._local, is_leader)
+        inbound_bytes += is_leader * (3 * attendance_bytes + EXPECTED_SENDER_COUNT * RECEIPT_BYTES)
+        return Quota(2 * (attendance_bytes + REGISTRATION_PAIR_BYTES + RECEIPT_BYTES + CLAIM_BYTES), inbound_bytes)
+
     def handle_view(self, view: int) -> None:
-        """The leader of every view gets the operations that keep the quorum alive, so that empty blocks carry them."""
-        previous_leaders, self._view = self._list_leaders(), view
-        leader = self._local.state.assignments[0].get_leader(view)
+        """Each view's leader gets the quorum's operations one view ahead, so that empty blocks carry them."""
+        self._view = view
         if self._bodies.pop(self._local.state.epoch + 1, None):
             self._pending_state = None
-        if leader not in previous_leaders:
-            for operation in self._sent:
-                if isinstance(operation, Attendance | Departure | Join | Presence):
-                    self._send_message([leader], Submission(operation))
+        for operation in self._sent:
+            if isinstance(operation, QuorumOperation):
+                self._send_message([self._get_backup_leader()], Submission(operation))
         self._send_held_operations()
 
     def handle_body(self, epoch: int, body: Body) -> None:
@@ -157,8 +174,7 @@ class Membership:
             is_direct = self._random.random() < EXPECTED_SENDER_COUNT / registration.author_count
             receivers = self._random.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
             if is_direct:
-                self._sent[registration.operation] = None
-                receivers += self._list_leaders(state)
+                receivers += self._select_leaders(registration.operation, state)
             known_receivers = [receiver for receiver in receivers if receiver < len(self._local.state.accounts)]
             self._send_message(known_receivers, Submission(registration.operation))
 
@@ -224,6 +240,14 @@ class Membership:
         ]
         return [leader for epoch, leader in enumerate(leaders, state.epoch + 1) if epoch not in self._bodies][:2]
 
+    def _get_backup_leader(self) -> int:
+        return self._local.state.assignments[0].get_leader(self._view + 1)
+
+    def _select_leaders(self, operation: Operation, state: ChainState) -> list[int]:
+        """Return the receivers of `operation`, and mark it as sent."""
+        self._sent[operation] = None
+        return self._list_leaders(state) + [self._get_backup_leader()] * isinstance(operation, QuorumOperation)
+
     def handle_body_due(self, epoch: int) -> None:
         """Wait for the previous body, whose operations this one would otherwise repeat."""
         if epoch - 1 <= self._local.state.epoch or epoch - 1 in self._bodies:
@@ -240,7 +264,8 @@ class Membership:
         if self._is_released or state.is_finished:
             self._finish_leaving()
             return
-        timeout = max(MIN_LEAVE_TIMEOUT_SECONDS, LEAVE_TIMEOUT_EPOCHS * local.timing.epoch_seconds)
+        timeout = LEAVE_TIMEOUT_EPOCHS * local.timing.epoch_seconds + LEAVE_TIMEOUT_HOPS * local.timing.hop_seconds
+        timeout = max(0, self._finalization_time + timeout - self._outbox.time())
         self._timers.cancel("leave")
         self._timers.schedule("leave", timeout, self._finish_leaving)
         self._is_released = local.node_id not in state.registry or local.node_id in state.retained_leavers
@@ -263,8 +288,6 @@ class Membership:
             self._list_leaders(),
         )
         receivers = self._filter.select_receivers(sender_key, operation, leaders)
-        if receivers is leaders:
-            self._sent[operation] = None
         self._outbox.send_message(receivers, Submission(operation), TrafficAccount.MEMBERSHIP)
 
     def _send_claims(self) -> None:
@@ -285,8 +308,7 @@ class Membership:
         for operation in sort_by_priority(state, operations):
             is_selected = is_reporter or not isinstance(operation, Equivocation | Forgery)
             if is_selected and editor.apply_operation(operation) and operation not in self._sent:
-                self._sent[operation] = None
-                self._send_message(self._list_leaders(), Submission(operation))
+                self._send_message(self._select_leaders(operation, local.state), Submission(operation))
 
     def _send_message(self, receivers: Iterable[int], message: MembershipMessage) -> None:
         receivers = list(receivers)

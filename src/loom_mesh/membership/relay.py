@@ -17,7 +17,7 @@ from loom_mesh.overlay.local_state import LocalState
 
 FAN_IN = 6
 MAX_FORWARDED_COUNT = 2  # Per epoch, of Joins and of Presences each.
-REGISTRATION_PAIR_BYTES = 380  # A Join and a Presence.
+REGISTRATION_PAIR_BYTES = 540  # A Join and a Presence in their datagrams.
 DEPARTURE_RANGE_SIZE = 64
 MAX_DEPARTURE_SENDER_COUNT = 16  # A range has a second collector if the leader then hears no more than this many.
 
@@ -27,6 +27,18 @@ def list_departure_collectors(assignment: Assignment, registry_index: int) -> tu
     size = 2 if 2 * range_count <= MAX_DEPARTURE_SENDER_COUNT else 1
     committees = assignment.draw_committees(range_count, size, "departures", is_public=True)
     return committees[registry_index // DEPARTURE_RANGE_SIZE] or assignment.relays[:1]
+
+
+def count_top_relays(local: LocalState) -> int:
+    return max(FAN_IN, local.plan.body_bytes // (MAX_FORWARDED_COUNT * REGISTRATION_PAIR_BYTES))
+
+
+def estimate_relayed_bytes(local: LocalState, is_leader: bool) -> int:
+    """Return the most bytes of registrations that relays forward to this node in one epoch."""
+    relays, top_count = local.state.assignments[-1].relays, count_top_relays(local)
+    first_child = top_count + FAN_IN * relays.index(local.node_id) if local.node_id in relays else len(relays)
+    sender_count = len(relays[first_child : first_child + FAN_IN]) + is_leader * len(relays[:top_count])
+    return sender_count * MAX_FORWARDED_COUNT * REGISTRATION_PAIR_BYTES
 
 
 class RegistrationFilter:
@@ -54,6 +66,6 @@ class RegistrationFilter:
         ):
             return []
         self._forwarded_counts[type(operation)] += 1
-        top_count = max(FAN_IN, local.plan.body_bytes // (MAX_FORWARDED_COUNT * REGISTRATION_PAIR_BYTES))
+        top_count = count_top_relays(local)
         position = relays.index(local.node_id)
         return leaders if position < top_count else [relays[(position - top_count) // FAN_IN]]

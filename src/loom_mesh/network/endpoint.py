@@ -54,7 +54,7 @@ class Endpoint:
         self._clock = clock
         self._sequence_offset_seconds = sequence_time - clock.time()
         self._socket = socket
-        self._introduction = b""
+        self._introduction, self._is_account_in_doubt = b"", False
         self._on_message = on_message
         self._on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
         self._limits = limits
@@ -96,7 +96,9 @@ class Endpoint:
             self._paths.challenge_addresses(session, filter(self.address_book.policy.is_permitted, [peer.address]))
         if introduction := self._create_introduction(session):
             self._paths.submit_message(introduction)
-        self._paths.submit_message(OutboundMessage(session, Kind.MESSAGE, payload, priority, tag, introduce))
+        self._paths.submit_message(
+            OutboundMessage(session, Kind.MESSAGE, payload, priority, tag, introduce or self._is_account_in_doubt)
+        )
 
     def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
         self._paths.set_neighbors(transport_keys, tag)
@@ -106,6 +108,12 @@ class Endpoint:
         return bool(
             self._paths.find_address(session) if session else self.address_book.list_public_addresses(transport_key)
         )
+
+    def set_account_in_doubt(self, is_in_doubt: bool) -> None:
+        self._is_account_in_doubt = is_in_doubt
+
+    def _has_account(self) -> bool:
+        return not self._is_account_in_doubt and self._sessions.is_registered(self.transport_key)
 
     def set_introduction(self, payload: bytes) -> None:
         self._introduction = payload
@@ -327,7 +335,7 @@ class Endpoint:
         max_bytes: float = math.inf,
     ) -> int:
         """Return the IP bytes that were queued."""
-        introduce = kind is Kind.PATH and not self._sessions.is_registered(self.transport_key)
+        introduce = kind is Kind.PATH and not self._has_account()
         message = OutboundMessage(session, kind, body, Priority.CONTROL, None, introduce)
         message.set_route(address, self._limits.datagram_bytes)
         if message.get_wire_bytes() > max_bytes:
@@ -340,11 +348,7 @@ class Endpoint:
 
     def _create_introduction(self, session: Session) -> OutboundMessage | None:
         now = self._clock.time()
-        if (
-            not self._introduction
-            or now < session.next_introduction_time
-            or self._sessions.is_registered(self.transport_key)
-        ):
+        if not self._introduction or now < session.next_introduction_time or self._has_account():
             return None
         session.next_introduction_time = now + _INTRODUCTION_INTERVAL_SECONDS
         return OutboundMessage(session, Kind.MESSAGE, self._introduction, Priority.CONTROL, None, introduce=True)

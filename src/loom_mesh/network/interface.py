@@ -82,6 +82,9 @@ class Transport(Protocol):
     def is_connected(self, transport_key: bytes) -> bool:
         """Return whether a message needs no lookup, which costs round trips and about 250 bytes at a public node."""
 
+    def set_account_in_doubt(self, is_in_doubt: bool) -> None:
+        """While true, act as a node without an account. Its account may have expired since its latest known block."""
+
     def set_introduction(self, payload: bytes) -> None:
         """While this node has no account, send this message first to each peer, so that it counts as registered."""
 

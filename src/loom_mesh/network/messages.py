@@ -91,8 +91,9 @@ class PollReply(Record, frozen=True, tag=10):
 
 class TicketProof(Record, frozen=True, tag=32):
     public_key: PublicKey
-    admission: Signature
+    admission: OptionalSignature
     invitation: InvitationProof | None = None
+    signature: OptionalSignature = b""  # By the node over its own keys. It suffices for an expired account.
 
 
 class DeliveryMode(IntEnum):

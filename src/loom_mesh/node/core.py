@@ -137,6 +137,7 @@ class NodeCore:
         self.consensus = ConsensusService(self.outbox, local)
         self._window = TrafficWindow(self.outbox, environment.transport.budget, self.local.plan, self.tip.state.epoch)
         self._ignored_keys: set[bytes] = set()  # Of the accounts that have sent an invalid signature.
+        self._latest_reception = self.outbox.time(), 0  # When the count of received bytes last changed, and that count.
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = False
@@ -157,7 +158,7 @@ class NodeCore:
         self.apply_effects()
 
     def leave_mesh(self) -> None:
-        self._trainer.stop()
+        """The node keeps voting and training until `membership.has_left`."""
         self._auditor.stop()
         self.membership.leave_mesh()
         self.apply_effects()
@@ -282,6 +283,7 @@ class NodeCore:
         timing, instance = self.local.timing, self.consensus.instance
         self._timers.schedule("tick", min(timing.epoch_seconds / 2, MAX_TICK_SECONDS), self._handle_tick)
         self._update_timing()
+        self._check_account(timing.epoch_seconds)
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
         self.transport.set_neighbors(self.local.get_peer(node_id).transport_key for node_id in neighbors)
         is_in_first_round = instance and instance.may_sign and instance.view < VIEWS_PER_ROUND - 1
@@ -289,6 +291,15 @@ class NodeCore:
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds)
         self.apply_stored_entries()
+
+    def _check_account(self, epoch_seconds: float) -> None:
+        """Peers ignore a node whose account has expired, until it introduces itself."""
+        transport, now, epoch = self.transport, self.outbox.time(), self.tip.state.epoch
+        if transport.received_bytes != self._latest_reception[1]:
+            self._latest_reception = now, transport.received_bytes
+        is_far_behind = self.ledger.reported_epoch > epoch + 2 * self.local.config.era_epochs
+        if is_far_behind or now - self._latest_reception[0] > 2 * epoch_seconds:
+            transport.set_account_in_doubt(True)
 
     def _route_message(self, peer: Peer, payload: bytes) -> None:
         state = self.local.state
@@ -463,6 +474,8 @@ class NodeCore:
         if is_live and self._was_live:
             self._estimator.record_epoch(now - self._finalization_time)
         self.tip, self._finalization_time, self._was_live = tip, now, is_live
+        if is_live:
+            self.transport.set_account_in_doubt(False)
         self._update_local_state()
         self.outbox.record_event(
             "finalized",
@@ -507,6 +520,7 @@ class NodeCore:
             return
         self.consensus.open_epoch(self._votes.get_log(state.epoch + 1))
         self.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
+        self.transport.budget.set_quota(TrafficAccount.MEMBERSHIP, *self.membership.estimate_quota())
         if self.ledger.is_caught_up:
             self._enable_signing()
             self._trainer.start_next_task()

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from loom_mesh.chain.admission import Ticket, verify_admission
-from loom_mesh.chain.records import Identity
+from loom_mesh.chain.admission import Ticket, build_admission_message, verify_admission
+from loom_mesh.chain.records import Identity, hash_public_key
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.interface import Clock, Peer, Transport
 from loom_mesh.network.messages import TicketProof, decode_message
@@ -19,9 +19,11 @@ class TicketExchange:
         self._clock, self.local = clock, local  # The owner replaces `local` at each finalization.
         self._holders: dict[bytes, bytes] = {}  # Transport keys by prefix.
         self._verification_second = self._verification_count = 0
-        if ticket:
-            proof = TicketProof(ticket.public_key, ticket.admission, ticket.invitation)
-            transport.set_introduction(msgspec.msgpack.encode(proof))
+        key, credential = local.key, (ticket.admission, ticket.invitation) if ticket else (b"", None)
+        signature = key.sign_message(
+            build_admission_message(local.run_id, Identity(key.public_key, key.transport_key, ""))
+        )
+        transport.set_introduction(msgspec.msgpack.encode(TicketProof(key.public_key, *credential, signature)))
         # Keys cost nothing, so anyone can use up the quota that unknown keys share.
         transport.set_over_quota_handler(self._handle_over_quota_message)
 
@@ -44,7 +46,16 @@ class TicketExchange:
         if self._verification_count > MAX_VERIFICATIONS_PER_SECOND:
             return
         rules, identity = local.rules, Identity(proof.public_key, key, "")
-        if verify_admission(rules.genesis, rules.scheme, local.state, identity, proof.admission, proof.invitation):
+        if expired := local.state.find_expired_account(hash_public_key(proof.public_key)):
+            message = build_admission_message(local.run_id, identity)
+            is_valid = not expired.is_banned and rules.scheme.verify_signature(
+                [proof.public_key], message, proof.signature
+            )
+        else:
+            is_valid = verify_admission(
+                rules.genesis, rules.scheme, local.state, identity, proof.admission, proof.invitation
+            )
+        if is_valid:
             insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], key, MAX_PEER_COUNT)
 
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:
