@@ -16,7 +16,7 @@ from loom_mesh.chain.planner import create_plan
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.interface import Address
-from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES, is_flooding
+from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES, get_declared_uplink_factor, is_flooding
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.emulation.profile import MTU_BYTES, LinkProfile
 from loom_mesh.testbed.emulation.routing import AddressAllocator, Addressing, AddressShares
@@ -24,6 +24,8 @@ from loom_mesh.testbed.scenario import Scenario
 
 FIRST_HOST = "10.0.0.1"  # These addresses never appear on a network outside the test bed.
 TASKS_PER_NOMINAL_EPOCH = 4
+MIN_STALL_TIMEOUT_SECONDS = 120.0
+STALL_TIMEOUT_EPOCHS = 10  # Nominal epoch durations, or tasks if those are longer.
 
 
 def create_random(scenario: Scenario, *purpose: object) -> random.Random:
@@ -60,12 +62,11 @@ class HostProfile(NamedTuple):
         return str(addressing.ipv6_host or addressing.ipv4_host), port
 
     def create_member(self, key: NodeKey, name: str, port: int) -> Member:
-        """Return a founder that declares its true class and uplink."""
+        """Return a founder that declares its class and uplink."""
         member = create_member(key, name, self.get_advertised_address(self.link.addressing, port))
+        rate = self.link.uplink_bytes_per_second * (get_declared_uplink_factor(self.adversary) if self.adversary else 1)
         reachability = member.reachability if self.has_unforwarded_port else self.link.addressing.reachability
-        return replace(
-            member, reachability=reachability, uplink_bytes_per_second=int(self.link.uplink_bytes_per_second)
-        )
+        return replace(member, reachability=reachability, uplink_bytes_per_second=min(int(rate), 2**31 - 1))
 
 
 class HostTable:
@@ -74,7 +75,7 @@ class HostTable:
         hostile, network = scenario.hostile, scenario.network
         if unknown := sorted(set(self._create_adversary(None).list_all_behaviors()) - set(BEHAVIOR_NAMES)):
             raise ValueError(f"hostile.behaviors has unknown names {unknown}; expected {', '.join(BEHAVIOR_NAMES)}")
-        self._uplink_bytes_per_second = create_plan(self.run_config, scenario.node_count).uplink_bytes_per_second
+        self._plan = create_plan(self.run_config, scenario.node_count)
         self.key_slots: list[int] = []  # By slot, the slot whose key it uses.
         self._hostile_slots: list[int] = []
         self._outbound_only_slots: list[int] = []
@@ -103,6 +104,13 @@ class HostTable:
         if (tokens_per_second := scenario.cpu.tokens_per_second) is None:
             return None
         return config.training.get_task_token_count(config.model) / tokens_per_second / scenario.time_compression
+
+    @property
+    def stall_timeout_seconds(self) -> float:
+        epoch_seconds = max(self._plan.nominal_epoch_seconds, self.task_seconds or 0)
+        return self.scenario.stall_timeout_seconds or max(
+            MIN_STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_EPOCHS * epoch_seconds
+        )
 
     def select_victims(self, fault_index: int, candidates: Collection[int]) -> frozenset[int]:
         """Draw the slots that a fault affects from those of `candidates` that have its role."""
@@ -160,7 +168,7 @@ class HostTable:
         latency_seconds = network.latency_seconds / scenario.time_compression
         link = LinkProfile(
             addressing=self._addresses.allocate_addressing(slot, slot in self._outbound_only_slots),
-            uplink_bytes_per_second=uplink_share * self._uplink_bytes_per_second,
+            uplink_bytes_per_second=uplink_share * self._plan.uplink_bytes_per_second,
             latency_seconds=draw_lognormal(generator, latency_seconds / 2, network.latency_sigma),
             loss_rate=draw_lognormal(generator, network.loss_rate / 2, network.loss_sigma),
             downlink_bytes_per_second=(network.downlink_bits_per_second or 0) * scenario.time_compression / 8,

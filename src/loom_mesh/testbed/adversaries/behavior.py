@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from loom_mesh.chain.beacon import draw_integer
-from loom_mesh.chain.records import Aggregate, Kind, Operation, Topic
+from loom_mesh.chain.records import Aggregate, Body, Kind, Operation, Topic
 from loom_mesh.exchange.attestation import Attestation
 from loom_mesh.exchange.channel import decode_chunk, get_attestation_stream
 from loom_mesh.exchange.epoch_exchange import EpochExchange
@@ -24,6 +24,9 @@ class Behavior:
     blocked_queue: JobQueue | None = None  # Jobs of this queue are discarded.
     is_flooding = False  # Whether it sends bytes that the receiver can neither prevent nor budget.
     is_abstaining = False  # Whether it sends no consensus votes.
+    proposes_late = False  # Whether it selects its block only once the parent is final.
+    is_reflecting = False  # Whether it claims the address of a bystander.
+    declared_uplink_factor = 1  # Applies to the genesis.
 
     def __init__(self, core: NodeCore, learner: Learner, config: AdversaryConfig) -> None:
         """`learner` is the unaltered one."""
@@ -45,6 +48,9 @@ class Behavior:
 
     def alter_merged_slice(self, settings: EpochSettings, payload: bytes) -> bytes:
         return payload
+
+    def alter_body(self, epoch: int, body: Body) -> Body:
+        return body
 
     def accept_inbound(self, peer: Peer, message: Message) -> bool:
         return True

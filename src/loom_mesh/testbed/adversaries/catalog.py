@@ -1,11 +1,14 @@
 """Creates hostile nodes from behavior names."""
 
+import dataclasses
+
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
-from loom_mesh.testbed.adversaries import audits, consensus, free_riding, sketches, traffic, withholding
+from loom_mesh.testbed.adversaries import adaptive, audits, consensus, free_riding, sketches, traffic, withholding
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.adversaries.hostile_core import HostileCore
+from loom_mesh.testbed.emulation.routing import BYSTANDER_ADDRESS
 
 BEHAVIORS: dict[str, type[Behavior]] = {
     "forge": sketches.ForgeSameDirection,
@@ -23,6 +26,7 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "withhold_votes": withholding.WithholdVotes,
     "withhold_data": withholding.WithholdData,
     "withhold_beacon": withholding.WithholdBeacon,
+    "declare_fast_link": withholding.DeclareFastLink,
     "stall_audits": audits.StallAudits,
     "approve_every_update": audits.ApproveEveryUpdate,
     "accuse_falsely": audits.AccuseFalsely,
@@ -32,6 +36,10 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "propose_empty_block": consensus.ProposeEmptyBlock,
     "censor": consensus.Censor,
     "evict_honest": consensus.EvictHonestNodes,
+    "steer_draws": adaptive.SteerDraws,
+    "propose_siblings": adaptive.ProposeSiblings,
+    "invalid_signatures": traffic.SendInvalidSignatures,
+    "reflect": traffic.ReflectTraffic,
     "corrupt_data": traffic.CorruptData,
     "misreport_epoch": traffic.MisreportEpoch,
     "malformed": traffic.SendMalformed,
@@ -53,6 +61,14 @@ def is_flooding(config: AdversaryConfig) -> bool:
     return any(behavior.is_flooding for behavior in _find_behaviors(config).values())
 
 
+def is_reflecting(config: AdversaryConfig, epoch: int) -> bool:
+    return any(BEHAVIORS[name].is_reflecting for name in config.list_active_behaviors(epoch))
+
+
+def get_declared_uplink_factor(config: AdversaryConfig) -> int:
+    return max((behavior.declared_uplink_factor for behavior in _find_behaviors(config).values()), default=1)
+
+
 def is_abstaining(config: AdversaryConfig, has_twin: bool, epoch: int) -> bool:
     """A key on two nodes counts as abstaining, because each node discards its vote log on seeing the other's votes."""
     return has_twin or any(BEHAVIORS[name].is_abstaining for name in config.list_active_behaviors(epoch))
@@ -60,4 +76,6 @@ def is_abstaining(config: AdversaryConfig, has_twin: bool, epoch: int) -> bool:
 
 def create_hostile_core(settings: NodeSettings, environment: Environment, config: AdversaryConfig) -> NodeCore:
     """Return a replacement for `NodeCore(settings, environment)`."""
+    if is_reflecting(config, 1):
+        settings = dataclasses.replace(settings, advertised_address=BYSTANDER_ADDRESS)
     return HostileCore(settings, environment, config, _find_behaviors(config))

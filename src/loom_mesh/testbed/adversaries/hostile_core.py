@@ -1,18 +1,21 @@
 """A node core whose learner, transport, jobs and inbound messages pass through behaviors."""
 
 import dataclasses
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
 
-from loom_mesh.chain.records import Equivocation, FalseResult
+from loom_mesh.chain.records import Body, Equivocation, FalseResult
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update, WeightedSlice
+from loom_mesh.membership.machine import PublishBody
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Message, Submission, decode_message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, Result
+from loom_mesh.overlay.effects import Effect
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.proxy import create_proxy
@@ -29,6 +32,7 @@ class HostileCore(NodeCore):
         behavior_types: dict[str, type[Behavior]],
     ) -> None:
         self._honest_environment, self._adversary_config = environment, config
+        self._list_active_names = functools.lru_cache(maxsize=8)(config.list_active_behaviors)
         learner = create_proxy(environment.learner, compute_update=self._alter_training, merge_slices=self._alter_merge)
         altered_environment = dataclasses.replace(
             environment,
@@ -38,6 +42,8 @@ class HostileCore(NodeCore):
         )
         super().__init__(settings, altered_environment)
         self._behaviors = {name: create(self, environment.learner, config) for name, create in behavior_types.items()}
+        self._select_honest_body = self.membership.select_body
+        self.membership.select_body = self._alter_body  # type: ignore[method-assign]
 
     def start(self) -> None:
         super().start()
@@ -54,8 +60,27 @@ class HostileCore(NodeCore):
             for behavior in self._list_active_behaviors(epoch):
                 behavior.handle_submitted_update(exchange, group, update)
 
+    def _is_waiting_for_parent(self, epoch: int) -> bool:
+        return epoch > self.tip.state.epoch + 1 and any(
+            item.proposes_late for item in self._list_active_behaviors(epoch)
+        )
+
+    def _route_effect(self, effect: Effect) -> None:
+        if not (isinstance(effect, PublishBody) and self._is_waiting_for_parent(effect.epoch)):
+            super()._route_effect(effect)
+
+    def _propose_successor(self) -> None:
+        if not self._is_waiting_for_parent(self.tip.state.epoch + 2):
+            super()._propose_successor()
+
+    def _alter_body(self, epoch: int) -> Body:
+        body = self._select_honest_body(epoch)
+        for behavior in self._list_active_behaviors(epoch):
+            body = behavior.alter_body(epoch, body)
+        return body
+
     def _list_active_behaviors(self, epoch: int | None = None) -> Sequence[Behavior]:
-        names = self._adversary_config.list_active_behaviors(epoch or self.tip.state.epoch + 1)
+        names = self._list_active_names(epoch or self.tip.state.epoch + 1)
         return [self._behaviors[name] for name in names]
 
     def _tick_behaviors(self) -> None:

@@ -5,7 +5,19 @@ from collections.abc import Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.records import Operation, Presence, list_part_digests
+from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.records import (
+    Aggregate,
+    Attendance,
+    Body,
+    Certificate,
+    Kind,
+    Operation,
+    Presence,
+    Topic,
+    list_part_digests,
+)
+from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.exchange.channel import get_output_stream
 from loom_mesh.network.chunks import (
     MAX_LEASE_LENGTH,
@@ -18,9 +30,11 @@ from loom_mesh.network.chunks import (
 )
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import (
+    Contribution,
     Message,
     Poll,
     PollReply,
+    Submission,
     ViewStatus,
 )
 from loom_mesh.node.environment import create_transport_limits
@@ -31,6 +45,7 @@ from loom_mesh.testbed.adversaries.mutation import mutate_message
 FLOOD_VICTIM_COUNT = 4
 MAX_FLOOD_MESSAGES_PER_TICK = 256
 DRAINED_SERVERS_PER_TICK = 8
+INVALID_MESSAGES_PER_TICK = 4
 PADDING_HEADER_BYTES = 8
 
 
@@ -122,3 +137,45 @@ class FillBlockBodies(OperationSender):
 
     def create_operations(self, node_id: int) -> Iterator[Operation]:
         yield self.context.sign_operation(Presence(node_id, self.context.state.epoch, b""))
+
+
+class SendInvalidSignatures(Behavior):
+    """Sends leaders and relays aggregates that fail only the costly last check, and fills its blocks with them."""
+
+    is_flooding = True
+
+    def alter_body(self, epoch: int, body: Body) -> Body:
+        attendance = Attendance(epoch, self._create_invalid_aggregate())
+        return (attendance,) * (self.context.plan.body_bytes // len(msgspec.msgpack.encode(attendance)) - 1)
+
+    def handle_tick(self) -> None:
+        context, state = self.context, self.context.state
+        assignment, choose = state.assignments[0], context.random.choice
+        for _ in range(INVALID_MESSAGES_PER_TICK if context.node_id in state.registry else 0):
+            aggregate, topic = self._create_invalid_aggregate(), Topic(Kind.COMMIT, assignment.epoch)
+            index, digest = state.registry.index(context.node_id), context.random.randbytes(DIGEST_BYTES)
+            messages: list[Message] = [
+                Certificate(topic, digest, aggregate),
+                Contribution(topic, digest, 0, index, replace(aggregate, signers=b"\1")),
+                Submission(Attendance(assignment.epoch, aggregate)),
+            ]
+            context.send_message(
+                [choose((state.next_leader, *assignment.relays[:FLOOD_VICTIM_COUNT]))], choose(messages)
+            )
+
+    def _create_invalid_aggregate(self) -> Aggregate:
+        signature = self.context.key.sign_message(self.context.random.randbytes(DIGEST_BYTES))
+        return Aggregate(encode_mask(2 ** len(self.context.state.registry) - 1), signature)
+
+
+class ReflectTraffic(DrainServers):
+    """Advertises an unused emulated address, and requests slices. The simulator also spoofs its source."""
+
+    is_reflecting = True
+
+    def handle_tick(self) -> None:
+        super().handle_tick()
+        context, assignment = self.context, self.context.state.assignments[0]
+        stream = get_output_stream(context.random.choice(assignment.era.exchange.topology.delta_outputs))
+        request = ChunkRequest(ChunkKey(stream, assignment.epoch - 1), ChunkAction.SEND)
+        context.send_message([context.random.choice(assignment.relays)], request)

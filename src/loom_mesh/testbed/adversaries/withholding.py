@@ -65,3 +65,13 @@ class AttestSelectively(Behavior):
         if found := find_attested_digest(message):
             return [message] * self.draw_shared_integer(2, found)
         return [message]
+
+
+class DeclareFastLink(WithholdEverything):
+    """Declares a fast public link, so that the schedule relies on it, and then withholds everything."""
+
+    declared_uplink_factor = 100
+
+    def handle_tick(self) -> None:
+        rate = self.declared_uplink_factor * self.context.plan.uplink_bytes_per_second
+        self.core.membership.update_profile(uplink_bytes_per_second=min(int(rate), 2**31 - 1))

@@ -96,6 +96,9 @@ class PauseTimeline:
                 self._require_resync(self._node_epochs if affected_nodes is None else affected_nodes)
             del self._outages[key]
 
+    def is_undisturbed(self, node: str) -> bool:
+        return not any(node in outage.nodes or outage.kind == "partition" for outage in self._outages.values())
+
     def count_renewals(self, node: str, start_time: float, end_time: float) -> int:
         """Count the whole nominal epoch durations that `node` spent in a pause within each epoch of the mesh."""
         self._apply_changes(end_time)

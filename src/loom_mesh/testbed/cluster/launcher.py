@@ -35,8 +35,6 @@ from loom_mesh.testbed.emulation.tunnel import Phase
 from loom_mesh.testbed.scenario import Scenario
 
 POLL_INTERVAL_SECONDS = 0.05
-MIN_STALL_TIMEOUT_SECONDS = 120.0
-STALL_TIMEOUT_EPOCHS = 10  # Nominal epoch durations.
 LOGGED_STATUS_COUNT = 4
 
 
@@ -94,9 +92,7 @@ class Launcher:
         self.image, self.supervisor, self.observer = image, supervisor, Observer(image, supervisor)
         self._options, self._history, self._progress = options, image.history, image.network.progress
         self._scenario, self._index = image.population.scenario, options.machine_index
-        self._stall_timeout_seconds = self._scenario.stall_timeout_seconds or max(
-            MIN_STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_EPOCHS * image.population.genesis.plan.nominal_epoch_seconds
-        )
+        self._stall_timeout_seconds = image.population.stall_timeout_seconds
         self._core_count = options.core_count or count_usable_cores()
 
     def run_scenario(self) -> None:

@@ -14,6 +14,7 @@ from loom_mesh.network.interface import Address
 
 PRIVATE_HOSTS = tuple(f"192.168.1.{index}" for index in range(2, 6))  # Every home network uses the same ones.
 FIRST_IPV6_HOST = ipaddress.ip_address("2001:db8::1")  # Reserved for documentation.
+BYSTANDER_ADDRESS = ("198.19.255.1", 9)  # Of no host. Like every address, it exists only within the emulation.
 OTHER_PORT = 6000  # No node listens on it.
 FIRST_MAPPED_PORT = 16_384
 PORTS_PER_HOST = 12_288

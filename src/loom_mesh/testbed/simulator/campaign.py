@@ -21,6 +21,7 @@ from loom_mesh.testbed.simulator.records import Violation
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 EPOCHS_AFTER_HEALING = 3
+SNAPSHOT_TIMEOUT_FACTOR = 8  # Within the cap, a full-size snapshot takes over 40 epochs.
 MIN_SCENARIO_EPOCHS = 32  # In fewer, single empty blocks would decide the progress verdict.
 
 
@@ -59,6 +60,7 @@ class BoundedFaultSimulation(Simulation):
         """Run past the faults, and return the seconds from the end of the last one to the next finalization."""
         healing_time = self._run_past_faults()
         epoch = max(self.monitor.latest_state.epoch + EPOCHS_AFTER_HEALING, MIN_SCENARIO_EPOCHS if self.timeline else 0)
+        timeout_seconds = self.config.stall_seconds * (SNAPSHOT_TIMEOUT_FACTOR if self.timeline else 1)
         start_counts = {host.index: host.start_count for host in self.hosts}
 
         def list_lagging_hosts() -> list[int]:
@@ -66,7 +68,7 @@ class BoundedFaultSimulation(Simulation):
             indices = self.list_lagging_hosts(epoch)
             return [index for index in indices if start_counts.get(index) == self.hosts[index].start_count]
 
-        if self.run_to_epoch(epoch) and not self.run_until(lambda: not list_lagging_hosts()):
+        if self.run_to_epoch(epoch) and not self.run_until(lambda: not list_lagging_hosts(), timeout_seconds):
             self.monitor.add_violation("recovery", f"hosts {list_lagging_hosts()} are behind or unregistered")
         self.monitor.record_end()
         later_times = (item.time for item in self.monitor.chain.values() if item.time > healing_time)

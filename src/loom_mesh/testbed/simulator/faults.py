@@ -60,8 +60,7 @@ class FaultInjector:
 
     def _announce_departure(self, fault: Fault) -> None:
         for host in self._list_hosts(fault):
-            if host.process:
-                host.process.clock.call_later(0, host.process.core.leave_mesh)
+            self._mesh.announce_departure(host)
 
     def _begin_fault(self, fault: Fault) -> None:
         if kind := OUTAGE_KINDS.get(fault.action):

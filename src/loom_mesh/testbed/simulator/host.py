@@ -63,6 +63,7 @@ class Host:
     has_stalled_audits: bool = False
     is_mirror_down: bool = False
     start_count: int = 0
+    is_leaving: bool = False  # It has ever announced a departure.
     is_running: bool = False
     process: Process | None = None  # Also None if another shard runs it.
 

@@ -15,14 +15,15 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.memory import MemoryStore
-from loom_mesh.testbed.adversaries.catalog import create_hostile_core, is_flooding
-from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.adversaries.catalog import create_hostile_core, is_flooding, is_reflecting
+from loom_mesh.testbed.adversaries.config import AdversaryConfig, HeartbeatLog
 from loom_mesh.testbed.emulation.profile import LinkProfile
 from loom_mesh.testbed.emulation.routing import AddressAllocator, Addressing, AddressShares
 from loom_mesh.testbed.hosts import HostProfile, HostTable, draw_lognormal
@@ -68,6 +69,7 @@ class Mesh:
             config.ipv6_only_fraction,
         )
         self._addresses = AddressAllocator(shares, FIRST_HOST, random.Random(f"addresses {config.seed}"))
+        self._heartbeats = HeartbeatLog()
         self._colluder_names: set[str] = set()
         self.host_table = config.scenario and HostTable(config.scenario)
         for profile in self.host_table.profiles[: config.node_count] if self.host_table else self._draw_founders():
@@ -77,7 +79,7 @@ class Mesh:
         self.genesis = create_genesis(config.run, self._admission_key.public_key, members, seed, self._scheme)
         self.rules = SharedRules(self.genesis, self._scheme, self.scheduler)
         self.learner = SharedLearner(_create_learner(config, self.genesis), config)
-        self.monitor = Monitor(self.scheduler, self.rules, self.learner, self.hosts)
+        self.monitor = Monitor(self.scheduler, self.rules, self.learner, self.hosts, self.network)
         for host in [host for host in self.hosts if host.adversary][: config.twin_count]:
             self.add_twin(host)
 
@@ -87,7 +89,7 @@ class Mesh:
         settings = NodeSettings(self._create_key(name), name, profile.get_advertised_address(link.addressing, port))
         if adversary := profile.adversary:
             self._colluder_names.add(name)
-            adversary = replace(adversary, colluder_names=self._colluder_names)
+            adversary = replace(adversary, colluder_names=self._colluder_names, heartbeats=self._heartbeats)
         self.hosts.append(host := Host(index, settings, profile, link, profile.slowdown, adversary))
         host.has_stalled_audits = self.config.stall_audits
         create_initial_log(host.disk)
@@ -128,6 +130,7 @@ class Mesh:
         host.is_running, clock.has_limited_cpu = True, host.adversary is None
         host.start_count += 1
         host.link.is_flooding = bool(host.adversary and is_flooding(host.adversary))
+        host.link.is_spoofing = bool(host.adversary and is_reflecting(host.adversary, 1))
         if not host.link.is_local:
             self.monitor.record_remote_start(host)
             return
@@ -135,6 +138,10 @@ class Mesh:
         def handle_message(peer: Peer, payload: bytes) -> None:
             self.monitor.record_inbound_message(host, payload)
             core.handle_message(peer, payload)
+
+        def record_datagram(message_type: str, message: Message | None, byte_count: int) -> None:
+            self._heartbeats.record_message(message)
+            self.monitor.record_datagram(host, message_type, message, byte_count)
 
         network_state = read_network_state(host.disk)
         endpoint = ObservedEndpoint(
@@ -147,7 +154,7 @@ class Mesh:
             create_ciphers=create_null_ciphers,
             sequence_time=max(self.scheduler.now, network_state.sequence_time),
         )
-        endpoint.on_datagram_sent = functools.partial(self.monitor.record_datagram, host)
+        endpoint.on_datagram_sent = record_datagram
         jobs = VirtualJobRunner(clock, self.learner, host)
         record_event = functools.partial(self.monitor.record_event, host)
         entropy = random.Random(f"entropy {host.index} {self.scheduler.now}")
@@ -181,9 +188,13 @@ class Mesh:
             self.monitor.record_disk_loss(host)
         self.start_process(host)
 
-    def request_leave(self, host: Host) -> None:
+    def announce_departure(self, host: Host) -> None:
+        host.is_leaving = True
         if host.process:
             host.process.clock.call_later(0, host.process.core.leave_mesh)
+
+    def request_leave(self, host: Host) -> None:
+        self.announce_departure(host)
         if host.is_running:
             self.stop_after_departure(host)
 

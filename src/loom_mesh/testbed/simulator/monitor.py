@@ -1,7 +1,7 @@
 """Records what the honest nodes report and send, and checks the invariants as it happens."""
 
 import sys
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -15,6 +15,7 @@ from loom_mesh.testbed.checker.progress import ProgressVerdict, judge_progress
 from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS, TrafficWindow, WindowTracker
 from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.host import Host
+from loom_mesh.testbed.simulator.network import VirtualNetwork
 from loom_mesh.testbed.simulator.records import Event, ItemizedWindow, Records, Violation
 from loom_mesh.testbed.simulator.replay import ChainReplay
 from loom_mesh.testbed.simulator.scheduler import Scheduler
@@ -22,6 +23,8 @@ from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.shared_rules import SharedRules
 from loom_mesh.testbed.simulator.vote_checker import VoteChecker
 
+MAX_AMPLIFICATION = 3  # As in QUIC.
+FIRST_CONTACT_BYTES = 600  # From each node to an advertised address.
 TRACED_HOST_COUNT = 256  # The events of further hosts are checked, but kept only while they catch up.
 UNDELIVERED_LABEL = "headers and discarded"
 
@@ -33,13 +36,21 @@ class FinalizedEpoch(NamedTuple):
 
 
 class Monitor:
-    def __init__(self, scheduler: Scheduler, rules: SharedRules, learner: SharedLearner, hosts: list[Host]) -> None:
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        rules: SharedRules,
+        learner: SharedLearner,
+        hosts: list[Host],
+        network: VirtualNetwork,
+    ) -> None:
         self.records = Records()
         self.chain: dict[int, FinalizedEpoch] = {}
         self.new_entries: list[tuple[float, LedgerEntry]] = []  # Those that other shards may not know yet.
         self.latest_state = rules.create_initial_state()
         self.shared_epoch = 0  # The latest one that all shards know.
         self._scheduler, self._rules, self._hosts = scheduler, rules, hosts
+        self._network = network
         self._replay = ChainReplay(rules, learner, self._find_blob)
         self.pauses = PauseTimeline(rules.genesis)
         self._windows = WindowTracker(self.pauses)
@@ -47,6 +58,7 @@ class Monitor:
         self._received_bytes: dict[Host, Counter[str]] = defaultdict(Counter)
         self._hosts_with_lost_disks: set[Host] = set()  # Until their next start.
         self._restarted_hosts: set[Host] = set()  # Until their first live finalization.
+        self._live_epochs: dict[Host, deque[int]] = defaultdict(lambda: deque(maxlen=32))  # Finalized on time.
         self._reported_epochs: dict[Host, int] = {}
         self._votes = VoteChecker(hosts, self.add_violation)
         self._votes.add_state(self.latest_state)
@@ -88,6 +100,10 @@ class Monitor:
         """Check the open traffic windows. That of a node which never caught up can cover most of the run."""
         for host in self._hosts:
             self._close_window(host)
+        spoofed_bytes, bystander_bytes = self._network.spoofed_bytes, self._network.bystander_bytes
+        contact_count = len(self._hosts) * sum(host.link.is_spoofing for host in self._hosts)
+        if spoofed_bytes and bystander_bytes > MAX_AMPLIFICATION * spoofed_bytes + FIRST_CONTACT_BYTES * contact_count:
+            self.add_violation("reflection", f"{spoofed_bytes=} caused {bystander_bytes=}")
 
     def record_event(self, host: Host, name: str, fields: dict[str, Any]) -> None:
         now = self._scheduler.now
@@ -101,6 +117,8 @@ class Monitor:
             self.records.events.append(Event(now, host.index, name, fields))
         if name == "finalized" and fields["is_live"]:
             self._restarted_hosts.discard(host)
+            if fields["epoch"] >= self.latest_state.epoch and self.pauses.is_undisturbed(host.name):
+                self._live_epochs[host].append(fields["epoch"])
         if name in ("started", "finalized"):
             self._check_rollback(host, fields["epoch"])
         if name == "finalized":
@@ -148,6 +166,7 @@ class Monitor:
         self._check_durability(parent, entry)
         state = self._rules.states[bytes.fromhex(hash_hex)]
         self._check_bans(parent, state)
+        self._check_evictions(parent, state)
         self.new_entries.append((self._scheduler.now, entry))
         self.record_entry(self._scheduler.now, entry)
 
@@ -167,6 +186,19 @@ class Monitor:
         for host in self._hosts:
             if host.adversary is None and host.settings.key.transport_key in keys:
                 self.add_violation("honest_ban", f"host {host.index} was banned in epoch {state.epoch}")
+
+    def _check_evictions(self, parent: ChainState, state: ChainState) -> None:
+        keys = {
+            parent.accounts[node_id].identity.transport_key for node_id in set(parent.registry) - set(state.registry)
+        }
+        recent_epochs = set(range(state.epoch - self._rules.genesis.config.mesh.eviction_miss_count - 2, state.epoch))
+        for host in self._hosts if keys else ():
+            if (
+                host.settings.key.transport_key in keys
+                and not host.is_leaving
+                and recent_epochs.issubset(self._live_epochs[host])
+            ):
+                self.add_violation("honest_eviction", f"host {host.index} was live, but evicted in epoch {state.epoch}")
 
     def _create_abstention_test(self, host: Host) -> Callable[[int], bool]:
         adversary = host.adversary

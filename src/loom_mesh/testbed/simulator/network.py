@@ -10,11 +10,12 @@ from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.wire import get_ip_header_bytes
 from loom_mesh.testbed.checker.history import Counters
 from loom_mesh.testbed.emulation.profile import MTU_BYTES, is_downlink_full
-from loom_mesh.testbed.emulation.routing import OTHER_PORT, Addressing, RoutingTable
+from loom_mesh.testbed.emulation.routing import BYSTANDER_ADDRESS, OTHER_PORT, Addressing, RoutingTable
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 
 PORT = 7000
+MAX_SPOOFED_BYTES = 80
 
 
 @dataclass(eq=False)
@@ -31,6 +32,7 @@ class Link:
     is_flooding: bool = False
     is_local: bool = True  # Whether this shard runs the host's node process.
     port: int = PORT
+    is_spoofing: bool = False  # Half of its short datagrams claim to come from the bystander.
     receiver: tuple[Clock, Callable[[bytes, Address], None]] | None = None
     sent_bytes: int = 0  # At IP level.
     received_bytes: int = 0
@@ -55,6 +57,7 @@ class VirtualNetwork:
     def __init__(self, scheduler: Scheduler, config: SimulationConfig) -> None:
         # By shard, the arguments of `deliver_datagram`.
         self.outboxes: dict[int, list[tuple[int, float, bytes, int, Address, Address]]] = defaultdict(list)
+        self.bystander_bytes = self.spoofed_bytes = 0
         self._scheduler, self._config = scheduler, config
         self._random = random.Random(f"network {config.seed}")
         self._links: list[Link] = []
@@ -100,6 +103,7 @@ class VirtualNetwork:
         source.idle_time = max(source.idle_time, now) + byte_count / source.uplink_bytes_per_second
         route = self._routes.route_outbound(source.host_index, port or source.port, address, now)
         if route is None or hop_limit:
+            self.bystander_bytes += packet_bytes if address[0] == BYSTANDER_ADDRESS[0] and not hop_limit else 0
             return
         twins = self._twins.get(route[0])
         destination = twins[source.host_index % 2] if twins else self._links[route[0]]
@@ -115,7 +119,10 @@ class VirtualNetwork:
                     delay += draw() * fault.delay_seconds
                 elif fault.action == "partition" or source.host_index in nodes:
                     return
-        datagram = (destination.host_index, now + delay, data, source.host_index, route[1], address)
+        sender = route[1]
+        if source.is_spoofing and packet_bytes <= MAX_SPOOFED_BYTES and draw() < 1 / 2:
+            sender, self.spoofed_bytes = BYSTANDER_ADDRESS, self.spoofed_bytes + packet_bytes
+        datagram = (destination.host_index, now + delay, data, source.host_index, sender, address)
         if destination.is_local:
             self.deliver_datagram(*datagram)
         else:

@@ -23,7 +23,7 @@ def convert_scenario(scenario: Scenario) -> SimulationConfig:
         seed=scenario.seed,
         node_count=scenario.node_count,
         epoch_count=scenario.duration_epochs,
-        stall_seconds=defaults.stall_seconds + sum(fault.duration_seconds or 0 for fault in scenario.faults),
+        stall_seconds=hosts.stall_timeout_seconds + sum(fault.duration_seconds or 0 for fault in scenario.faults),
         run=hosts.run_config,
         checkpoint_bytes=min(MAX_CHECKPOINT_BYTES, int(SNAPSHOT_BYTES_PER_PARAMETER * parameter_count)),
         training_seconds=hosts.task_seconds or token_count * parameter_count / PARAMETER_TOKENS_PER_SECOND,

@@ -1,0 +1,83 @@
+"""Each adaptive attack fails against the protocol, and succeeds once the rule that stops it is removed."""
+
+import pytest
+
+from loom_mesh.chain import assignment
+from loom_mesh.chain.state import Assignment, Roster
+from loom_mesh.network.paths import PathManager
+from loom_mesh.node.core import NodeCore
+from loom_mesh.overlay.effects import IgnoreSender
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def list_invariants(simulation):
+    simulation.monitor.record_end()
+    return {violation.invariant for violation in simulation.monitor.records.violations}
+
+
+def run_attack(behavior, **settings):
+    config = create_small_config(hostile_fraction=0.1, adversary=AdversaryConfig((behavior,)), **settings)
+    simulation = Simulation(config)
+    for host in simulation.hosts:
+        if host.adversary:
+            host.link.uplink_bytes_per_second *= 50
+            simulation.restart_process(host, "intact")
+    simulation.run_to_epoch(config.epoch_count)
+    return simulation
+
+
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, is_broken):
+    def select_present_candidates(state):
+        nodes = tuple(node_id for node_id in state.registry if node_id not in state.missed_heartbeats)
+        return Roster(nodes, nodes)
+
+    if is_broken:
+        monkeypatch.setattr(assignment, "select_candidates", select_present_candidates)
+    simulation = run_attack("steer_draws", node_count=20, epoch_count=60)
+    leaders = [item.state.recent[-1].assignment.leader for item in simulation.monitor.chain.values()]
+    assert (sum(bool(simulation.hosts[leader].adversary) for leader in leaders) > 12) == is_broken
+    assert is_broken or list_invariants(simulation) == set()
+
+
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_sibling_blocks_harm_only_tasks_that_are_not_bound_to_their_base(monkeypatch, is_broken):
+    if is_broken:
+        monkeypatch.setattr(Assignment, "task_id", property(lambda self: self.epoch.to_bytes(32)))
+    simulation = Simulation(create_small_config({"group_count": 3}, node_count=30))
+    simulation.run_to_epoch(2)
+    leader = simulation.hosts[simulation.monitor.latest_state.next_leader]
+    leader.link.uplink_bytes_per_second *= 50
+    simulation.replace_adversary(leader, AdversaryConfig(("propose_siblings",)))
+    simulation.run_to_epoch(14)
+    assert bool(list_invariants(simulation) & {"honest_ban", "invalid_merge", "invalid_credit"}) == is_broken
+
+
+def test_ignoring_senders_of_invalid_signatures_bounds_their_cost(monkeypatch):
+    def measure_busy_seconds(behavior):
+        simulation = run_attack(behavior, node_count=20, epoch_count=12)
+        return sum(host.process.clock.busy_seconds for host in simulation.hosts)
+
+    usual_seconds, attacked_seconds = map(measure_busy_seconds, ("stall_audits", "invalid_signatures"))
+    route_effect = NodeCore._route_effect
+    monkeypatch.setattr(
+        NodeCore, "_route_effect", lambda core, effect: isinstance(effect, IgnoreSender) or route_effect(core, effect)
+    )
+    assert attacked_seconds < 1.05 * usual_seconds < measure_busy_seconds("invalid_signatures")
+
+
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_traffic_is_amplified_only_without_address_validation(monkeypatch, is_broken):
+    record_arrival = PathManager.record_arrival
+
+    def trust_source_address(paths, session, address, *arguments, **options):
+        session.path.validated_addresses = (address,)
+        record_arrival(paths, session, address, *arguments, **options)
+
+    if is_broken:
+        monkeypatch.setattr(PathManager, "record_arrival", trust_source_address)
+    simulation = run_attack("reflect", epoch_count=20)
+    assert simulation.network.bystander_bytes > 0
+    assert ("reflection" in list_invariants(simulation)) == is_broken
