@@ -1,4 +1,4 @@
-"""Measures what one ledger entry of a 1.3B run costs a newcomer: bytes, and the time to verify and apply it.
+"""Measures what one ledger entry of a 1.3B run costs a node, and what one skip of any length costs a client.
 
 The entries are synthetic, with real signatures: all receipts, an attendance in every second block, and churn.
 """
@@ -7,15 +7,18 @@ import argparse
 import random
 import statistics
 import time
+from types import SimpleNamespace
 
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.admission import build_admission_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.credit import build_receipt_message, get_period_topic
 from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import (
     COMMITMENT_BYTES,
     Aggregate,
@@ -39,7 +42,7 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update
-from loom_mesh.crypto.signatures import BLS
+from loom_mesh.crypto.signatures import BLS, decode_public_key
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.sync.compression import compress_blob
 
@@ -122,6 +125,41 @@ class SyntheticChain:
         return LedgerEntry(block, Certificate(topic, digest, aggregate), body, manifest)
 
 
+def measure_light_client(chain, new_key_count):
+    """Return the bytes and seconds to go from a trusted checkpoint to a block whose registry has many new keys."""
+    entries, states, byte_counts = {}, {}, []
+    for is_target in (False, True):
+        state = chain.state
+        if is_target:
+            accounts = list(state.accounts)
+            for node_id in state.registry[:new_key_count]:
+                key = chain.keys[node_id] = NodeKey(hash_values("new node", node_id))
+                member = create_member(key, f"node{node_id}", None)
+                accounts[node_id] = Account(member.identity, 0, possession_proof=member.possession_proof)
+            chain.state = replace(state, accounts=tuple(accounts))
+            while chain.state.epoch < state.epoch + 100:
+                block = replace(entries[state.epoch + 1].block, epoch=chain.state.epoch + 1)
+                chain.state = chain.rules.apply_entry(chain.state, replace(entries[state.epoch + 1], block=block))
+        entries[chain.state.epoch + 1] = chain.create_entry(())
+        states[chain.state.epoch + 1] = msgspec.msgpack.encode(chain.state)
+
+    def read_parent_state(block):
+        byte_counts.append(len(states[block.epoch]) + len(msgspec.msgpack.encode(entries[block.epoch])))
+        return decode_parent_state(block, states[block.epoch])
+
+    trusted_checkpoint = min(entries), hash_block(entries[min(entries)].block)
+    source = SimpleNamespace(
+        rules=chain.rules,
+        read_entry=entries.get,
+        read_parent_state=read_parent_state,
+        trusted_checkpoint=trusted_checkpoint,
+    )
+    decode_public_key.cache_clear()
+    start_time = time.process_time()
+    LightClient(source).read_epoch(max(entries))
+    return sum(byte_counts), time.process_time() - start_time
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--node-count", type=int, default=4000)
@@ -145,6 +183,8 @@ def main():
         f"{byte_count / 1e3:.1f} kB and {1e3 * seconds:.0f} ms of CPU time per entry; "
         f"a delta has {plan.exchange.delta_bytes / 1e6:.1f} MB"
     )
+    byte_count, seconds = measure_light_client(chain, int(0.4 * arguments.node_count))
+    print(f"light client, 40% new keys since its trusted checkpoint: {byte_count / 1e6:.1f} MB, {seconds:.1f} s")
 
 
 if __name__ == "__main__":

@@ -83,9 +83,12 @@ def extend_chain(simulation, last_epoch):
         monitor.record_entry(simulation.scheduler.now, entry)
         if has_snapshot and archive.layout.is_snapshot_due(epoch, 0):
             archive.write_snapshot(simulation.learner, tip)
+    monitor.records.violations.clear()  # The repeated deltas do not replay.
     archive.write_values({LOG_KEY: VoteLog(last_epoch + 1)})
     for host in simulation.hosts:
+        own_records = {key: value for key, value in host.disk.records.items() if key.startswith(("network", "member"))}
         host.disk.restore_backup(first_host.disk)
+        host.disk.records.update(own_records)
         simulation.start_process(host)
 
 

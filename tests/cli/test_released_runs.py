@@ -4,11 +4,15 @@ Real nodes of genesis version 2 wrote those in `released_runs`, and that release
 include joins, evictions, audits and bans. Their keys are for tests only.
 """
 
+import contextlib
 import hashlib
 import itertools
 import json
 import os
 import shutil
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 import msgspec
@@ -16,14 +20,19 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from loom_mesh.chain.genesis import create_member
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.sources import open_any_source
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.migration.records import Attendance, LedgerEntry
 from loom_mesh.migration.successor import list_all_accounts
+from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.learner_setup import create_learner
 
 ALL_RUNS = pytest.mark.parametrize("directory", ["direct_exchange", "gossip_rounds", "one_group"], indirect=True)
@@ -151,13 +160,27 @@ def test_node_that_stopped_earlier_can_replace_its_own_successor(directory, run_
     assert "will download" in result.stdout and read_genesis(behind) == read_genesis(directory)
 
 
-def test_successor_after_a_lost_quorum_keeps_the_optimizer_state(stored_chain, run_loom):
-    for index, member in enumerate(stored_chain.genesis.members):
-        write_json(Path(f"{index}.json"), member)
-    result = run_loom("migrate --device numpy", stored_chain.directory.path, "--members", "0.json", "1.json")
+def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_weights(stored_chain, run_loom):
+    directories = [stored_chain.directory, DataDirectory(Path("empty"))]
+    write_json(directories[1].genesis_path, stored_chain.genesis)
+    directories[1].open_store().close()
+    for index, directory in enumerate(directories):
+        key = NodeKey(create_key_file(directory.key_path, hash_values("stored chain", index)))
+        with contextlib.closing(UdpSocket(("127.0.0.1", 0))) as udp_socket:
+            write_json(Path(f"{index}.json"), create_member(key, f"node{index}", udp_socket.local_address))
+    result = run_loom("migrate --config run.toml --device numpy", directories[0].path, "--members", "0.json", "1.json")
     assert result.exit_status == 0, result.stderr
-    genesis = read_genesis(stored_chain.directory)
-    assert genesis.members == stored_chain.genesis.members[:2]
-    with open_any_source(str(stored_chain.directory.path), genesis.run_id.hex()) as archive:
-        checkpoint = archive.read_latest_tip(create_learner(genesis.config, device="numpy")).checkpoint
+    assert run_loom("migrate --device numpy empty --genesis", directories[0].genesis_path).exit_status == 0
+    with contextlib.ExitStack() as cleanup:
+        for directory in directories:
+            options = ["--no-api", "--device", "numpy", "--threads", "1", "--data-directory", directory.path]
+            process = cleanup.enter_context(subprocess.Popen([sys.executable, "-m", "loom_mesh", "node", *options]))
+            cleanup.callback(process.kill)
+        genesis, deadline = read_genesis(directories[0]), time.monotonic() + 120
+        archive = cleanup.enter_context(open_any_source("empty", genesis.run_id.hex()))
+        while archive.read_latest_epoch() < 4:
+            assert time.monotonic() < deadline and process.poll() is None
+            time.sleep(0.1)
+        checkpoint = archive.read_snapshot(create_learner(genesis.config, device="numpy"), 0).checkpoint
     np.testing.assert_equal(dict(checkpoint.tensors), dict(stored_chain.tip.checkpoint.tensors))
+    assert run_loom("verify empty --last-epoch 3 --device numpy --workers 1").exit_status == 0

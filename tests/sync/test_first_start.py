@@ -35,7 +35,7 @@ def test_late_first_start_signs_only_with_the_initial_log():
     rules, store = Simulation(create_small_config(node_count=4)).rules, MemoryStore()
 
     def may_sign_after_start():
-        votes = VoteStore(Archive(rules, store), b"key")
+        votes = VoteStore(Archive(rules, store), b"key", None, None)
         votes.enable_signing(is_founding=False)
         return votes.may_sign(13)
 

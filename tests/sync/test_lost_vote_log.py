@@ -1,6 +1,7 @@
 """A node without a vote log meets peers that present an old epoch as the latest one."""
 
-import random
+import secrets
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -75,8 +76,8 @@ def test_nonce_is_not_reused_after_a_second_loss_of_the_log(restart_with_empty_d
     bodies = [item.entry.body for epoch, item in simulation.monitor.chain.items() if epoch]
     (used_nonce,) = {item.nonce for body in bodies for item in body if isinstance(item, Presence) and item.nonce}
     del host.disk.records[LOG_KEY]
-    votes = VoteStore(host.process.core.archive, host.settings.key.transport_key)
-    assert votes.get_recovery_nonce(random.Random(0)) not in (None, used_nonce)
+    votes = VoteStore(host.process.core.archive, host.settings.key.transport_key, Mock(), secrets.token_bytes)
+    assert votes.get_recovery_nonce() not in (None, used_nonce)
 
 
 def test_f_empty_disks_vote_again_while_a_bare_quorum_finalizes(restart_with_empty_disk):

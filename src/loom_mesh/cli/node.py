@@ -74,6 +74,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="EPOCHS",
         help="between two evaluations of the validation loss; 0 for none (default: %(default)s)",
     )
+    parser.add_argument("--keep-history", action="store_true", help="fetch and keep every old epoch")
     parser.add_argument("--verbose", action="store_true", help="log every protocol event")
 
 
@@ -130,6 +131,7 @@ def _run_node(arguments: argparse.Namespace) -> int:
             bootstrap_peers=list_bootstrap_peers(files, arguments.peer),
             api_address=arguments.api,
             uplink_bits_per_second=arguments.uplink,
+            keeps_history=arguments.keep_history,
             cpu_share=arguments.cpu_share,
             thread_count=arguments.threads,
             device=arguments.device,

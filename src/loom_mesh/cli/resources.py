@@ -8,12 +8,14 @@ from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
 from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT
-from loom_mesh.storage.layout import StorageLayout
+from loom_mesh.storage.disk import MAX_INLINE_BLOB_BYTES
+from loom_mesh.storage.layout import MIN_PRUNED_REPLICA_COUNT, StorageLayout
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
 _INTERPRETER_BYTES = 300_000_000
 # One more is the base of an audit, and a new snapshot is complete before an old one is deleted.
 _EXTRA_SNAPSHOT_COUNT = MAX_REQUESTED_SNAPSHOT_COUNT + 2
+_STATE_BYTES_PER_NODE = 400
 _EVENT_LOG_BYTES = 32 << 20
 _DISK_OVERHEAD_FACTOR = 1.2  # Indexes and partly filled database pages.
 
@@ -35,11 +37,17 @@ def estimate_memory_needs(config: RunConfig) -> MemoryNeeds:
 
 
 def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
+    """For a node that takes part in all `epoch_count` epochs."""
+    layout = StorageLayout(config, plan)
     checkpoint_bytes = estimate_memory(config.model, config.training, config.mesh.pipeline_depth).checkpoint_bytes
-    snapshot_bytes = (StorageLayout(config, plan).retained_snapshot_count + _EXTRA_SNAPSHOT_COUNT) * checkpoint_bytes
-    state_bytes = 300 * plan.node_count // config.mesh.snapshot_interval_epochs
-    epoch_bytes = plan.exchange.delta_bytes + plan.entry_bytes + state_bytes
-    return _EVENT_LOG_BYTES + int(_DISK_OVERHEAD_FACTOR * (snapshot_bytes + epoch_count * epoch_bytes))
+    snapshot_bytes = (layout.retained_snapshot_count + _EXTRA_SNAPSHOT_COUNT) * checkpoint_bytes
+    ledger_bytes = epoch_count * (plan.entry_bytes + _STATE_BYTES_PER_NODE * plan.node_count // layout.segment_epochs)
+    delta_count, replica_count = epoch_count, layout.count_delta_replicas(plan.node_count, epoch_count)
+    if replica_count >= MIN_PRUNED_REPLICA_COUNT:
+        delta_count -= int(layout.find_retention_start(epoch_count) * max(0, 1 - replica_count / plan.node_count))
+    overhead_factor = 1 if plan.delta_part_bytes > MAX_INLINE_BLOB_BYTES else _DISK_OVERHEAD_FACTOR
+    delta_bytes = overhead_factor * delta_count * layout.delta_bytes
+    return _EVENT_LOG_BYTES + snapshot_bytes + int(_DISK_OVERHEAD_FACTOR * ledger_bytes + delta_bytes)
 
 
 def select_worker_count(config: RunConfig, device: str, task_count: int) -> int:

@@ -120,6 +120,7 @@ class NodeCore:
             environment.learner,
             trusted_checkpoint=(ticket.trusted_epoch, ticket.trusted_hash) if ticket else (0, self.local.run_id),
             has_weights=has_weights,
+            keeps_history=settings.keeps_history,
             checkpoint_bytes=checkpoint_bytes,
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher

@@ -32,6 +32,7 @@ class NodeSettings:
     ticket: Ticket | None = None
     bootstrap_peers: tuple[Peer, ...] = ()
     is_outbound_only: bool = False  # The node never registers as public.
+    keeps_history: bool = False
 
 
 @dataclass(frozen=True)

@@ -25,6 +25,9 @@ class NodeOptions:
     bootstrap_peers: tuple[Peer, ...] = ()
     api_address: Address | None = DEFAULT_API_ADDRESS  # None disables the HTTP API.
     uplink_bits_per_second: float | None = None  # By default the rate that the run was planned for.
+    # Fetch and keep every old epoch, so that `loom verify` works on the data directory. It is off because a 1.3B run
+    # has hundreds of gigabytes of deltas; turn it on for an operator's archive. See journal/history-replicas.md.
+    keeps_history: bool = False
     cpu_share: float = 1.0  # Share of the time that the training thread and the audit thread each compute.
     thread_count: int | None = None  # Threads of the CPU backend. By default the libraries choose.
     device: str = "auto"

@@ -135,6 +135,7 @@ class _NodeProcess:
                 ticket,
                 tuple(map(resolve_peer, options.bootstrap_peers)),
                 options.outbound_only,
+                keeps_history=options.keeps_history,
             )
             learner = components.learner or create_learner(
                 rules.genesis.config,

@@ -61,6 +61,7 @@ class _Stream(Generic[PeerId]):
     fetches: dict[ChunkKey, _Fetch[PeerId]] = field(default_factory=dict)
     queried_sources: set[PeerId] = field(default_factory=set)
     ready_sources: dict[PeerId, int] = field(default_factory=dict)  # With the number of requests that each may have.
+    query_times: dict[PeerId, float] = field(default_factory=dict)
     backoff_exponent: int = 0
 
 
@@ -85,6 +86,7 @@ class Resolver(Generic[PeerId]):
         """The owner may replace `account` and `timing` at any time."""
         self._outbox, self._transport, self._get_peer = outbox, transport, get_peer
         self.account, self.timing = account, timing
+        self.query_interval_seconds = 0.0  # The least time between two queries of one stream to one source.
         self._timers = Timers(outbox)
         self._streams: dict[int, _Stream[PeerId]] = {}
         self._subscriptions: dict[int, _Subscription[PeerId]] = {}
@@ -244,12 +246,16 @@ class Resolver(Generic[PeerId]):
             return
         key, fetch = min(waiting, key=lambda item: item[1].query_counts.total())
         parent = self.get_parent(stream_id)  # Its push or the lease may have been lost.
-        sources = [source for source in dict.fromkeys(fetch.sources) if source not in stream.ready_sources]
+        now, interval = self._outbox.time(), self.query_interval_seconds
+        stream.query_times = {source: time for source, time in stream.query_times.items() if now - time < interval}
+        skipped = stream.ready_sources.keys() | stream.query_times.keys()
+        sources = [source for source in dict.fromkeys(fetch.sources) if source not in skipped]
         sources.sort(key=lambda source: (fetch.query_counts[source], source != parent, self._penalties[source]))
         for source in sources[:QUERIES_PER_ROUND]:
             fetch.query_counts[source] += 1
             self._add_penalty(source, 1)
             stream.queried_sources.add(source)
+            stream.query_times[source] = now
             self._send_message(source, ChunkRequest(key, ChunkAction.QUERY))
         self._schedule_queries(stream_id)
         stream.backoff_exponent = min(MAX_BACKOFF_EXPONENT, stream.backoff_exponent + 1)

@@ -15,6 +15,8 @@ NODES_PER_COHORT = 32
 STATES_PER_SEGMENT = 8
 MIN_REPLICA_COUNT = 8
 MAX_REPLICA_COUNT = 64
+MIN_PRUNED_REPLICA_COUNT = 32  # With fewer, every node keeps its copies.
+RETAINED_DELTA_SNAPSHOTS = 4.0  # The latest deltas are kept up to this multiple of a snapshot's size.
 
 
 class StorageLayout:
@@ -58,7 +60,18 @@ class StorageLayout:
         min_count = min(NODES_PER_COHORT, max(holder_counts.values())) / 2
         return [index * step for index in indices if holder_counts[index % phase_count] >= min_count]
 
-    def count_delta_replicas(self, state: ChainState) -> int:
+    def count_delta_replicas(self, node_count: int, epoch_count: int) -> int:
         """Return as many as keep the old deltas that a newcomer fetches within the size of a snapshot."""
-        count = len(state.registry) * self.snapshot_bytes // (max(1, state.epoch) * self.delta_bytes)
+        count = node_count * self.snapshot_bytes // (max(1, epoch_count) * self.delta_bytes)
         return max(MIN_REPLICA_COUNT, min(MAX_REPLICA_COUNT, count))
+
+    def find_last_prunable_epoch(self, state: ChainState) -> int:
+        """Return the end of the last segment whose deltas only its replicas must hold, or 0."""
+        if self.count_delta_replicas(len(state.registry), state.epoch) < MIN_PRUNED_REPLICA_COUNT:
+            return 0
+        return self.find_retention_start(state.epoch)
+
+    def find_retention_start(self, latest_epoch: int) -> int:
+        """Return the epoch after which no node has deleted a delta."""
+        retained_count = int(RETAINED_DELTA_SNAPSHOTS * self.snapshot_bytes / self.delta_bytes)
+        return max(0, self.find_segment_start(latest_epoch - retained_count))

@@ -10,10 +10,10 @@ class BlobFetcher:
     def __init__(self, outbox: Outbox, channel: Channel) -> None:
         self._outbox, self._channel = outbox, channel
         self._callbacks: dict[bytes, dict[Callable[[bytes], None], None]] = {}
-        self.tip_epoch = 0  # Servers prefer the requester that is closest to the end of the chain.
+        self.tip_epoch = 0
 
-    def fetch_blob(self, digest: bytes, max_bytes: int, on_stored: Callable[[bytes], None]) -> None:
-        """Call `on_stored(digest)` once the blob has been downloaded and synced."""
+    def fetch_blob(self, digest: bytes, max_bytes: int, on_stored: Callable[[bytes], None], epoch: int = 0) -> None:
+        """Call `on_stored(digest)` once the blob is synced. It belongs to `epoch`, by default the one after the tip."""
 
         def handle_synced() -> None:
             for callback in self._callbacks.pop(digest, ()):
@@ -21,7 +21,10 @@ class BlobFetcher:
 
         if digest not in self._callbacks:
             self._channel.fetch_blob(
-                self.tip_epoch, digest, max_bytes, lambda blob: self._outbox.write_values({}, [blob], handle_synced)
+                epoch or self.tip_epoch + 1,
+                digest,
+                max_bytes,
+                lambda blob: self._outbox.write_values({}, [blob], handle_synced),
             )
         self._callbacks.setdefault(digest, {})[on_stored] = None
 

@@ -35,9 +35,17 @@ _Missing: TypeAlias = _MissingBlobs | Block | ChainState | None
 
 
 class History:
-    def __init__(self, outbox: Outbox, local: LocalState, archive: Archive, channel: Channel, states: Channel) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        archive: Archive,
+        channel: Channel,
+        states: Channel,
+        keeps_history: bool,
+    ) -> None:
         self._outbox, self._archive, self._layout = outbox, archive, archive.layout
-        self._channel, self._states = channel, states
+        self._channel, self._states, self._keeps_history = channel, states, keeps_history
         self._entries = EntryDownload(channel, local.rules, self._store_entries)
         self._local, self._sources = local, list[bytes]()
         self._scan: Iterator[HeldEpoch] = iter(())
@@ -81,6 +89,8 @@ class History:
             self._items = list(itertools.islice(self._scan, count))
             if len(self._items) < count:
                 self._scan = iterate_held_epochs(self._local, self._layout, self._archive.read_first_epoch())
+                epochs = range(1, self._local.state.epoch + 1) if self._keeps_history else ()
+                self._scan = itertools.chain(self._scan, (HeldEpoch(epoch, True) for epoch in epochs))
         if items := list(dict.fromkeys([*self._requests, *self._items])):
             self._is_scanning = True
             job = functools.partial(_scan_items, self._archive, self._local.state, items)
@@ -165,6 +175,10 @@ def _scan_items(archive: Archive, state: ChainState, items: Sequence[HeldEpoch])
         if entry is None:
             return index, archive.read_nearest_state(epoch - 1)
         if needs_delta and (digests := archive.list_missing_parts(entry)):
+            for later in itertools.takewhile(lambda item: item.needs_delta, items[index + 1 :]):
+                is_in_segment = archive.layout.find_segment_start(later.epoch) == start
+                if len(digests) < PARALLEL_FETCH_COUNT and is_in_segment and (entry := archive.find_entry(later.epoch)):
+                    digests += archive.list_missing_parts(entry)
             return index, _MissingBlobs(digests, archive.layout.part_bytes)
         genesis = archive.rules.genesis
         if needs_delta and epoch == 1 and genesis.predecessor and 0 not in archive.store.list_snapshots():

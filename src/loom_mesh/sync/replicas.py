@@ -23,7 +23,8 @@ def rank_replicas(state: ChainState, segment_start: int) -> tuple[int, ...]:
 
 def sort_holders(state: ChainState, layout: StorageLayout, epoch: int, transport_keys: list[bytes]) -> list[bytes]:
     """Put first the peers that are most likely to hold `epoch`."""
-    voters = [node_id for node_id in state.registry if state.accounts[node_id].presence_epoch < epoch]
+    candidates = state.registry if epoch > layout.find_retention_start(state.epoch) else ()
+    voters = [node_id for node_id in candidates if state.accounts[node_id].presence_epoch < epoch]
     ranks = [*enumerate(rank_replicas(state, layout.find_segment_start(epoch))), *((0, voter) for voter in voters)]
     ranks_by_key = {state.accounts[node_id].identity.transport_key: rank for rank, node_id in ranks}
     return sorted(transport_keys, key=lambda key: ranks_by_key.get(key, MAX_REPLICA_COUNT))
@@ -36,11 +37,11 @@ def iterate_held_epochs(local: LocalState, layout: StorageLayout, first_epoch: i
     """
     state, node_id = local.state, local.node_id
     yield from _iterate_assigned_epochs(local, layout, MAX_REPLICA_COUNT, needs_delta=False)
-    for replica_count in sorted({MIN_REPLICA_COUNT, layout.count_delta_replicas(state)}):
+    for replica_count in sorted({MIN_REPLICA_COUNT, layout.count_delta_replicas(len(state.registry), state.epoch)}):
         yield from _iterate_assigned_epochs(local, layout, replica_count, needs_delta=True)
     presence_epoch = state.accounts[node_id].presence_epoch if node_id in state.registry else state.epoch
     for epoch in range(max(0, min(presence_epoch, first_epoch)), state.epoch):
-        yield HeldEpoch(epoch + 1, epoch >= presence_epoch)
+        yield HeldEpoch(epoch + 1, epoch >= max(presence_epoch, layout.find_retention_start(state.epoch)))
 
 
 def _iterate_assigned_epochs(
@@ -53,7 +54,8 @@ def _iterate_assigned_epochs(
     state, length = local.state, layout.segment_epochs
     presence_epochs = sorted(state.accounts[node_id].presence_epoch for node_id in state.registry)
     voter_count = count_hostile_nodes(len(state.registry), local.config) + replica_count
-    last_epoch, ranks = min(presence_epochs[voter_count - 1 :], default=state.epoch), []
+    last_epoch = min(presence_epochs[voter_count - 1 :], default=state.epoch)
+    last_epoch, ranks = max(last_epoch, layout.find_retention_start(state.epoch)), []
     for start in range(0, last_epoch, length):
         if local.node_id in (replicas := rank_replicas(state, start)[:replica_count]):
             ranks.append((replicas.index(local.node_id), start))

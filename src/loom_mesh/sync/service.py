@@ -15,18 +15,20 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.custody import Custody
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.history import History
 from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.server import SyncServer
+from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, SyncServer
 from loom_mesh.sync.streams import Stream
 from loom_mesh.sync.weights import WeightSync
 
 DOWNLOAD_TIMEOUT_EPOCHS = 16
 DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from renewals.
 BACKGROUND_RATE_SHARE = 0.25  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
-QUOTA_DOWNLOAD_COUNT = 4  # A requester's quota at one server is that server's share of this many snapshots.
+ENTRY_SIZE_RATIO = 3  # The bound on an entry, from which its timeout follows, over a typical entry.
+REQUERY_EPOCHS = 2  # Servers repeat their offers to a long download in every epoch.
 MAX_CLAIMANT_COUNT = 8
 
 
@@ -41,6 +43,7 @@ class SyncService:
         *,
         trusted_checkpoint: tuple[int, bytes],
         has_weights: bool,
+        keeps_history: bool,
         checkpoint_bytes: int,
     ) -> None:
         self._transport, self._local, self._timers = transport, local, Timers(outbox)
@@ -49,15 +52,18 @@ class SyncService:
         self._window_index, self._window_epoch = -1, 0
         self._channels = {}
         for stream in Stream:
-            account = TrafficAccount.SYNC if stream == Stream.HISTORY else TrafficAccount.RESYNC
-            self._channels[stream] = Channel(Resolver(outbox, transport, account, Peer, local.timing), stream)
+            account = TrafficAccount.SYNC if stream >= Stream.HISTORY else TrafficAccount.RESYNC
+            self._channels[stream] = Channel(Resolver(outbox, transport, account, Peer, local.timing), stream, outbox)
         tip_epoch = local.state.epoch if has_weights else -1
         self.ledger = Ledger(outbox, local, archive, self._channels, trusted_checkpoint, tip_epoch)
         self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
         snapshots = self._channels[Stream.SNAPSHOT]
         self.weights = WeightSync(outbox, archive, learner, self.ledger, self.fetcher, snapshots, checkpoint_bytes)
-        self.history = History(outbox, local, archive, self._channels[Stream.HISTORY], self._channels[Stream.STATE])
-        self.server = SyncServer(outbox, transport, archive)
+        self.history = History(
+            outbox, local, archive, self._channels[Stream.HISTORY], self._channels[Stream.STATE], keeps_history
+        )
+        self._custody = None if keeps_history else Custody(outbox, local, archive, self._channels[Stream.CUSTODY])
+        self.server = SyncServer(outbox, transport, archive, local.state)
 
     def start(self) -> None:
         self._update_sources()
@@ -87,14 +93,13 @@ class SyncService:
 
     def handle_message(self, sender: bytes, message: ChunkMessage, is_admitted: bool) -> None:
         """`is_admitted`: the sender has an account or a ticket."""
-        key, state = message.key, self.ledger.state
+        key = message.key
         if key.stream not in self._channels:
             return
         if isinstance(message, Chunk | ChunkStatus):
             self._channels[Stream(key.stream)].resolver.handle_message(sender, message)
         elif is_admitted and isinstance(message, ChunkRequest):
-            self._update_budget()
-            is_held = self.server.handle_request(sender, message, state.find_node_id(sender) in state.registry)
+            is_held = self.server.handle_request(sender, message)
             if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
                 self.history.request_epoch(key.index, needs_delta=False)  # The sender cannot know its replicas.
 
@@ -104,17 +109,27 @@ class SyncService:
         self._timers.schedule(
             "tick", min(2 * timing.epoch_seconds, self._local.plan.nominal_epoch_seconds), self._handle_tick
         )
-        rate = BACKGROUND_RATE_SHARE * timing.uplink_bytes_per_second
+        is_near = self.ledger.estimate_latest_epoch() - self.ledger.tip_epoch <= MAX_URGENT_LAG_EPOCHS
         for stream, channel in self._channels.items():
-            is_urgent = stream in (Stream.ENTRY, Stream.DELTA) and self._local.node_id in self.ledger.state.registry
-            channel.resolver.timing = timing if is_urgent else dataclasses.replace(timing, uplink_bytes_per_second=rate)
+            is_background = stream in (Stream.SNAPSHOT, Stream.HISTORY) or (stream == Stream.DELTA and not is_near)
+            factor = BACKGROUND_RATE_SHARE if is_background else ENTRY_SIZE_RATIO if stream == Stream.ENTRY else 1
+            rate = factor * self._local.plan.uplink_bytes_per_second
+            channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
+            channel.resolver.timing = dataclasses.replace(timing, uplink_bytes_per_second=rate)
+        for stream in (Stream.DELTA, Stream.SNAPSHOT):
+            self._channels[stream].restart_stragglers(
+                timing.epoch_seconds + timing.estimate_transfer_seconds(2 * self._local.plan.chunk_bytes)
+            )
+        self.server.start_window(self.ledger.state, timing.epoch_seconds, self._checkpoint_bytes)
         self.weights.check_progress(self._get_timeout_seconds())
         self._continue_ledger_download()
         if self.ledger.is_caught_up and self.ledger.state.epoch == self.ledger.tip_epoch:
-            self.history.handle_tick(self._local, self._list_sources(prefers_public=False))
+            self.history.handle_tick(self._local, sources := self._list_sources(prefers_public=False))
+            if self._custody:
+                self._custody.handle_tick(self._local, sources)
 
     def _update_sources(self) -> None:
-        """A public node answers sooner, but is busier. A long download therefore uses all nodes alike."""
+        """Public nodes answer sooner, but are busier. A long download uses the others, if there are enough."""
         sources = self._list_sources(prefers_public=True)
         for stream in (Stream.ENTRY, Stream.DELTA, Stream.SNAPSHOT):
             self._channels[stream].set_sources(sources)
@@ -137,10 +152,7 @@ class SyncService:
         ledger, budget = self.ledger, self._transport.budget
         epoch = max(ledger.certified_epoch, ledger.trusted_epoch, ledger.state_sync.epoch if ledger.state_sync else 0)
         if self._window_index != budget.window_index:
-            self._window_index, server_count = budget.window_index, min(MAX_SOURCE_COUNT, len(ledger.state.registry))
-            download_bytes = self._checkpoint_bytes + self._layout.segment_epochs * self._layout.epoch_bytes
-            self.server.start_window(QUOTA_DOWNLOAD_COUNT * download_bytes // server_count)
-            self._window_epoch = max(0, ledger.tip_epoch)
+            self._window_index, self._window_epoch = budget.window_index, max(0, ledger.tip_epoch)
         budget.set_lag(max(0, epoch - self._window_epoch - 1))
 
     def _get_timeout_seconds(self) -> float:
@@ -151,12 +163,16 @@ class SyncService:
     def _list_sources(self, prefers_public: bool) -> list[bytes]:
         """The order is stable, so that downloads reuse their paths. The members of an old state may all have left."""
         state, own_key = self.ledger.state, self._local.key.transport_key
-        reachability, members = self._transport.get_reachability() or OUTBOUND_ONLY, []
-        for node_id in shuffle_nodes(state.registry, "sources", own_key):
-            if can_connect(reachability, (account := state.accounts[node_id]).profile.reachability):
-                needs_path = prefers_public and not is_public(account.profile.reachability)
-                members.append((node_id in state.missed_heartbeats, needs_path, account.identity.transport_key))
-        keys = [key for _, _, key in sorted(members, key=lambda member: member[:2])]
+        reachability = self._transport.get_reachability() or OUTBOUND_ONLY
+        node_ids = sorted(shuffle_nodes(state.registry, "sources", own_key), key=state.missed_heartbeats.__contains__)
+        public_keys, other_keys = list(self._claimants), list[bytes]()
+        for account in map(state.accounts.__getitem__, node_ids):
+            if can_connect(reachability, account.profile.reachability):
+                (public_keys if is_public(account.profile.reachability) else other_keys).append(
+                    account.identity.transport_key
+                )
+        spares_public = not prefers_public and len(other_keys) > 2 * len(state.roster.public_nodes)
+        keys = other_keys if spares_public else public_keys + other_keys
         is_stale = self.ledger.estimate_latest_epoch() > state.epoch + self._layout.segment_epochs
         contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
-        return [key for key in dict.fromkeys([*self._claimants, *contacts, *keys]) if key != own_key]
+        return [key for key in dict.fromkeys(contacts + keys) if key != own_key]

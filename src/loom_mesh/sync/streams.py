@@ -10,3 +10,4 @@ class Stream(IntEnum):
     STATE = 3  # A blob of the tree under a block's `state_root`.
     BLOCK = 4  # A CertifiedBlock, or with a digest, that block and its nearest ancestors.
     HISTORY = 5  # An old entry, slice or inner node of the mountain range, for a node that is caught up.
+    CUSTODY = 6  # An old slice that the requester holds, as a proof that the server does too.

@@ -19,6 +19,7 @@ from loom_mesh.sync.snapshot_download import SnapshotDownload
 
 DOWNLOADS_KEY = "snapshot_downloads"
 COMPRESSED_SNAPSHOT_SHARE = 0.6
+CURRENT_BASE_DISCOUNT = 0.5  # A switch discards the chunks in flight, and the servers' pins.
 FAILURE_COST_FACTOR = 4.0  # For each timeout of a base, whose data all peers may lack.
 MAX_FAILURE_COUNT = 16
 
@@ -113,6 +114,7 @@ class WeightSync:
             if self._snapshot and self._snapshot.epoch == epoch:
                 snapshot_bytes = max(1, snapshot_bytes - self._snapshot.stored_bytes)
             byte_count = delta_count * self._archive.layout.delta_bytes + COMPRESSED_SNAPSHOT_SHARE * snapshot_bytes
+            byte_count *= CURRENT_BASE_DISCOUNT if epoch is not None and epoch == self.snapshot_epoch else 1
             return byte_count * FAILURE_COST_FACTOR ** self._failure_counts[epoch]
 
         tips = [None] if self._ledger.tip_epoch >= self._ledger.first_epoch else []
@@ -123,7 +125,9 @@ class WeightSync:
         while self._next_delta_epoch <= self._ledger.stored_epoch and self._fetcher.count_fetches() < MAX_PENDING_COUNT:
             for digest in list_part_digests(archive.read_entry(self._next_delta_epoch).manifest):
                 if not archive.store.has_blob(digest):
-                    self._fetcher.fetch_blob(digest, archive.layout.part_bytes, self._handle_part)
+                    self._fetcher.fetch_blob(
+                        digest, archive.layout.part_bytes, self._handle_part, self._next_delta_epoch
+                    )
             self._next_delta_epoch += 1
 
     def _handle_part(self, digest: bytes) -> None:

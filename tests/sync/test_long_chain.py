@@ -1,0 +1,120 @@
+"""Joining without the old ledger, and keeping that ledger fetchable. A segment has 16 epochs here."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.planner import create_plan
+from loom_mesh.chain.records import list_part_digests
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.storage import layout
+from loom_mesh.sync.replicas import rank_replicas
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def start_mesh(epoch, node_count=4, checkpoint_bytes=30_000):
+    mesh = {"snapshot_interval_epochs": 2}
+    simulation = Simulation(create_small_config(mesh, node_count=node_count, checkpoint_bytes=checkpoint_bytes))
+    assert simulation.run_to_epoch(epoch)
+    return simulation
+
+
+def wait_for_registration(simulation, host):
+    epoch = simulation.monitor.latest_state.epoch
+    return simulation.run_until(lambda: host.index not in simulation.list_lagging_hosts(epoch))
+
+
+def list_event_epochs(simulation, host, name):
+    events = simulation.monitor.records.events
+    return [event.fields["epoch"] for event in events if (event.host_index, event.name) == (host.index, name)]
+
+
+def has_delta(simulation, host, epoch):
+    return host.disk.blobs.keys() >= set(list_part_digests(simulation.monitor.chain[epoch].entry.manifest))
+
+
+def test_old_epochs_and_an_old_ticket_outlive_all_founders():
+    simulation = start_mesh(36)
+    for founder in simulation.hosts[:4]:
+        joiner = simulation.admit_host()
+        assert wait_for_registration(simulation, joiner)
+        assert list_event_epochs(simulation, joiner, "skipped")[0] >= 32
+        assert simulation.run_until(
+            lambda: all(has_delta(simulation, simulation.hosts[-1], epoch) for epoch in simulation.monitor.chain)
+        )
+        simulation.stop_process(founder)
+        assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 4)
+    archive, chain = joiner.process.core.archive, simulation.monitor.chain
+    for epoch in range(2, 37):
+        simulation.rules.verify_entry(chain[epoch - 1].state, archive.read_entry(epoch))
+
+    late = simulation.admit_host()
+    simulation.stop_process(late)
+    ticket = replace(late.settings.ticket, trusted_epoch=20, trusted_hash=chain[20].state.block_hash)
+    late.settings = dataclasses.replace(late.settings, ticket=ticket)
+    simulation.start_process(late)
+    assert wait_for_registration(simulation, late)
+    assert list_event_epochs(simulation, late, "skipped")[0] == 16
+    assert simulation.monitor.records.violations == []
+
+
+def test_requested_epoch_is_fetched_with_its_proof_ahead_of_the_others():
+    simulation = start_mesh(50)
+    joiner = simulation.admit_host()
+    core = joiner.process.core
+    assert simulation.run_until(lambda: core.ledger.is_caught_up and core.tip.state.epoch == core.ledger.state.epoch)
+    assert simulation.run_until(lambda: core.fetch_epoch(36, True) and has_delta(simulation, joiner, 36))
+    assert core.archive.read_ancestor_block(core.tip.state, 36) == simulation.monitor.chain[36].entry.block
+    assert core.archive.find_entry(30) is None
+
+
+def test_interrupted_download_resumes_its_snapshot_and_leaves_no_loose_chunk():
+    simulation = start_mesh(70, checkpoint_bytes=200_000)
+    joiner = simulation.admit_host()
+    assert simulation.run_until(lambda: sum(len(blob) == 4096 for blob in joiner.disk.blobs.values()) > 40)
+    simulation.stop_process(joiner)
+    simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 4)
+    selected_epoch = list_event_epochs(simulation, joiner, "snapshot_selected")[-1]
+    simulation.start_process(joiner)
+    assert wait_for_registration(simulation, joiner)
+    assert selected_epoch in list_event_epochs(simulation, joiner, "finalized")
+    assert not any(len(blob) == 4096 for blob in joiner.disk.blobs.values())
+
+
+def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download():
+    simulation = start_mesh(20, node_count=12, checkpoint_bytes=1_000_000)
+    host = simulation.hosts[0]
+    simulation.stop_process(host)
+    simulation.run_to_epoch(27)
+    newcomers = [simulation.admit_host() for _ in range(4)]
+    simulation.run_to_epoch(30)
+    simulation.start_process(host)
+    simulation.run_to_epoch(40)
+    vote_epochs = [epoch for epoch in list_event_epochs(simulation, host, "locked") if epoch > 30]
+    assert any(host.index in simulation.monitor.chain[epoch - 1].state.registry for epoch in vote_epochs)
+    assert any(newcomer.process.core.tip.state.epoch < 30 for newcomer in newcomers)
+
+
+@pytest.mark.parametrize("replicas_answer", [True, False])
+def test_old_deltas_are_deleted_only_after_their_replicas_show_custody(monkeypatch, replicas_answer):
+    monkeypatch.setattr(layout.StorageLayout, "count_delta_replicas", lambda *arguments: 3)
+    monkeypatch.setattr(layout, "MIN_PRUNED_REPLICA_COUNT", 3)
+    monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0.004)
+    simulation = start_mesh(16, node_count=5)
+    replicas = [simulation.hosts[node_id] for node_id in rank_replicas(simulation.monitor.latest_state, 0)[:3]]
+    if not replicas_answer:
+        replicas[0].process.core._sync.server.handle_request = lambda peer, request: True
+    simulation.run_to_epoch(36)
+    holders = [host for host in simulation.hosts if has_delta(simulation, host, 10)]
+    assert set(holders) == set(replicas if replicas_answer else simulation.hosts)
+
+
+def test_large_snapshots_stay_within_the_write_budget_while_every_interval_has_holders():
+    config = RunConfig(model=MODEL_PRESETS["1.3b"], mesh=MeshConfig(payload_bytes=5_000_000))
+    plan = create_plan(config, 4000)
+    storage, epochs = layout.StorageLayout(config, plan), range(32, int(86_400 / plan.roofline_epoch_seconds), 32)
+    assert sum(storage.is_snapshot_due(epoch, 7) for epoch in epochs) * storage.snapshot_bytes < 205e9
+    assert all(sum(storage.is_snapshot_due(epoch, node) for node in range(4000)) >= 64 for epoch in epochs[:50])
