@@ -9,7 +9,7 @@ import collections
 import statistics
 from pathlib import Path
 
-from loom_mesh.learning.interface import Task
+from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.learning.offline import merge_sketches
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.testbed.checker.history import ChainEvaluated, read_history
@@ -25,7 +25,7 @@ def iterate_fault_free_checkpoints(genesis, learner, states):
     for state in states[:-1]:
         epoch, assignment = state.epoch + 1, state.assignments[0]
         for group in groups:
-            task = Task(epoch, group, assignment.batch_seed, assignment.settings)
+            task = create_task(state, epoch, group)
             residual = updates[group].residual if state.epoch % mesh.era_epochs else None
             updates[group] = learner.compute_update(checkpoints[0], task, residual)
         sketches = {group: update.slices for group, update in updates.items()}

@@ -63,7 +63,9 @@ def create_run(arguments, directories):
         "model": msgspec.structs.asdict(MODEL_PRESETS[arguments.model]),
         "mesh": {"final_epoch": arguments.epoch_count, "uplink_bits_per_second": arguments.uplink_bits_per_second},
     }
-    lines = [f"{table}.{key} = {value}" for table, values in tables.items() for key, value in values.items()]
+    lines = [
+        f"{table}.{key} = {json.dumps(value)}" for table, values in tables.items() for key, value in values.items()
+    ]
     config_path = arguments.output_directory / "run.toml"
     arguments.output_directory.mkdir(parents=True)
     config_path.write_text("\n".join(lines + arguments.set))

@@ -35,3 +35,43 @@ digest, and looks like a forger. A production corpus does not fit on a volunteer
 48 generated variants of a JSON Lines file and a source file gave no crash. 19 (byte order marks, line endings, blank
 lines between records and the like) gave the clean file's hash; 7 were refused with the cause; the other 22 changed a
 document's text (whitespace, Unicode normalization, other values), which is training data and is kept as written.
+
+## Sampling without replacement
+
+Independent windows cover 63% of a corpus in one pass. Now an epoch takes the next indices of a Feistel permutation,
+which needs no table.
+
+- At first the position was the epoch times the sequences per epoch. Task sizes follow the members' speeds, so that
+  restarted the order at every change. Each assignment now holds a cursor.
+- If the beacon only divided the windows among groups, one group's batch would be known in advance, since a gradient
+  does not depend on the order of its rows. So the beacon also shifts each window by up to a sixteenth. A pass then
+  covers over 98%.
+- A mixture assigns indices by repeated Bresenham division. A random choice per row would need a counter per component.
+
+## Mirror failures
+
+Ten seconds of status 503 ended every node. Verification now runs inside the retry loop, so corrupt bytes are a failure
+of that mirror like any other, and callers see only `DataUnavailableError`. Backoff is per mirror, because 16 parallel
+requests with their own retries would multiply the load of an outage.
+
+The cache is one direct-mapped file of 4 KiB blocks. Each hit is checked against its hash, so it needs no index, lock,
+eviction or sync.
+
+## `tokenizers` 1
+
+Release 1 changed the API, and `transformers` still requires 0.23, so users have either. Release 1 also saves a new
+format, so the stored tokenizer is now the user's own JSON. `make test-extras` installs each extra alone.
+
+A Unigram model matches `</s>` in text even with `encode_special_tokens`. Dropping such documents would lose HTML, so
+the copy that encodes has its special tokens renamed. A final count of special tokens catches any other case.
+
+`benchmarks/data_preparation.py`, 1 GB of JSON Lines, SmolLM2's tokenizer, four shared Zen 5 cores, alternating runs:
+
+| `tokenizers` | Library alone, s | Whole command, s | Share of the library's throughput | Peak memory |
+|---|---|---|---|---|
+| 0.23 | 221, 207 | 249, 221 | 89 to 94% | 1.0 GB |
+| 1.0 | 4.7, 4.8, 4.5 | 13.1, 12.5, 13.0 | 35 to 38% | 0.5 GB |
+
+The target of 80% is missed with release 1. It takes about 13 core-seconds per GB, and parsing, hashing for duplicates,
+hashing the shards and writing take 7 more, so even perfect overlap gives 65%. On 500 MB, a process pool took 5.4 s
+against 6.1 s for threads, which did not justify it. Allocator settings and a shorter switch interval changed nothing.

@@ -2,6 +2,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.records import Authority, ChangeTraining, RemoveKey, Steering, Upgrade, hash_public_key
 from loom_mesh.chain.steering import build_steering_message
 
@@ -83,3 +84,11 @@ def test_task_size_follows_the_speed_that_most_members_have(create_chain, hostil
     assert chain.append_block(*presences[:10]).controls == chain.state.recent[0].assignment.controls
     assert chain.append_block(*presences[10:]).assignments[-1].settings.sequence_count == 10
     assert chain.append_block(create_steering(chain, ChangeTraining(sequence_count=50))).controls.sequence_count == 50
+
+
+def test_tasks_continue_the_shuffled_data_after_a_change_of_their_size(create_chain):
+    chain = create_chain(20)
+    states = [chain.append_block(create_steering(chain, ChangeTraining(sequence_count=count))) for count in (7, 50, 3)]
+    tasks = [create_task(state, state.assignments[-1].epoch, 0) for state in states]
+    offsets = [task.first_sequence_index - tasks[0].first_sequence_index for task in tasks]
+    assert offsets == [count * tasks[0].settings.group_count for count in (0, 7, 57)]

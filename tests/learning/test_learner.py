@@ -80,7 +80,7 @@ def test_backends_and_threads_give_the_same_checkpoint(model):
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
-    assert hashlib.sha256(data).hexdigest()[:16] == "6233d3e63793712c"
+    assert hashlib.sha256(data).hexdigest()[:16] == "f95d7e11cfd6c80d"
 
 
 def test_worker_processes_give_the_same_checkpoint():

@@ -127,6 +127,10 @@ def _derive_settings(genesis: Genesis, era: Era, controls: TrainingControls) -> 
     )
 
 
+def _count_assigned_sequences(latest: Assignment) -> int:
+    return latest.first_sequence_index + latest.has_task * latest.settings.group_count * latest.settings.sequence_count
+
+
 def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment | None) -> ChainState:
     """Draw the assignment after `previous`, whose base is `state`, and the leader of the epoch after that."""
     epoch = previous.epoch + 1 if previous else 1
@@ -154,5 +158,6 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         state.controls,
         _derive_settings(genesis, era, state.controls),
         mergers,
+        _count_assigned_sequences(previous) if previous else 0,
     )
     return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)

@@ -20,7 +20,7 @@ class Tip(NamedTuple):
 
 def create_task(base: ChainState, epoch: int, group: int, is_cancelled: Callable[[], bool] = lambda: False) -> Task:
     assignment = base.get_assignment(epoch)
-    return Task(epoch, group, assignment.batch_seed, assignment.settings, is_cancelled)
+    return Task(epoch, group, assignment.batch_seed, assignment.settings, is_cancelled, assignment.first_sequence_index)
 
 
 def create_commitment(update: Update) -> Commitment:

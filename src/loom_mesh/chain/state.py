@@ -121,6 +121,7 @@ class Assignment(Record, frozen=True, dict=True):
     controls: TrainingControls
     settings: EpochSettings
     mergers: tuple[int, ...]  # The group of each merge in the era's topology.
+    first_sequence_index: int  # The number of sequences in all earlier tasks.
 
     @property
     def has_task(self) -> bool:

@@ -40,12 +40,13 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _import_model(arguments: argparse.Namespace) -> None:
-    from loom_mesh.learning.model_import import import_model
+    from loom_mesh.learning.model_import import IMPORTED_LEARNING_RATE_SCALE, import_model
 
     model, weights_hash = import_model(arguments.model_directory, arguments.data_directory)
     print(f'# Settings for the top of the run\'s configuration.\ninitial_weights_hash = "{weights_hash}"\n[model]')
     for name, value in msgspec.structs.asdict(model).items():
         print(f"{name} = {json.dumps(value)}")
+    print(f"[training]\nlearning_rate_scale = {IMPORTED_LEARNING_RATE_SCALE}")
 
 
 def _prepare_data(arguments: argparse.Namespace) -> None:

@@ -55,6 +55,7 @@ class Task:
     batch_seed: bytes  # Divides the epoch's sequences among the groups.
     settings: EpochSettings
     is_cancelled: Callable[[], bool] = lambda: False
+    first_sequence_index: int = 0  # Where the epoch starts in the shuffled training data.
 
 
 @dataclass(frozen=True)

@@ -193,7 +193,7 @@ class SketchLearner:
         step_count = rules.derive_hyperparameters(self.model, self.training, task.settings).local_step_count
         shape = task.settings.group_count, task.settings.sequence_count, self.model.sequence_length
         dataset = self._open_task_data(task.settings.data) if task.settings.data else self.dataset
-        tokens = dataset.sample_task_batch(task.batch_seed, task.epoch, task.group, *shape)
+        tokens = dataset.sample_task_batch(task.batch_seed, task.first_sequence_index, task.group, *shape)
         return np.array_split(tokens[:count], min(count, step_count))
 
     def _add_first_factors(self, checkpoint: Checkpoint) -> Checkpoint:

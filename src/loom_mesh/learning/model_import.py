@@ -14,6 +14,8 @@ from loom_mesh.learning.exported_weights import read_llama_tensors
 from loom_mesh.learning.llama_config import parse_llama_config
 from loom_mesh.learning.model_config import ModelConfig
 
+IMPORTED_LEARNING_RATE_SCALE = 0.03  # The default rates are for random weights. See journal/model-import.md.
+
 
 def import_model(model_directory: Path, data_directory: Path) -> tuple[ModelConfig, str]:
     """Write the model's weights as one file in `data_directory`. Return its settings and the file's SHA-256."""

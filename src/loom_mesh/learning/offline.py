@@ -43,9 +43,12 @@ class _Replica:
     def compute_sketches(self, epoch: int) -> Sketches:
         if (epoch - 1) % self._run.era_epochs == 0:
             self._residuals = {}
-        sketches = {}
+        sketches, settings = {}, self._run.settings
+        first_index = (epoch - 1) * settings.group_count * settings.sequence_count
         for group in self._groups:
-            task = Task(epoch, group, b"offline/%d/%d" % (self._run.seed, epoch), self._run.settings)
+            task = Task(
+                epoch, group, b"offline/%d/%d" % (self._run.seed, epoch), settings, first_sequence_index=first_index
+            )
             update = self.learner.compute_update(self.checkpoint, task, self._residuals.get(group))
             sketches[group], self._residuals[group] = update.slices, update.residual
         return sketches

@@ -24,7 +24,11 @@ class OffsetDataset(TokenStreamDataset):
 
 def sample_epochs(dataset, epochs):
     return np.concatenate(
-        [dataset.sample_task_batch(b"%d" % epoch, epoch, group, 5, 4, 128) for epoch in epochs for group in range(5)]
+        [
+            dataset.sample_task_batch(b"%d" % epoch, 20 * epoch, group, 5, 4, 128)
+            for epoch in epochs
+            for group in range(5)
+        ]
     )
 
 
@@ -44,7 +48,7 @@ def test_each_pass_covers_the_training_split_in_another_order():
 
 def test_seed_selects_a_stored_batch():
     batches = [OffsetDataset(10**12).sample_task_batch(seed, 7, 0, 1, 2, 2048)[:, 0].tolist() for seed in (b"a", b"b")]
-    assert batches == [[120522108938, 279044868195], [120522108983, 279044868211]]
+    assert batches == [[982384244746, 71854944355], [982384244791, 71854944371]]
 
 
 def test_mixture_follows_its_weights_and_uses_up_each_component():

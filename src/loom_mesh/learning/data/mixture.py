@@ -36,10 +36,8 @@ class MixtureDataset(Dataset):
             )
         return result
 
-    def read_shuffled_rows(self, order_key: bytes, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
+    def read_shuffled_rows(self, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
         result = np.empty((len(indices), row_length), np.int64)
         for component, rows in self._split_indices(indices).items():
-            result[list(rows)] = self._components[component].read_shuffled_rows(
-                order_key, list(rows.values()), seed, row_length
-            )
+            result[list(rows)] = self._components[component].read_shuffled_rows(list(rows.values()), seed, row_length)
         return result

@@ -52,7 +52,7 @@ class Dataset(ABC):
     def sample_task_batch(
         self,
         epoch_seed: bytes,
-        epoch: int,
+        first_index: int,
         group_index: int,
         group_count: int,
         sequence_count: int,
@@ -60,18 +60,16 @@ class Dataset(ABC):
     ) -> TokenArray:
         """Return one group's training sequences. No two tasks share one until the training split is used up.
 
-        The epoch takes the next sequences of a shuffled order. `epoch_seed`, which is the same for all groups, divides
-        them among the groups. Another number of sequences per epoch selects another order.
+        An epoch takes the sequences from `first_index` of a shuffled order. `epoch_seed`, which is the same for all
+        groups, divides them among the groups.
         """
         _check_batch_shape(sequence_count, sequence_length)
-        if not 0 <= group_index < group_count or epoch < 0:
-            raise DataError(f"{group_index=} must be in [0, {group_count=}), and {epoch=} must not be negative")
+        if not 0 <= group_index < group_count or first_index < 0:
+            raise DataError(f"{group_index=} must be in [0, {group_count=}), and {first_index=} must not be negative")
         total_count, seed = group_count * sequence_count, b"loom-data-v1/task/" + epoch_seed
         rows = range(group_index * sequence_count, (group_index + 1) * sequence_count)
-        indices = [epoch * total_count + permute_index(row, total_count, seed) for row in rows]
-        return self.read_shuffled_rows(
-            b"%d" % total_count, indices, b"%b/%d/%d" % (seed, epoch, group_index), sequence_length + 1
-        )
+        indices = [first_index + permute_index(row, total_count, seed) for row in rows]
+        return self.read_shuffled_rows(indices, b"%b/%d/%d" % (seed, first_index, group_index), sequence_length + 1)
 
     def get_validation_batch(self, sequence_count: int, sequence_length: int) -> TokenArray:
         """Return the first `sequence_count` rows of a fixed list of held-out sequences."""
@@ -84,8 +82,8 @@ class Dataset(ABC):
     @abstractmethod
     def sample_rows(self, split: Split, seed: bytes, row_count: int, row_length: int) -> TokenArray: ...
 
-    def read_shuffled_rows(self, order_key: bytes, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
-        """Return the rows `indices` of the endless order that `order_key` selects. An unbounded source just samples."""
+    def read_shuffled_rows(self, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
+        """Return the rows `indices` of an endless shuffled order. An unbounded source just samples."""
         return self.sample_rows("training", seed, len(indices), row_length)
 
 
@@ -114,14 +112,14 @@ class TokenStreamDataset(Dataset):
             (start + generate_random_integers(seed, row_count) % offset_count).tolist(), row_length
         )
 
-    def read_shuffled_rows(self, order_key: bytes, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
+    def read_shuffled_rows(self, indices: list[int], seed: bytes, row_length: int) -> TokenArray:
         """Each pass shuffles adjacent windows. `seed` shifts each a little, so no batch is known before the beacon."""
         offset_count, stride = self._locate_split("training", row_length)[1], row_length - 1
         window_count, offsets = -(-offset_count // stride), []
         shifts = generate_random_integers(seed, len(indices)) % (stride // MAX_SHIFT_DIVISOR + 1)
         for index, shift in zip(indices, shifts.tolist(), strict=True):
             pass_index, position = divmod(index, window_count)
-            window = permute_index(position, window_count, b"loom-data-v1/pass/%d/%b" % (pass_index, order_key))
+            window = permute_index(position, window_count, b"loom-data-v1/pass/%d" % pass_index)
             offsets.append(min(window * stride + shift, offset_count - 1))
         return self.read_windows(offsets, row_length)
 
