@@ -86,7 +86,7 @@ def test_bare_quorum_is_collected_although_its_first_votes_were_lost_and_the_roo
 def test_first_attempt_succeeds_although_a_third_of_the_relays_are_silent(create_mesh, node_count):
     mesh = create_mesh(node_count)
     mesh.network.silent_nodes = set(random.Random(0).sample(mesh.relays, node_count // 10))
-    mesh.cast_votes(mesh.nodes, 6, spread_seconds=4)
+    mesh.cast_votes(mesh.nodes, 12, spread_seconds=4)
     assert mesh.certificates
 
 

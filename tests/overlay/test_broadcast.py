@@ -6,36 +6,33 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
-from loom_mesh.chain.state import Roster
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
+from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
 from loom_mesh.network.messages import Announcement, BroadcastRequest, BroadcastSubscription, DeliveryMode
-from loom_mesh.overlay.broadcast import (
-    MAX_CORE_SIZE,
-    MAX_OPEN_ANNOUNCEMENTS,
-    MIN_FAN_OUT,
-    SOURCE_COUNT,
-    Broadcast,
-    rank_nodes,
-)
+from loom_mesh.overlay.broadcast import COPY_FACTOR, MAX_OPEN_ANNOUNCEMENTS, SOURCE_COUNT, Broadcast
+from loom_mesh.overlay.ranking import MAX_CORE_SIZE, MIN_FAN_OUT, Ranking
 
 
 class BroadcastMesh:
     """Nodes that only broadcast one certificate per epoch."""
 
-    def __init__(self, create_network, relay_count, leaf_count=0):
-        self.roster = Roster(tuple(range(relay_count + leaf_count)), tuple(range(relay_count)))
-        self.network = create_network(len(self.roster.nodes), self.deliver_message)
+    def __init__(self, create_network, relay_count, leaf_count=0, punchable_count=0):
+        classes = [PUBLIC] * relay_count + [OUTBOUND_ONLY] * leaf_count + [PUNCHABLE] * punchable_count
+        self.profiles = dict(enumerate(map(Profile, classes)))
+        self.network = create_network(len(classes), self.deliver_message)
         self.epoch, self.era_seed, self.reached_nodes = 0, b"first", set()
-        outboxes = enumerate(self.network.outboxes)
-        self.broadcasts = [Broadcast(outbox, self._create_local_state(node)) for node, outbox in outboxes]
+        self.ranking = Ranking(self.profiles, 2000, self.era_seed)
+        self.broadcasts = [
+            Broadcast(outbox, self._create_local_state(node), self.ranking)
+            for node, outbox in enumerate(self.network.outboxes)
+        ]
         self.start_epoch()
 
     def _create_local_state(self, node_id):
-        assignment = SimpleNamespace(era=SimpleNamespace(seed=self.era_seed))
-        state = SimpleNamespace(epoch=self.epoch, roster=self.roster, assignments=[assignment])
-        return self.network.create_local_state(node_id, state=state)
+        return self.network.create_local_state(node_id, state=SimpleNamespace(epoch=self.epoch))
 
     def deliver_message(self, sender, receiver, message):
+        assert sender is None or can_connect(self.profiles[sender].reachability, self.profiles[receiver].reachability)
         if not isinstance(message, Certificate):
             self.broadcasts[receiver].handle_message(sender, message)
             return
@@ -44,8 +41,11 @@ class BroadcastMesh:
         self.broadcasts[receiver].publish_message(message, sender)
 
     def start_epoch(self):
+        self.ranking = Ranking(self.profiles, 2000, self.era_seed)
         for node, broadcast in enumerate(self.broadcasts):
-            self.network.schedule_event(node, 0, broadcast.handle_finalization, self._create_local_state(node))
+            self.network.schedule_event(
+                node, 0, broadcast.handle_finalization, self._create_local_state(node), self.ranking
+            )
         self.network.scheduler.advance_time(1)
 
     def run_epoch(self, origin):
@@ -74,7 +74,7 @@ def test_each_member_receives_one_copy_from_an_origin_behind_nat(create_mesh, re
     assert mesh.run_epoch(origin=relay_count) == relay_count + leaf_count
     copy_counts = mesh.count_messages(Certificate)
     assert copy_counts.total() <= relay_count + leaf_count and not mesh.count_messages(BroadcastRequest)
-    assert copy_counts.pop(relay_count) <= MAX_CORE_SIZE and max(copy_counts.values(), default=0) <= MIN_FAN_OUT
+    assert copy_counts.pop(relay_count) <= MAX_CORE_SIZE and max(copy_counts.values(), default=0) <= MIN_FAN_OUT + 3
 
 
 @pytest.mark.parametrize("leaf_count", [0, 9])
@@ -87,8 +87,8 @@ def test_broadcast_reaches_every_member_although_any_one_relay_is_silent(create_
 
 
 def test_tree_loses_its_silent_relays_and_survives_a_new_era(create_mesh):
-    mesh = create_mesh(140, 360)
-    mesh.network.silent_nodes = set(random.Random(0).sample(range(140), 50))
+    mesh = create_mesh(140, 72, 288)
+    mesh.network.silent_nodes = set(random.Random(0).sample(list(mesh.ranking.ranks)[:140], 50))
     reached_counts = [mesh.run_epoch(origin=499) for _ in range(6)]
     assert reached_counts[0] > 425 and reached_counts[-1] == 500
     assert mesh.count_messages(BroadcastRequest).total() < 50  # A third of the first parents are silent.
@@ -98,11 +98,11 @@ def test_tree_loses_its_silent_relays_and_survives_a_new_era(create_mesh):
 
 def test_distant_subscribers_neither_displace_near_ones_nor_raise_the_traffic_of_a_relay(create_mesh):
     mesh = create_mesh(100, 300)
-    ranking = rank_nodes(mesh.roster, mesh.era_seed)
-    for sender, relay in itertools.product(list(ranking.ranks)[-100:], ranking.relays[:MAX_CORE_SIZE]):
+    ranking = mesh.ranking
+    for sender, relay in itertools.product(list(ranking.ranks)[-100:], ranking.core):
         mesh.deliver_message(sender, relay, BroadcastSubscription(DeliveryMode.PUSH, 1))
     assert mesh.run_epoch(origin=399) == 400
-    assert max(mesh.count_messages(Certificate).values()) <= 2.5 * MIN_FAN_OUT
+    assert max(mesh.count_messages(Certificate).values()) <= COPY_FACTOR * (MIN_FAN_OUT + 3)
 
 
 def test_false_announcements_cause_few_requests(create_mesh):
@@ -112,3 +112,10 @@ def test_false_announcements_cause_few_requests(create_mesh):
         mesh.network.schedule_event(0, 0, mesh.deliver_message, sender, 0, announcement)
     mesh.network.scheduler.advance_time(100)
     assert 0 < mesh.count_messages(BroadcastRequest).total() <= SOURCE_COUNT * MAX_OPEN_ANNOUNCEMENTS
+
+
+def test_public_nodes_outside_the_core_supply_only_nodes_that_cannot_punch_holes(create_mesh):
+    mesh = create_mesh(100, 80, 320)
+    assert mesh.run_epoch(origin=499) == 500
+    copy_counts = mesh.count_messages(Certificate)
+    assert sum(copy_counts[node] for node in range(100) if node not in mesh.ranking.core) <= 80

@@ -260,11 +260,11 @@ class Consensus:
         timing, view = self.local.timing, self.view
         phase_seconds = timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds
         if self.log.lock_view == view:
-            seconds = timing.spread_seconds / 2 + 4 * phase_seconds  # Leaves time for a second set of aggregators.
+            seconds = 4 * phase_seconds  # Leaves time for a second set of aggregators.
         elif view in self._proposals and not self.has_proposal():
             seconds = 0
         elif self.has_proposal() and not any(map(self._find_proposal, range(view + 1, self.log.last_view + 1))):
-            seconds = 2 * timing.spread_seconds + 4 * phase_seconds
+            seconds = 2 * timing.spread_seconds + 2 * phase_seconds  # It ends as the votes would be repeated.
         else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
             seconds = timing.spread_seconds + phase_seconds
         return seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)

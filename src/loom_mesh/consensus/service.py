@@ -3,6 +3,7 @@
 import functools
 import itertools
 from collections import Counter
+from collections.abc import Sequence
 
 from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Topic
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
@@ -15,6 +16,7 @@ from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, AggregationTr
 from loom_mesh.overlay.broadcast import Broadcast
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.ranking import rank_nodes, remove_slow_relays
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import PhaseSeconds
 
@@ -23,9 +25,10 @@ MAX_EARLY_MESSAGES_PER_PEER = 16
 MAX_ATTENDANCE_AGE_EPOCHS = 6
 STATUS_RECEIVER_COUNT = 2
 OVERDUE_EPOCH_COUNT = 1.25
-RESERVED_VIEW_COUNT = 2  # The quota covers the prepare votes of this many views, and one commit phase.
-PROPOSAL_BYTES = 400
-CONTRIBUTIONS_PER_PHASE = 8  # One retry.
+RESERVED_VIEW_COUNT = 2  # The quota covers the current view and the next.
+MAX_RESERVED_VIEW_COUNT = 4  # Later views take what the other accounts have left.
+PROPOSAL_BYTES = 420
+CONTRIBUTIONS_PER_PHASE = 4
 
 
 class ConsensusService:
@@ -36,12 +39,12 @@ class ConsensusService:
         self._successor: Proposal | None = None  # View 0 of the epoch after the current one.
         self._latest_certificate: Certificate | None = None
         self._reply_counts: Counter[tuple[int, object]] = Counter()
-        self._relays: tuple[int, ...] = ()
+        self._relays: Sequence[int] = ()
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
         self._is_replaying = False
-        self.broadcast = Broadcast(outbox, local)
+        self.broadcast = Broadcast(outbox, local, rank_nodes(local))
         self.instance: Consensus | None = None
 
     def update_local_state(self, local: LocalState) -> None:
@@ -68,8 +71,9 @@ class ConsensusService:
     def open_epoch(self, log: VoteLog) -> None:
         """No later epoch than that of the local state is known to be finalized."""
         local, assignment = self._local, self._local.state.assignments[0]
-        self.broadcast.handle_finalization(local)
-        (self._relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
+        self.broadcast.handle_finalization(local, rank_nodes(local))
+        (relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
+        self._relays = remove_slow_relays(local, relays)
         self.instance = Consensus(self._outbox, local, log, self.broadcast, self._relays, self._handle_certificate)
         self._ready_time = self._lock_time = None
         self._open_heartbeats()
@@ -89,12 +93,13 @@ class ConsensusService:
     def estimate_quota(self) -> Quota:
         """Return the bytes that this node's roles need in the current epoch."""
         epoch, registry = self._local.state.epoch + 1, self._local.state.registry
+        view_count = min(MAX_RESERVED_VIEW_COUNT, RESERVED_VIEW_COUNT + (self.instance.view if self.instance else 0))
         topics = [Topic(Kind.HEARTBEAT, epoch), Topic(Kind.COMMIT, epoch)]
-        topics += [Topic(Kind.PREPARE, epoch, view) for view in range(RESERVED_VIEW_COUNT)]
+        topics += [Topic(Kind.PREPARE, epoch, view) for view in range(view_count)]
         trees = (AggregationTree(len(registry), self._relays, topic) for topic in topics)
         inbound_bytes = sum(tree.estimate_inbound_bytes(self._local.node_id) for tree in trees)
         outbound_bytes = len(topics) * CONTRIBUTIONS_PER_PHASE * CONTRIBUTION_BYTES
-        for message_bytes in [PROPOSAL_BYTES] * RESERVED_VIEW_COUNT + [CONTRIBUTION_BYTES + len(registry) // 8] * 2:
+        for message_bytes in [PROPOSAL_BYTES, CONTRIBUTION_BYTES + len(registry) // 8] * view_count:
             quota = self.broadcast.estimate_quota(message_bytes)
             outbound_bytes, inbound_bytes = outbound_bytes + quota.outbound_bytes, inbound_bytes + quota.inbound_bytes
         return Quota(outbound_bytes, inbound_bytes)
@@ -185,7 +190,7 @@ class ConsensusService:
             self._relays,
             TrafficAccount.CONSENSUS,
             spread_seconds=self._estimate_heartbeat_spread(),
-            set_count=2 if is_degraded else 1,
+            is_redundant=is_degraded,
         )
 
     def _send_heartbeat(self, epoch: int) -> None:

@@ -1,21 +1,24 @@
 """Divides one window of the traffic cap among accounts. docs/protocol.md shows why the cap then holds.
 
-All byte counts are at IP level. An account can always spend its outbound quota. Beyond that, it competes for the bytes
-that no quota and no reservation claims. Received bytes reduce only that remainder, so a flood blocks no quota.
+All byte counts are at IP level. The inbound quotas and the reservations are set aside first. The accounts then get
+their outbound quotas in order of priority, and compete for the remainder. Bytes that arrive beyond the inbound quotas
+reduce only that remainder, so a flood blocks no quota.
 """
 
 from collections import Counter
 from collections.abc import Hashable
-from enum import Enum, auto
+from enum import IntEnum, auto
 from typing import NamedTuple, Protocol
 
 
-class TrafficAccount(Enum):
+class TrafficAccount(IntEnum):
+    """In order of priority."""
+
     CONSENSUS = auto()  # Proposals, votes, certificates and heartbeats.
-    EXCHANGE = auto()  # Attestations, sketches and deltas.
-    MEMBERSHIP = auto()  # Operations on their way to a leader.
-    POLLING = auto()
     TRANSPORT = auto()  # The endpoint's own datagrams.
+    POLLING = auto()
+    MEMBERSHIP = auto()  # Operations on their way to a leader.
+    EXCHANGE = auto()  # Attestations, sketches and deltas.
     SYNC = auto()  # Serving nodes that are behind, and repair of old history.
     RESYNC = auto()  # This node's downloads while it is behind.
 
@@ -39,9 +42,8 @@ _DEFAULT_SHARES = {
     TrafficAccount.POLLING: (0.02, 0.02),
     TrafficAccount.TRANSPORT: (0.02, 0.02),
 }
-# Peers can make a node spend from these, so they cannot take the whole remainder.
-_AUXILIARY_ACCOUNTS = (TrafficAccount.MEMBERSHIP, TrafficAccount.POLLING)
-MAX_AUXILIARY_SHARE = 0.15
+# Peers can make a node spend from these accounts, so each has a ceiling, as a share of the limit.
+_MAX_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.1, TrafficAccount.MEMBERSHIP: 0.15}
 
 
 class TrafficBudget:
@@ -90,27 +92,31 @@ class TrafficBudget:
         counters, spent = self._counters, self._spent_bytes
         received_bytes = counters.received_bytes - self._start_received_bytes
         sent_bytes = counters.sent_bytes - self._start_sent_bytes + counters.count_unsent_bytes()
-        inbound_bytes, own_bytes, claimed_bytes = self._requested_bytes, 0, self._reserved_bytes
-        for other, quota in self._quotas.items():
-            inbound_bytes += quota.inbound_bytes
-            unused_bytes = int(self._scale * quota.outbound_bytes) - spent[other]
-            if other is account:
-                own_bytes = unused_bytes
-            else:
-                claimed_bytes += max(0, unused_bytes)
-        limit_bytes, lag_bytes = int(self._scale * self._limit_bytes), self._lag_epoch_count * self._limit_bytes
+        inbound_bytes = self._requested_bytes + sum(quota.inbound_bytes for quota in self._quotas.values())
+        limit_bytes = int(self._scale * self._limit_bytes)
+        lag_bytes = max(0, (1 + self._lag_epoch_count) * self._limit_bytes - limit_bytes)
         if account is not TrafficAccount.RESYNC:
             lag_bytes = min(lag_bytes, spent[TrafficAccount.RESYNC])
-        free_bytes = limit_bytes + lag_bytes - sent_bytes - max(received_bytes, inbound_bytes) - claimed_bytes
-        if account in _AUXILIARY_ACCOUNTS:
-            free_bytes = min(free_bytes, int(MAX_AUXILIARY_SHARE * limit_bytes) - spent[account])
-        return max(0, own_bytes, free_bytes)
+        planned_bytes = limit_bytes + lag_bytes - sent_bytes - inbound_bytes - self._reserved_bytes
+        if account is TrafficAccount.CONSENSUS:  # Only a certificate stops the votes for which the quotas leave room.
+            return max(0, planned_bytes + max(0, inbound_bytes - received_bytes))
+        own_bytes = lower_bytes = 0
+        for other, quota in self._quotas.items():
+            unused_bytes = max(0, int(self._scale * quota.outbound_bytes) - spent[other])
+            if other < account:
+                planned_bytes -= unused_bytes
+            elif other == account:
+                own_bytes = unused_bytes
+            elif account > TrafficAccount.POLLING:  # Nothing else works without the first accounts, so they borrow.
+                lower_bytes += unused_bytes
+        free_bytes = planned_bytes - lower_bytes - max(0, received_bytes - inbound_bytes)
+        if account in _MAX_SHARES:
+            free_bytes = min(free_bytes, int(_MAX_SHARES[account] * limit_bytes) - spent[account])
+        return max(0, min(own_bytes, planned_bytes), free_bytes)
 
     def try_spend(self, account: TrafficAccount, byte_count: int) -> bool:
         """Charge a message that is about to be queued, if `account` can pay for it."""
-        quota = self._quotas.get(account)
-        is_within_quota = quota is not None and self._spent_bytes[account] + byte_count <= quota.outbound_bytes
-        if not is_within_quota and byte_count > self.get_available_bytes(account):
+        if byte_count > self.get_available_bytes(account):
             return False
         self._spent_bytes[account] += byte_count
         return True

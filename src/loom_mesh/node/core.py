@@ -231,6 +231,7 @@ class NodeCore:
             case BlockCommitted():
                 self._handle_commit(effect)
             case ViewEntered(view):
+                self.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
                 self.membership.handle_view(view)
             case SubmitOperation(operation):
                 self.membership.submit_operations([operation])
@@ -286,11 +287,12 @@ class NodeCore:
         self._update_timing()
         self._check_account(timing.epoch_seconds)
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
-        self.transport.set_neighbors(self.local.get_peer(node_id).transport_key for node_id in neighbors)
+        self._poller.neighbors = list(map(self.local.get_peer, dict.fromkeys(neighbors)))
+        self.transport.set_neighbors(peer.transport_key for peer in self._poller.neighbors)
         is_in_first_round = instance and instance.may_sign and instance.view < VIEWS_PER_ROUND - 1
         is_stalled = self._is_finalizing or not is_in_first_round
         if is_stalled:
-            self._window.renew_allowance(timing.epoch_seconds)
+            self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)
         self.apply_stored_entries()
 
     def _check_account(self, epoch_seconds: float) -> None:

@@ -14,7 +14,7 @@ from loom_mesh.chain.records import Aggregate, Certificate, Topic
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Contribution
-from loom_mesh.overlay.aggregation_tree import SET_COUNT, AggregationTree
+from loom_mesh.overlay.aggregation_tree import FIRST_COPY_COUNT, SET_COUNT, AggregationTree
 from loom_mesh.overlay.effects import IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
@@ -50,7 +50,7 @@ class Aggregation:
     """With `on_certificate`, it minimizes the time to `threshold` and retries. Without, it maximizes the signers.
 
     `spread_seconds` is how far apart honest members cast their votes. `secret` is signed along with the digest but
-    never sent, so only nodes that know it can contribute. `set_count` sets of aggregators work in parallel.
+    never sent, so only nodes that know it can contribute. With `is_redundant`, every copy of a vote leaves at once.
     """
 
     def __init__(
@@ -66,7 +66,7 @@ class Aggregation:
         threshold: int = 0,
         on_certificate: Callable[[Certificate], None] | None = None,
         secret: bytes = b"",
-        set_count: int = 1,
+        is_redundant: bool = False,
     ) -> None:
         self._outbox, self._local, self._topic, self._committee = outbox, local, topic, committee
         self._account, self._spread_seconds, self._secret = account, spread_seconds, secret
@@ -75,7 +75,7 @@ class Aggregation:
         self._pools: dict[tuple[int, int], dict[bytes, _Pool]] = {}
         self._digest_counts: Counter[tuple[int, int, int]] = Counter()
         self._own_vote: Contribution | None = None
-        self._has_retries, self._attempt, self._set_indices = on_certificate is not None, 0, range(set_count)
+        self._has_retries, self._attempt, self._is_redundant = on_certificate is not None, 0, is_redundant
         # Both concern the current attempt.
         self._report_counts: Counter[tuple[int, int]] = Counter()
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
@@ -87,6 +87,7 @@ class Aggregation:
     def stop_retries(self) -> None:
         self._has_retries = False
         self._timers.cancel("retry")
+        self._timers.cancel("copies")
 
     def cast_vote(self, digest: bytes) -> None:
         node_id = self._local.node_id
@@ -94,7 +95,7 @@ class Aggregation:
             aggregate = Aggregate(b"\1", self._local.sign_vote(self._topic, digest + self._secret))
             self._own_vote = Contribution(self._topic, digest, 0, self._committee.index(node_id), aggregate)
             self._schedule_retry()
-            self._send_contribution(self._own_vote, self._list_parents(self._own_vote))
+            self._send_vote(self._own_vote)
 
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         tree, level, index, digest = self.tree, contribution.level, contribution.index, contribution.digest
@@ -187,7 +188,7 @@ class Aggregation:
             self._send_contribution(report, self._list_parents(report))
 
     def _list_parents(self, child: Contribution) -> list[int]:
-        tree, node_id, set_indices = self.tree, self._local.node_id, list(self._set_indices)
+        tree, node_id, set_indices = self.tree, self._local.node_id, [select_set_index(self._attempt)]
         list_set = functools.partial(
             tree.list_aggregators, child.level + 1, tree.get_parent_index(child.level, child.index)
         )
@@ -210,17 +211,27 @@ class Aggregation:
         if node_id is not None and node_id in aggregators:
             self.handle_contribution(node_id, contribution)
 
+    def _send_vote(self, vote: Contribution) -> None:
+        """The certificate usually arrives before the other copies are due."""
+        aggregators = self._list_parents(vote)
+        count = len(aggregators) if self._is_redundant else FIRST_COPY_COUNT
+        if self._has_retries:
+            send_copies = functools.partial(self._send_contribution, vote, aggregators[count:])
+            self._timers.schedule("copies", self._estimate_attempt_seconds() / 2, send_copies)
+        self._send_contribution(vote, aggregators[:count])
+
+    def _estimate_attempt_seconds(self) -> float:
+        timing = self._local.timing
+        usual_seconds = self._spread_seconds + timing.estimate_phase_seconds(len(self._committee)) + timing.hop_seconds
+        return timing.compute_backoff_seconds(2 * usual_seconds, self._attempt)
+
     def _schedule_retry(self) -> None:
         if self._has_retries:
-            timing = self._local.timing
-            first_seconds = self._spread_seconds + 2 * timing.estimate_phase_seconds(len(self._committee))
-            delay = timing.compute_backoff_seconds(first_seconds + timing.hop_seconds, self._attempt)
-            self._timers.schedule("retry", delay, self._retry_contributions)
+            self._timers.schedule("retry", self._estimate_attempt_seconds(), self._retry_contributions)
 
     def _retry_contributions(self) -> None:
         self._attempt += 1
         set_index = select_set_index(self._attempt)
-        self._set_indices = range(set_index, set_index + 1)
         self._report_counts.clear()
         self._verification_counts.clear()
         self._schedule_retry()
@@ -232,4 +243,4 @@ class Aggregation:
                     delay = 2 * self._local.timing.hop_seconds
                     self._timers.schedule((level, index), delay, functools.partial(self._report_range, level, index))
         if self._own_vote:
-            self._send_contribution(self._own_vote, self._list_parents(self._own_vote))
+            self._send_vote(self._own_vote)

@@ -10,11 +10,12 @@ from collections.abc import Sequence
 from loom_mesh.chain.bitmaps import BLOCK_BITS
 from loom_mesh.chain.records import Kind, Topic
 
-MAX_FLAT_SIZE = 48
+MAX_FLAT_SIZE = 40
 LOWEST_FAN_IN = BLOCK_BITS  # A range that a certificate omits then costs one bit.
 MAX_UPPER_FAN_IN = 16
 MIN_EXPENDABLE_RANGE_COUNT = 12  # The threshold can then be reached without a few of them.
 SET_COUNT = 8
+FIRST_COPY_COUNT = 2  # The other aggregators of a set get a vote only if its certificate is late.
 CONTRIBUTION_BYTES = 150  # At IP level, without the bitmap.
 _PHASES = {Kind.HEARTBEAT: 0, Kind.PREPARE: 1, Kind.COMMIT: 2}
 
@@ -36,10 +37,14 @@ class AggregationTree:
         self._set_sizes = [
             min(len(relays), set_size - (level == 1 and is_aligned)) for level in range(len(self._spans))
         ]
+        # Only the first copies count, so that idle aggregators overlap with those of the next range.
+        self._strides = [
+            min(size, FIRST_COPY_COUNT) if level == 1 else size for level, size in enumerate(self._set_sizes)
+        ]
         self._first_slots, slot_count = {}, 0
         for level in range(self.root_level, 0, -1):
             self._first_slots[level] = slot_count
-            slot_count += self._set_sizes[level] * self.count_ranges(level)
+            slot_count += self._strides[level] * self.count_ranges(level)
         self._first_position = slot_count * (_PHASES.get(topic.kind, 3) + 2 * topic.index + topic.group)
 
     def count_ranges(self, level: int) -> int:
@@ -53,7 +58,7 @@ class AggregationTree:
 
     def list_aggregators(self, level: int, index: int, set_index: int) -> list[int]:
         count, size = len(self._relays), self._set_sizes[level]
-        first = self._first_position + self._first_slots[level] + size * index
+        first = self._first_position + self._first_slots[level] + self._strides[level] * index
         first += set_index * max(size, count // SET_COUNT)
         return [self._relays[(first + offset) % count] for offset in range(size)]
 
@@ -66,9 +71,9 @@ class AggregationTree:
             return 0
         position, total_bytes = self._relays.index(node_id) - self._first_position, 0
         for level, first_slot in self._first_slots.items():
-            slot_count, span = self._set_sizes[level] * self.count_ranges(level), self._spans[level - 1]
+            slot_count, span = self._strides[level] * self.count_ranges(level), self._spans[level - 1]
             role_count = len(range((position - first_slot) % len(self._relays), slot_count, len(self._relays)))
-            copy_count = 1 if level == 1 else 2 * self._set_sizes[level - 1]
+            copy_count = 1 if level == 1 else 2 * self._strides[level - 1]
             child_count = math.ceil(len(self.get_range(level, 0)) / span)
             total_bytes += role_count * child_count * copy_count * (CONTRIBUTION_BYTES + span // 8)
         return total_bytes

@@ -1,23 +1,19 @@
 """Spreads proposals and certificates over a tree of subscriptions that repairs itself, as in Plumtree.
 
-The era's seed ranks the public nodes, called relays, ahead of all others. An origin sends its message to the first few
-relays, the core. Every node subscribes to a few relays near one rank, its sources. One of them, its parent, pushes each
-message, and the others announce it. A source that is faster than the parent replaces it, and one that stays silent is
-replaced. The tree thus loses its hostile and slow relays within a few epochs. Subscribers always send first, so they
-can be behind NAT.
+An origin sends its message to the core of the `Ranking`. Every node subscribes to a few nodes of lower rank, its
+sources. One of them, its parent, pushes each message, and the others announce it. A source that is faster than the
+parent replaces it, and one that stays silent is replaced. The tree thus loses its hostile and slow relays within a few
+epochs.
 """
 
-import contextlib
 import functools
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
-from loom_mesh.chain.state import Roster
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
     FINGERPRINT_BYTES,
@@ -30,48 +26,22 @@ from loom_mesh.network.messages import (
 )
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.ranking import MIN_FAN_OUT, Ranking
 from loom_mesh.overlay.timers import Timers
 
 ANNOUNCEMENT_BYTES = 60  # At IP level.
-MAX_CORE_SIZE = 8
 MAX_ORIGIN_COUNT = 4  # Each root of an aggregation can create the certificate.
-MIN_FAN_OUT = 4
 SOURCE_COUNT = 3
 CANDIDATE_COUNT = 8  # A source stays while it is among this many nearest relays, so ranks may drift with churn.
 MAX_FAILED_SOURCE_COUNT = 8
 # Limits of a relay, in multiples of the fan-out.
-PUSH_FACTOR = 2
-COPY_FACTOR = 2.5
+PUSH_FACTOR = 1.5
+COPY_FACTOR = 2
 SUBSCRIBER_FACTOR = 8
 PROMOTION_COUNT = 3  # Consecutive messages that a source must announce before the parent delivers them.
 REQUEST_DELAY_HOPS = 1.5
 REQUEST_TIMEOUT_HOPS = 4
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
-
-
-class Ranking(NamedTuple):
-    relays: tuple[int, ...]
-    ranks: dict[int, int]
-    core_size: int
-    fan_out: float
-
-    def get_source_rank(self, node_id: int) -> float:
-        """Return the rank around which the sources of `node_id` lie."""
-        rank = self.ranks.get(node_id)
-        if rank is None:
-            return node_id % len(self.relays)
-        return rank if rank < self.core_size else (rank - self.core_size) / self.fan_out - 0.49
-
-
-@functools.lru_cache(maxsize=4)
-def rank_nodes(roster: Roster, seed: bytes) -> Ranking:
-    order, public_nodes = shuffle_nodes(roster.nodes, "broadcast", seed), set(roster.public_nodes or roster.nodes)
-    relays = tuple(filter(public_nodes.__contains__, order))
-    ranks = {node_id: rank for rank, node_id in enumerate(dict.fromkeys(relays + order))}
-    # The core outnumbers a tenth of the registry, or is very unlikely to lie within one.
-    core_size = min(MAX_CORE_SIZE if 2 * len(relays) < len(order) else MAX_CORE_SIZE // 2, 2 + len(order) // 10)
-    child_count = max(1, len(order) - core_size)
-    return Ranking(relays, ranks, core_size, max(child_count / len(relays), min(MIN_FAN_OUT, child_count / core_size)))
 
 
 def create_announcement(message: Certificate | Proposal) -> Announcement:
@@ -89,9 +59,9 @@ class _HeldMessage:
 
 
 class Broadcast:
-    def __init__(self, outbox: Outbox, local: LocalState) -> None:
+    def __init__(self, outbox: Outbox, local: LocalState, ranking: Ranking) -> None:
         self._outbox, self._timers = outbox, Timers(outbox)
-        self._set_local_state(local)
+        self._local, self._ranking = local, ranking
         self._messages: dict[Announcement, _HeldMessage] = {}
         self._subscribers: dict[int, DeliveryMode] = {}  # The nearest first.
         self._announcers: dict[Announcement, list[int]] = {}  # Of the messages that have not arrived.
@@ -105,10 +75,10 @@ class Broadcast:
         self._parent: int | None = None
         self.sources: list[int] = []
 
-    def handle_finalization(self, local: LocalState) -> None:
+    def handle_finalization(self, local: LocalState, ranking: Ranking) -> None:
         """Replace the sources that were silent or are no longer near."""
-        self._set_local_state(local)
-        epoch, ranking = local.state.epoch, self._ranking
+        self._local, self._ranking = local, ranking
+        epoch = local.state.epoch
         self._active_sources -= self._unanswered_sources
         self._unanswered_sources.clear()
         self._failed_sources.extend(node for node in self.sources if node not in self._active_sources)
@@ -132,23 +102,21 @@ class Broadcast:
 
     def estimate_quota(self, message_bytes: int) -> Quota:
         """Return the most that this node sends for one message, and that honest peers send to it."""
-        ranking = self._ranking
-        rank = ranking.ranks.get(self._local.node_id or 0, math.inf)
-        announcement_bytes = SOURCE_COUNT * ANNOUNCEMENT_BYTES
-        inbound_bytes = (MAX_ORIGIN_COUNT if rank < ranking.core_size else 1) * message_bytes + announcement_bytes
-        is_source = rank < min(len(ranking.relays), len(ranking.ranks) / ranking.fan_out + SOURCE_COUNT)
-        copy_count = max(len(self._list_children()), math.ceil(ranking.fan_out) * is_source)
+        node_id, announcement_bytes = self._local.node_id, (SOURCE_COUNT - 1) * ANNOUNCEMENT_BYTES
+        inbound_bytes = (MAX_ORIGIN_COUNT if node_id in self._ranking.core else 1) * message_bytes + announcement_bytes
+        copy_count = max(len(self._list_children()), math.ceil(self._ranking.count_children(node_id)))
         return Quota(copy_count * (message_bytes + announcement_bytes) + announcement_bytes, inbound_bytes)
 
     def publish_message(self, message: Certificate | Proposal, sender: int | None = None) -> None:
         """Pass on a message that this node has verified or, without `sender`, created."""
-        announcement, relays = create_announcement(message), self._ranking.relays
+        announcement, ranking = create_announcement(message), self._ranking
         if announcement in self._messages:
             return
         announcers = self._announcers.pop(announcement, [])
         self._timers.cancel(announcement)
         # After failed views, the whole core may be silent.
-        core = relays[: self._ranking.core_size * (1 if announcement.topic.index < 3 else 2)] if sender is None else ()
+        core_size = len(ranking.core) * (1 if announcement.topic.index < 3 else 2)
+        core: Sequence[int] = ranking.public_nodes[:core_size] if sender is None else ()
         core = shuffle_nodes(core, self._local.node_id)  # The origins of a certificate start with different relays.
         holders = {sender, *announcers}
         pushed = [node for node in (*core, *self._list_children()) if node not in holders]
@@ -182,16 +150,13 @@ class Broadcast:
             case BroadcastSubscription():
                 self._handle_subscription(sender, message)
 
-    def _set_local_state(self, local: LocalState) -> None:
-        self._local, self._ranking = local, rank_nodes(local.state.roster, local.state.assignments[0].era.seed)
-
     def _send_message(self, node_ids: Iterable[int], message: Message) -> None:
         self._outbox.send_message(node_ids, message, TrafficAccount.CONSENSUS)
 
     # As a relay
 
     def _get_limit(self, factor: float) -> int:
-        return math.ceil(factor * max(MIN_FAN_OUT, self._ranking.fan_out))
+        return math.ceil(factor * max(MIN_FAN_OUT, self._ranking.count_children(self._local.node_id)))
 
     def _list_children(self) -> list[int]:
         children = [node for node, mode in self._subscribers.items() if mode == DeliveryMode.PUSH]
@@ -199,9 +164,8 @@ class Broadcast:
 
     def _sort_subscribers(self) -> None:
         """The nearest are served first, so hostile nodes cannot displace those that depend on this relay."""
-        ranking = self._ranking
-        rank = ranking.ranks.get(self._local.node_id or 0, 0)
-        items = sorted(self._subscribers.items(), key=lambda item: abs(ranking.get_source_rank(item[0]) - rank))
+        node_id = self._local.node_id or 0
+        items = sorted(self._subscribers.items(), key=lambda item: self._ranking.measure_distance(item[0], node_id))
         self._subscribers = dict(items[: self._get_limit(SUBSCRIBER_FACTOR)])
 
     def _handle_subscription(self, sender: int, subscription: BroadcastSubscription) -> None:
@@ -224,14 +188,10 @@ class Broadcast:
 
     def _list_candidates(self) -> list[int]:
         """Return the nearest relays. Failed ones are tried again, the oldest first, when too few others exist."""
-        node_id, relays = self._local.node_id, self._ranking.relays
+        node_id = self._local.node_id
         if node_id is None or node_id not in self._ranking.ranks:
             return []
-        center, radius = self._ranking.get_source_rank(node_id), CANDIDATE_COUNT + MAX_FAILED_SOURCE_COUNT
-        ranks = range(max(0, round(center) - radius), min(len(relays), round(center) + radius))
-        nearest = [relays[rank] for rank in sorted(ranks, key=lambda rank: abs(rank - center))]
-        with contextlib.suppress(ValueError):
-            nearest.remove(node_id)
+        nearest = self._ranking.list_nearest_sources(node_id, CANDIDATE_COUNT + MAX_FAILED_SOURCE_COUNT)
         while self._failed_sources and len(set(nearest).difference(self._failed_sources)) < SOURCE_COUNT:
             self._failed_sources.popleft()
         return [node for node in nearest if node not in self._failed_sources][:CANDIDATE_COUNT]
@@ -239,7 +199,7 @@ class Broadcast:
     def _get_mode(self, node_id: int) -> DeliveryMode:
         if node_id not in self.sources:
             return DeliveryMode.NONE
-        is_core = self._local.node_id in self._ranking.relays[: self._ranking.core_size]  # The origins push to it.
+        is_core = self._local.node_id in self._ranking.core  # The origins push to it.
         return DeliveryMode.PUSH if node_id == self._parent and not is_core else DeliveryMode.ANNOUNCE
 
     def _set_sources(self, sources: list[int], parent: int | None) -> None:

@@ -27,7 +27,8 @@ from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
 CONFIRMATION_COUNT = 3
 # Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry to confirm it.
 # The same holds after a pause or a partition, when the three fastest replies may all be lies.
-MAX_CONFIRMATION_COUNT = 12  # Unless the node may have lost its disk.
+MAX_CONFIRMATION_COUNT = 12
+FOUNDER_CONFIRMATION_COUNT = 5  # For a founder whose vote log shows that it has lost no disk.
 POLLS_PER_CONFIRMATION = 1.4
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
@@ -75,6 +76,7 @@ class Poller:
         self._refused_base_epoch: int | None = None
         self._is_first_start = self._has_vote_log = False
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
+        self.neighbors: list[Peer] = []  # Their paths are open, so the first round spares the public nodes.
         self._round_count = 0  # Since the last finalization.
         self._finalization_time = outbox.time()
 
@@ -127,7 +129,7 @@ class Poller:
         state, timing, counts = self._ledger.state, self._local.timing, self._reply_counts
         is_unknown = state.find_node_id(peer.transport_key) is None
         if (
-            self._ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS  # It would mislead the sender.
+            self._ledger.reported_epoch > state.epoch + MAX_BASE_LAG_EPOCHS  # It would mislead the sender.
             or counts[peer.transport_key] >= MAX_REPLIES_PER_PEER
             or (is_unknown and counts[b""] >= MAX_UNKNOWN_PEER_REPLIES)
         ):
@@ -194,8 +196,9 @@ class Poller:
         if state.epoch and not self._is_partitioned():
             return CONFIRMATION_COUNT
         count = max(CONFIRMATION_COUNT, (len(state.registry) + 2) // 3)
-        may_have_lost_disk = not (state.epoch or self._ledger.is_caught_up or self._has_vote_log)
-        return count if may_have_lost_disk else min(count, MAX_CONFIRMATION_COUNT)
+        if state.epoch:
+            return min(count, MAX_CONFIRMATION_COUNT)
+        return min(count, FOUNDER_CONFIRMATION_COUNT) if self._ledger.is_caught_up or self._has_vote_log else count
 
     def _count_needed_peers(self) -> tuple[int, int]:
         """Return how many peers must confirm the tip before this node votes, and before it trains."""
@@ -263,6 +266,9 @@ class Poller:
         confirmed = set(filter(self._has_confirmed, self._confirmations))
         count = int(POLLS_PER_CONFIRMATION * max(1, count - len(confirmed)))
         peers = self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, count + len(confirmed))
+        if self._ledger.is_caught_up and self._local.state.epoch:
+            neighbors = self._random.sample(self.neighbors, len(self.neighbors))
+            peers = [*dict.fromkeys(neighbors + peers if count > 1 and not self._round_count else peers)]
         peers.sort(key=lambda peer: peer.transport_key in confirmed)
         self._unpolled_peers = peers[:count]
         self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)
