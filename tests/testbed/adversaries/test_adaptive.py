@@ -7,6 +7,7 @@ from loom_mesh.chain.state import Assignment, Roster
 from loom_mesh.network.paths import PathManager
 from loom_mesh.node.core import NodeCore
 from loom_mesh.overlay.effects import IgnoreSender
+from loom_mesh.testbed.adversaries.adaptive import SteerDraws
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -18,12 +19,14 @@ def list_invariants(simulation):
 
 
 def run_attack(behavior, **settings):
-    config = create_small_config(hostile_fraction=0.1, adversary=AdversaryConfig((behavior,)), **settings)
-    simulation = Simulation(config)
-    for host in simulation.hosts:
-        if host.adversary:
-            host.link.uplink_bytes_per_second *= 50
-            simulation.restart_process(host, "intact")
+    """The first two nodes that are drawn to lead turn hostile, and get fast links."""
+    simulation = Simulation(config := create_small_config(**settings))
+    while sum(bool(host.adversary) for host in simulation.hosts) < 2:
+        state = simulation.monitor.latest_state
+        host = simulation.hosts[state.next_leader]
+        host.link.uplink_bytes_per_second *= 50
+        simulation.replace_adversary(host, AdversaryConfig((behavior,)))
+        assert simulation.run_to_epoch(state.epoch + 1)
     simulation.run_to_epoch(config.epoch_count)
     return simulation
 
@@ -36,9 +39,14 @@ def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, is_br
 
     if is_broken:
         monkeypatch.setattr(assignment, "select_candidates", select_present_candidates)
-    simulation = run_attack("steer_draws", node_count=20, epoch_count=60)
-    leaders = [item.state.recent[-1].assignment.leader for item in simulation.monitor.chain.values()]
-    assert (sum(bool(simulation.hosts[leader].adversary) for leader in leaders) > 12) == is_broken
+    simulation, steered_count = run_attack("steer_draws", node_count=16, epoch_count=3), 0
+    host = next(host for host in simulation.hosts if host.adversary)
+    behavior = SteerDraws(host.process.core, simulation.learner, host.adversary)
+    for epoch in range(4, 28):
+        assert simulation.run_until(lambda epoch=epoch: behavior.context.state.epoch >= epoch)
+        state = behavior.predict_state(behavior.alter_body(behavior.context.state.epoch + 1, ()))
+        steered_count += bool(simulation.hosts[state.next_leader].adversary)
+    assert (steered_count > 9) == is_broken  # Chance gives 3 of 24, and steering 15.
     assert is_broken or list_invariants(simulation) == set()
 
 

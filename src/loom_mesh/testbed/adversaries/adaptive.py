@@ -17,6 +17,7 @@ from loom_mesh.testbed.adversaries.behavior import OperationSender
 from loom_mesh.testbed.adversaries.consensus import EvictHonestNodes, ProposeEmptyBlock
 
 SCORED_RELAY_COUNT = 8
+MAX_OMITTED_COUNT = 24
 SIBLING_LEAD_HOPS = 2
 MAX_RECEIVER_COUNT = 64
 
@@ -39,21 +40,25 @@ class SteerDraws(EvictHonestNodes, OperationSender):
     def alter_body(self, epoch: int, body: Body) -> Body:
         if not 1 < epoch == self.context.state.epoch + 1:
             return self._create_body(())
-        omitted: list[int] = []
-        scores: dict[Body, tuple[int, int]] = {}
-        while (body := self._create_body(omitted)) not in scores:
-            state = self._predict_state(body)
-            leaders, relays = (state.assignments[-1].leader, state.next_leader), state.assignments[-1].relays
-            honest = [self._list_honest_nodes(nodes) for nodes in (leaders, relays[:SCORED_RELAY_COUNT])]
-            scores[body] = len(honest[0]), len(honest[1])
-            omitted += [node_id for node_id in honest[0] + honest[1][:1] if node_id not in omitted]
+        scores: dict[Body, list[int]] = {}
+        for role_index in range(2):
+            omitted: list[int] = []
+            for _ in range(min(MAX_OMITTED_COUNT, len(self.context.state.registry) // 3 + 1)):
+                state = self.predict_state(body := self._create_body(omitted))
+                latest = state.assignments[-1]
+                roles = (state.next_leader, latest.leader), latest.relays[:SCORED_RELAY_COUNT]
+                honest_nodes = list(map(self._list_honest_nodes, roles))
+                scores[body] = list(map(len, honest_nodes))
+                if not (remaining := [node_id for node_id in honest_nodes[role_index] if node_id not in omitted]):
+                    break
+                omitted.append(remaining[0])
         return min(scores, key=scores.__getitem__)
 
     def _list_honest_nodes(self, node_ids: Iterable[int]) -> list[int]:
         accounts = self.context.state.accounts
         return [node_id for node_id in node_ids if accounts[node_id].identity.name not in self.config.colluder_names]
 
-    def _predict_state(self, body: Body) -> ChainState:
+    def predict_state(self, body: Body) -> ChainState:
         context, state = self.context, self.context.state
         entry, epoch = self.core.archive.read_entry(state.epoch), state.epoch + 1
         signature = context.key.sign_message(build_beacon_message(context.run_id, epoch))

@@ -87,9 +87,7 @@ class Mesh:
         index, name = len(self.hosts), f"node{len(self.hosts)}"
         link = Link(index, **profile.link._asdict(), is_local=self._is_local(index), port=port)
         settings = NodeSettings(self._create_key(name), name, profile.get_advertised_address(link.addressing, port))
-        if adversary := profile.adversary:
-            self._colluder_names.add(name)
-            adversary = replace(adversary, colluder_names=self._colluder_names, heartbeats=self._heartbeats)
+        adversary = profile.adversary and self._join_coalition(name, profile.adversary)
         self.hosts.append(host := Host(index, settings, profile, link, profile.slowdown, adversary))
         host.has_stalled_audits = self.config.stall_audits
         create_initial_log(host.disk)
@@ -225,10 +223,14 @@ class Mesh:
         host.settings = dataclasses.replace(host.settings, advertised_address=address)
 
     def replace_adversary(self, host: Host, adversary: AdversaryConfig) -> None:
-        host.adversary = adversary
+        host.adversary = self._join_coalition(host.name, adversary)
         if host.is_running:
             self.stop_process(host)
             self.start_process(host)
+
+    def _join_coalition(self, name: str, adversary: AdversaryConfig) -> AdversaryConfig:
+        self._colluder_names.add(name)
+        return replace(adversary, colluder_names=self._colluder_names, heartbeats=self._heartbeats)
 
     def _is_local(self, host_index: int) -> bool:
         return host_index % self.config.shard_count == self._shard_index
