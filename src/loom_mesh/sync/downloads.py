@@ -9,14 +9,12 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.chunks import ChunkKey
-from loom_mesh.network.interface import Clock
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.sync.compression import decompress_blob
 from loom_mesh.sync.entries import unpack_entry
 from loom_mesh.sync.streams import Stream
 
 MAX_PENDING_COUNT = 96
-MAX_STRAGGLER_COUNT = 8
 MAX_SOURCE_COUNT = 96
 MAX_EXCLUDED_SOURCE_COUNT = 256
 
@@ -24,9 +22,9 @@ MAX_EXCLUDED_SOURCE_COUNT = 256
 class Channel:
     """The fetches of one stream. Peers are transport keys."""
 
-    def __init__(self, resolver: Resolver[bytes], stream: Stream, clock: Clock) -> None:
-        self.resolver, self._stream, self._clock = resolver, stream, clock
-        self._fetches: dict[ChunkKey, tuple[float, Callable[[], None]]] = {}  # The start time, and the restart.
+    def __init__(self, resolver: Resolver[bytes], stream: Stream) -> None:
+        self.resolver, self._stream = resolver, stream
+        self._fetches: dict[ChunkKey, None] = {}
         self._sources: list[bytes] = []  # The resolver holds this list, so an update reaches the open fetches.
         self._candidates: Sequence[bytes] = ()
         self._excluded: deque[bytes] = deque(maxlen=MAX_EXCLUDED_SOURCE_COUNT)
@@ -44,15 +42,13 @@ class Channel:
     def fetch_chunk(self, epoch: int, digest: bytes, max_bytes: int, accept: Callable[[bytes, bytes], bool]) -> None:
         key = ChunkKey(self._stream, epoch, digest)
 
-        fetch = self._clock.time(), functools.partial(self.fetch_chunk, epoch, digest, max_bytes, accept)
-
         def accept_chunk(source: bytes, data: bytes) -> bool:
             del self._fetches[key]
             if not (is_valid := accept(source, data)):
-                self._fetches[key] = fetch
+                self._fetches[key] = None
             return is_valid
 
-        self._fetches[key] = fetch
+        self._fetches[key] = None
         self.resolver.cancel_fetch(key)
         self.resolver.fetch_chunk(key, max_bytes, self._sources, accept_chunk)
 
@@ -70,13 +66,6 @@ class Channel:
         for key in list(filter(is_obsolete, self._fetches)):
             del self._fetches[key]
             self.resolver.cancel_fetch(key)
-
-    def restart_stragglers(self, min_age_seconds: float) -> None:
-        """A lost or pre-empted request has a long timeout, for which the last few must not delay the whole download."""
-        start_time = self._clock.time() - min_age_seconds
-        restarts = [restart for time, restart in self._fetches.values() if time < start_time]
-        for restart in restarts if len(restarts) <= MAX_STRAGGLER_COUNT else ():
-            restart()
 
 
 class EntryDownload:

@@ -48,7 +48,7 @@ class SyncServer:
     def __init__(self, outbox: Outbox, transport: Transport, archive: Archive, state: ChainState) -> None:
         self._archive, self._transport, self._chunks, self._state = archive, transport, ChunkSource(archive), state
         create_server = functools.partial(ChunkServer[bytes], outbox, transport, TrafficAccount.SYNC, Peer)
-        self._urgent_server = create_server(self._read_affordable_chunk, lambda key: Priority.BULK)
+        self._urgent_server = create_server(self._read_affordable_chunk, self._get_urgent_priority)
         self._idle_server = create_server(self._read_admitted_chunk, lambda key: Priority.BACKGROUND)
         self._downloads: dict[bytes, _Download] = {}
         self._urgent_bytes: Counter[bytes] = Counter()
@@ -113,6 +113,10 @@ class SyncServer:
             cost = sent_bytes * (LOW_RANK_COST_FACTOR if self._get_rank(peer)[0] else 1)
             self._guaranteed_bytes = min(balance, max(0, balance) - cost)
 
+    def _get_urgent_priority(self, key: ChunkKey) -> Priority:
+        """With one group no sketch travels, so votes fill the links and would starve any lower priority."""
+        return Priority.CONTROL if self._state.assignments[0].era.group_count == 1 else Priority.BULK
+
     def _is_urgent(self, peer: bytes, key: ChunkKey) -> bool:
         is_recent = key.stream == Stream.DELTA and key.index > self._state.epoch - MAX_URGENT_LAG_EPOCHS
         has_quota = self._urgent_bytes[peer] < URGENT_QUOTA_EPOCHS * self._archive.layout.epoch_bytes
@@ -136,13 +140,13 @@ class SyncServer:
         return self._read_affordable_chunk(peer, key) if peer in self._list_admitted_peers() else None
 
     def _read_affordable_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
-        """Leave the bytes of one delta for failed views, and for a voter that lacks only the current epoch."""
+        """Leave half of a delta for failed views, and for a voter that lacks only the current epoch."""
         data, spare_bytes = (
             self._chunks.read_chunk(key),
             self._transport.budget.get_available_bytes(TrafficAccount.SYNC),
         )
         if key.stream != Stream.ENTRY and not (key.index >= self._state.epoch and self._bypasses_order(peer, key)):
-            spare_bytes -= self._archive.layout.delta_bytes
+            spare_bytes -= self._archive.layout.delta_bytes // 2
         return data if data is not None and len(data) <= spare_bytes else None
 
 

@@ -26,7 +26,7 @@ from loom_mesh.sync.weights import WeightSync
 
 DOWNLOAD_TIMEOUT_EPOCHS = 16
 DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from renewals.
-BACKGROUND_RATE_SHARE = 0.25  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
+BACKGROUND_RATE_SHARE = 0.5  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
 ENTRY_SIZE_RATIO = 3  # The bound on an entry, from which its timeout follows, over a typical entry.
 REQUERY_EPOCHS = 2  # Servers repeat their offers to a long download in every epoch.
 MAX_CLAIMANT_COUNT = 8
@@ -53,7 +53,7 @@ class SyncService:
         self._channels = {}
         for stream in Stream:
             account = TrafficAccount.SYNC if stream >= Stream.HISTORY else TrafficAccount.RESYNC
-            self._channels[stream] = Channel(Resolver(outbox, transport, account, Peer, local.timing), stream, outbox)
+            self._channels[stream] = Channel(Resolver(outbox, transport, account, Peer, local.timing), stream)
         tip_epoch = local.state.epoch if has_weights else -1
         self.ledger = Ledger(outbox, local, archive, self._channels, trusted_checkpoint, tip_epoch)
         self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
@@ -116,10 +116,6 @@ class SyncService:
             rate = factor * self._local.plan.uplink_bytes_per_second
             channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
             channel.resolver.timing = dataclasses.replace(timing, uplink_bytes_per_second=rate)
-        for stream in (Stream.DELTA, Stream.SNAPSHOT):
-            self._channels[stream].restart_stragglers(
-                timing.epoch_seconds + timing.estimate_transfer_seconds(2 * self._local.plan.chunk_bytes)
-            )
         self.server.start_window(self.ledger.state, timing.epoch_seconds, self._checkpoint_bytes)
         self.weights.check_progress(self._get_timeout_seconds())
         self._continue_ledger_download()
@@ -150,7 +146,7 @@ class SyncService:
 
     def _update_budget(self) -> None:
         ledger, budget = self.ledger, self._transport.budget
-        epoch = max(ledger.certified_epoch, ledger.trusted_epoch, ledger.state_sync.epoch if ledger.state_sync else 0)
+        epoch = max(ledger.certified_epoch, ledger.trusted_epoch, ledger.reported_epoch)
         if self._window_index != budget.window_index:
             self._window_index, self._window_epoch = budget.window_index, max(0, ledger.tip_epoch)
         budget.set_lag(max(0, epoch - self._window_epoch - 1))
