@@ -50,7 +50,7 @@ def test_node_that_was_away_catches_up_and_earns_credit(action, disk):
     assert simulation.monitor.records.violations == []
 
 
-@pytest.mark.parametrize("lost_key", ["vote_log", "latest_epoch", "entry/2", "entry/4", "entry/6", "state/4", None])
+@pytest.mark.parametrize("lost_key", ["vote_log", "latest_epoch", "entry/2", "entry/4", "entry/6", "state/3", None])
 def test_node_recovers_from_a_corrupt_record_or_corrupt_slices(lost_key):
     simulation = Simulation(create_small_config(node_count=6))
     host = simulation.hosts[0]

@@ -63,7 +63,8 @@ class Archive:
         values: dict[str, object] = {f"entry/{state.epoch}": entry}
         if is_latest:
             values["latest_epoch"] = state.epoch
-        if state.epoch % (self.layout.state_interval_epochs if is_latest else self.layout.segment_epochs) == 0:
+        precedes_snapshot = is_latest and (state.epoch + 1) % self.layout.state_interval_epochs == 0
+        if precedes_snapshot or state.epoch % self.layout.segment_epochs == 0:
             values |= self.encode_state(state)
             old_epoch = state.epoch - 2 * self.layout.segment_epochs
             if old_epoch > self.read_first_epoch() and old_epoch % self.layout.segment_epochs:
@@ -129,8 +130,7 @@ class Archive:
 
     def read_nearest_state(self, epoch: int) -> ChainState:
         """Return the state of `epoch`, or the one before the first missing entry that it depends on."""
-        step = self.layout.state_interval_epochs
-        starts = range(epoch - epoch % step, max(0, self.layout.find_segment_start(epoch)) - 1, -step)
+        starts = self.layout.list_state_epochs(epoch)
         if (state := next(filter(None, map(self.find_stored_state, starts)), None)) is None:
             raise ChainError(epoch, "the chain state is missing or corrupt")
         while state.epoch < epoch and (entry := self.find_entry(state.epoch + 1)):

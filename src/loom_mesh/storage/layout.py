@@ -39,9 +39,18 @@ class StorageLayout:
 
     def find_state_epoch(self, epoch: int, latest_epoch: int) -> int:
         """Return the latest epoch before `epoch` whose state stays stored for about one more segment."""
-        is_recent = latest_epoch - epoch < self.segment_epochs
-        step = self.state_interval_epochs if is_recent else self.segment_epochs
-        return max(0, epoch - 1) // step * step
+        if latest_epoch - epoch >= self.segment_epochs:
+            return max(0, self.find_segment_start(epoch))
+        return max(0, epoch - epoch % self.state_interval_epochs - 1)
+
+    def list_state_epochs(self, epoch: int) -> list[int]:
+        """Return the stored states from which that of `epoch` follows within its segment, the nearest first.
+
+        A state is stored at the start of each segment, and before each recent snapshot.
+        """
+        step, start = self.state_interval_epochs, max(0, self.find_segment_start(epoch))
+        recent_epochs = range(epoch - (epoch + 1) % step, start, -step)
+        return sorted({epoch - epoch % self.segment_epochs, *recent_epochs, start}, reverse=True)
 
     def is_snapshot_due(self, epoch: int, node_id: int) -> bool:
         index, remainder = divmod(epoch, self.state_interval_epochs)
