@@ -49,7 +49,7 @@ class SyncService:
         self._transport, self._local, self._timers = transport, local, Timers(outbox)
         self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
         self._claimants: deque[bytes] = deque(maxlen=MAX_CLAIMANT_COUNT)  # They claim to have what this node lacks.
-        self._window_index, self._window_epoch = -1, 0
+        self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._channels = {}
         for stream in Stream:
             account = TrafficAccount.SYNC if stream >= Stream.HISTORY else TrafficAccount.RESYNC
@@ -147,8 +147,8 @@ class SyncService:
     def _update_budget(self) -> None:
         ledger, budget = self.ledger, self._transport.budget
         epoch = max(ledger.certified_epoch, ledger.trusted_epoch, ledger.reported_epoch)
-        if self._window_index != budget.window_index:
-            self._window_index, self._window_epoch = budget.window_index, max(0, ledger.tip_epoch)
+        if self._window_index != budget.window_index:  # A window starts with a commit certificate.
+            self._window_index, self._window_epoch = budget.window_index, ledger.certified_epoch
         budget.set_lag(max(0, epoch - self._window_epoch - 1))
 
     def _get_timeout_seconds(self) -> float:
