@@ -1,6 +1,7 @@
 """Check that this machine can take part in a run, and say what to do where it cannot. Exit status 1 on a failure."""
 
 import argparse
+import contextlib
 import functools
 import platform
 import shutil
@@ -27,16 +28,17 @@ from loom_mesh.cli.node_files import (
     read_run_files,
 )
 from loom_mesh.cli.options import add_training_options
-from loom_mesh.cli.probes import poll_peers, probe_own_address
+from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_address
+from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
 from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import NetworkStatus, Peer
 from loom_mesh.network.udp import format_address
-from loom_mesh.node.addresses import select_advertised_address, select_listen_address
+from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
@@ -94,7 +96,7 @@ class Doctor:
         if self._device and self._has_memory:
             yield "speed", functools.partial(self._check_speed, files.genesis)
         if self._key:
-            yield "port", functools.partial(self._check_port, files.genesis, self._key)
+            yield "port", functools.partial(self._check_port, files, self._key)
         yield "peers", functools.partial(self._check_peers, files)
 
     def _check_self_test(self) -> Finding:
@@ -197,14 +199,23 @@ class Doctor:
             return Finding("ok", text)
         return Finding("warn", f"{text}; a node slower than its group earns no credit, so use a GPU or a faster CPU")
 
-    def _check_port(self, genesis: Genesis, key: NodeKey) -> Finding:
-        options = create_node_options(self._arguments, self._directory, key)
+    def _check_port(self, files: RunFiles, key: NodeKey) -> Finding:
+        genesis, options = files.genesis, create_node_options(self._arguments, self._directory, key)
         member = find_genesis_member(genesis, key)
         genesis_address = member.address if member else None
         listen_address = select_listen_address(options, genesis_address)
         address = select_advertised_address(options, genesis_address, listen_address)
+        network = NetworkStatus()
+        if self._is_node_running():
+            with contextlib.suppress(ValueError, OSError):  # Its API may be disabled.
+                network = fetch_status(None, self._directory).network
+        else:
+            network = measure_reachability(genesis, self._list_peers(files), listen_address, address)
+        if network.ipv4 != "untested":
+            text = "; ".join([describe_reachability(network), *network.warnings])
+            return Finding("warn" if network.warnings else "ok", text)
         if address is None:
-            return Finding("ok", "outbound-only: no open port is needed")
+            return Finding("ok", "outbound-only until peers test it: no open port is needed")
         if self._is_node_running():
             is_reachable = bool(poll_peers(genesis, [Peer(key.transport_key, address)]))
         else:
@@ -221,7 +232,7 @@ class Doctor:
     def _check_peers(self, files: RunFiles) -> Finding:
         """Every peer that is named with --peer must answer. Of the other ones, one is enough to join."""
         named_count = len(set(self._arguments.peer))
-        peers = list(list_bootstrap_peers(files, self._arguments.peer))
+        peers = self._list_peers(files)
         if not named_count:
             peers += [Peer(member.identity.transport_key, member.address) for member in files.genesis.members]
             own_key = self._key and self._key.transport_key
@@ -237,6 +248,9 @@ class Doctor:
             "FAIL" if named_count or files.ticket else "warn",  # Genesis members check before the run has started.
             f"no answer from {', '.join(silent)}; check that they are running this run and that UDP is not blocked",
         )
+
+    def _list_peers(self, files: RunFiles) -> list[Peer]:
+        return list(map(resolve_peer, list_bootstrap_peers(files, self._arguments.peer)))
 
     def _is_node_running(self) -> bool:
         info = self._directory.read_runtime_info()

@@ -16,7 +16,7 @@ from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.migration.records import RELEASED_VERSION
 from loom_mesh.network.interface import Address, Peer
-from loom_mesh.network.udp import format_address
+from loom_mesh.network.udp import format_address, parse_address, resolve_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.options import NodeOptions
@@ -57,11 +57,11 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
     address_options = parser.add_mutually_exclusive_group()
     address_options.add_argument(
         "--advertise",
-        type=parse_advertised_address,
+        type=parse_named_address,
         metavar="HOST:PORT",
         help="UDP address at which peers reach this node (default: the one given to `loom keygen`)",
     )
-    address_options.add_argument("--outbound-only", action="store_true", help="advertise no address, as behind NAT")
+    address_options.add_argument("--outbound-only", action="store_true", help="never take the roles of a public node")
     parser.add_argument(
         "--peer",
         type=parse_peer,
@@ -77,6 +77,12 @@ def parse_advertised_address(text: str) -> Address:
     if not is_valid_address(address) or address[1] == 0:
         raise argparse.ArgumentTypeError(f"peers cannot send to {text!r}; expected a unicast host and a port above 0")
     return address
+
+
+def parse_named_address(text: str) -> Address:
+    """Keep a host name, which the node resolves again every minute."""
+    parse_advertised_address(text)
+    return parse_address(text)
 
 
 def get_member_path(directory: DataDirectory) -> Path:
@@ -159,7 +165,7 @@ def parse_peer(text: str) -> tuple[bytes | None, Address]:
     key, separator, address = text.rpartition("@")
     if separator and not re.fullmatch("[0-9a-fA-F]{64}", key):
         raise argparse.ArgumentTypeError(f"the transport key {key!r} is not 64 hexadecimal digits")
-    return bytes.fromhex(key) or None, parse_advertised_address(address)
+    return bytes.fromhex(key) or None, parse_named_address(address)
 
 
 def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, Address]]) -> tuple[Peer, ...]:
@@ -168,13 +174,15 @@ def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, 
     known_keys |= {address: key for key, address in files.peers.entries}
     peers = []
     for key, address in [*named_peers, *files.peers.entries]:
-        if key is None and address not in known_keys:
+        resolved = resolve_address(address) if (key, address) in named_peers else address
+        if key is None and resolved not in known_keys:
             raise ValueError(
                 f"peer={format_address(address)} is in neither the ticket nor the genesis, so its key is unknown; "
                 "pass KEY@HOST:PORT, which that node prints when it starts"
             )
-        peers.append(Peer(key or known_keys[address], address))
-    return tuple(peer for peer in dict.fromkeys(peers) if is_valid_address(peer.address))
+        if is_valid_address(resolved):
+            peers.append(Peer(key or known_keys[resolved], address))
+    return tuple(dict.fromkeys(peers))
 
 
 def _read_stored_file(path: Path, value_type: type[Value]) -> Value | None:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
@@ -13,53 +13,64 @@ from loom_mesh.chain.reachability import PeerTable
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
-from loom_mesh.network.interface import Address, Peer, Priority
+from loom_mesh.network.interface import Address, NetworkStatus, Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply, decode_message
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.environment import create_transport_limits
 
 ATTEMPT_COUNT = 3
 ATTEMPT_TIMEOUT_SECONDS = 1.5
+_UPLINK_BYTES_PER_SECOND = 100_000  # Keeps the timeouts short in a run that is planned for slow links.
 _POLL_WITHOUT_ENTRIES = Poll(nonce=0, latest_epoch=2**31 - 1)
+
+
+@contextlib.contextmanager
+def _open_endpoint(
+    genesis: Genesis, peers: Sequence[Peer], listen_address: Address, on_message: Callable[[Peer, bytes], None]
+) -> Iterator[tuple[asyncio.Runner, Endpoint]]:
+    """A one-time key leaves the sessions of a running node undisturbed."""
+    key, table = NodeKey(secrets.token_bytes(SECRET_BYTES)), PeerTable({})
+    book = AddressBook(key, genesis.run_id, genesis.founder_addresses, lambda: table)
+    book.set_hints(peers)
+    limits = create_transport_limits(genesis.plan, _UPLINK_BYTES_PER_SECOND)
+    with (
+        asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner,
+        contextlib.closing(UdpSocket(listen_address)) as udp,
+    ):
+        endpoint = Endpoint(runner.get_loop(), book, udp, on_message, lambda _: [], limits, sequence_time=time.time())
+        udp.start_receiving(runner.get_loop(), endpoint.receive_datagram)
+        with contextlib.closing(endpoint):
+            yield runner, endpoint
 
 
 def poll_peers(genesis: Genesis, peers: Sequence[Peer]) -> dict[bytes, int]:
     """Return the latest epoch by transport key, for the peers that answer. Only nodes of this run can answer."""
-    with (
-        asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner,
-        contextlib.closing(UdpSocket(("", 0))) as udp,
-    ):
-        epochs: dict[bytes, int] = {}
-        keys, is_complete = {peer.transport_key for peer in peers}, asyncio.Event()
+    epochs: dict[bytes, int] = {}
+    keys = {peer.transport_key for peer in peers}
 
-        def handle_message(peer: Peer, payload: bytes) -> None:
-            if peer.transport_key in keys and isinstance(reply := decode_message(payload), PollReply):
-                epochs[peer.transport_key] = reply.latest_epoch
-                if len(epochs) == len(keys):
-                    is_complete.set()
+    def handle_message(peer: Peer, payload: bytes) -> None:
+        if peer.transport_key in keys and isinstance(reply := decode_message(payload), PollReply):
+            epochs[peer.transport_key] = reply.latest_epoch
 
-        def send_polls() -> None:
-            for peer in peers:
-                if peer.transport_key not in epochs:
-                    payload = msgspec.msgpack.encode(_POLL_WITHOUT_ENTRIES)
-                    endpoint.send_message(peer, payload, Priority.CONTROL, introduce=True)
+    def send_polls() -> None:
+        for key in keys - epochs.keys():
+            endpoint.send_message(
+                Peer(key), msgspec.msgpack.encode(_POLL_WITHOUT_ENTRIES), Priority.CONTROL, introduce=True
+            )
 
-        # A one-time key leaves the sessions of a running node undisturbed.
-        book = AddressBook(NodeKey(secrets.token_bytes(SECRET_BYTES)), genesis.run_id, {}, lambda: PeerTable({}))
-        book.set_hints(peers)
-        endpoint = Endpoint(
-            runner.get_loop(),
-            book,
-            udp,
-            handle_message,
-            lambda prefix: [key for key in keys if key.startswith(prefix)],
-            create_transport_limits(genesis.plan),
-            sequence_time=time.time(),
-        )
-        udp.start_receiving(runner.get_loop(), endpoint.receive_datagram)
-        runner.run(_repeat_until_set(send_polls, is_complete))
-        endpoint.close()
-        return epochs
+    with _open_endpoint(genesis, peers, ("", 0), handle_message) as (runner, endpoint):
+        runner.run(_repeat_until(send_polls, lambda: len(epochs) == len(keys)))
+    return epochs
+
+
+def measure_reachability(
+    genesis: Genesis, peers: Sequence[Peer], listen_address: Address, advertised_address: Address | None
+) -> NetworkStatus:
+    """Have `peers` and the founders test `listen_address`, as they do when a node starts."""
+    with _open_endpoint(genesis, peers, listen_address, lambda peer, payload: None) as (runner, endpoint):
+        endpoint.start(advertised_address, is_outbound_only=False)
+        runner.run(_repeat_until(lambda: None, endpoint.get_reachability))
+        return endpoint.get_network_status()
 
 
 def probe_own_address(listen_address: Address, advertised_address: Address) -> bool:
@@ -71,13 +82,15 @@ def probe_own_address(listen_address: Address, advertised_address: Address) -> b
         contextlib.closing(UdpSocket(("", 0))) as sender,
     ):
         receiver.start_receiving(runner.get_loop(), lambda data, _: has_arrived.set() if data == token else None)
-        runner.run(_repeat_until_set(lambda: sender.send_datagram(token, advertised_address), has_arrived))
+        runner.run(_repeat_until(lambda: sender.send_datagram(token, advertised_address), has_arrived.is_set))
     return has_arrived.is_set()
 
 
-async def _repeat_until_set(send_probe: Callable[[], None], event: asyncio.Event) -> None:
+async def _repeat_until(send_probe: Callable[[], None], is_done: Callable[[], object]) -> None:
     for _ in range(ATTEMPT_COUNT):
         send_probe()
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(event.wait(), ATTEMPT_TIMEOUT_SECONDS)
-            return
+            async with asyncio.timeout(ATTEMPT_TIMEOUT_SECONDS):
+                while not is_done():
+                    await asyncio.sleep(0.02)
+                return
