@@ -1,18 +1,23 @@
 """Rates, priorities and queue bounds."""
 
+import math
 import random
 
 import pytest
 
+from loom_mesh.network import congestion
 from loom_mesh.network.interface import Priority
-from loom_mesh.network.pacer import TIMER_SLACK_SECONDS
+from loom_mesh.network.rate_control import TIMER_SLACK_SECONDS
 
 FRAME_HEADER_BYTES = 28 + 14
 
 
 @pytest.mark.parametrize("tick_seconds", [None, 0.0156])
 @pytest.mark.parametrize(("rate", "datagram_bytes"), [(1925, 700), (50_000, 700), (2_500_000, 1280)])
-def test_pacer_fills_a_token_bucket_shaper_without_overrunning_it(network, rate, datagram_bytes, tick_seconds):
+def test_pacer_fills_a_token_bucket_shaper_without_overrunning_it(
+    network, monkeypatch, rate, datagram_bytes, tick_seconds
+):
+    monkeypatch.setattr(congestion, "MIN_DATAGRAMS_PER_SECOND", math.inf)  # The rate stays fixed.
     network.clock.tick_seconds = tick_seconds
     network.get_delays = lambda packet: []
     generator = random.Random(0)

@@ -193,7 +193,9 @@ class ProgressLog:
             logger.warning("this node cannot join: %s; ask the run's operator", fields["reason"])
         if name == "started":
             advertised = fields["advertised_address"]
-            reachability = f"peer address {self._transport_key.hex()}@{advertised}" if advertised else "outbound-only"
+            reachability = (
+                f"peer address {self._transport_key.hex()}@{advertised}" if advertised else "no address advertised"
+            )
             logger.info("listening on UDP %s, %s", fields["listen_address"], reachability)
             if advertised and str(advertised).rpartition(":")[2] != str(fields["listen_address"]).rpartition(":")[2]:
                 logger.warning("the ports differ: unless a router forwards %s here, fix --advertise", advertised)

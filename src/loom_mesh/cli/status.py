@@ -57,6 +57,7 @@ def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
 def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
     return [
         *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
+        *(("Warning", warning) for warning in status.network.warnings),
         *(("ALARM", text) for text in status.training.alarms.values()),
         *([("Data", f"{status.data_error}; the node keeps voting and retries")] if status.data_error else []),
     ]
@@ -96,7 +97,6 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
         ("Votes", f"{status.votes_held} held, {status.votes_needed} needed, {status.registry_size} nodes registered"),
         ("Leader", f"node {status.leader_id} in view {status.view}"),
         ("Network", describe_reachability(status.network)),
-        *(("Warning", warning) for warning in status.network.warnings),
         ("Stall", f"for {idle_time}: {status.stall_reason}" if status.stall_reason else "none"),
         ("Traffic", f"{format_bytes(traffic)} of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"),
         ("Credited updates", status.credit),

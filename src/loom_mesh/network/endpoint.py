@@ -15,6 +15,7 @@ from loom_mesh.network import wire
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.cipher import CipherFactory, derive_ciphers
+from loom_mesh.network.congestion import CongestionController
 from loom_mesh.network.connectivity import Connectivity
 from loom_mesh.network.interface import Address, Clock, DatagramSocket, NetworkStatus, Peer, Priority
 from loom_mesh.network.limits import TransportLimits
@@ -51,6 +52,7 @@ class Endpoint:
         self.sent_bytes = 0
         self.received_bytes = 0
         self.uplink_bytes_per_second = limits.uplink_bytes_per_second
+        self._congestion = CongestionController(limits)
         self._clock = clock
         self._sequence_offset_seconds = sequence_time - clock.time()
         self._socket = socket
@@ -66,7 +68,7 @@ class Endpoint:
         )
         self.budget = TrafficBudget(limits.window_limit_bytes, self)
         self._meter = Meter(clock, limits, self.budget)
-        self._pacer = Pacer(clock, limits, self._send_fragment)
+        self._pacer = Pacer(clock, limits, self._congestion.uplink, self._send_fragment)
         self._repair_buffer = RepairBuffer(limits)
         self._reassembler = Reassembler(clock, limits, self._send_nack)
         self._paths = PathManager(clock, limits, address_book, self._sessions, self)
@@ -198,6 +200,8 @@ class Endpoint:
         payload = None
         try:
             fragment = wire.decode_fragment(kind, body) if is_fragment else None
+            if fragment and not fragment.is_repair:
+                self._count_fragment(session, address, sequence, fragment, bool(data[0] & wire.REPORT_FLAG))
             if fragment and (message := self._reassembler.get_message(session, sequence)):
                 if message.is_missing(fragment):
                     self._paths.record_arrival(session, address, len(data), is_newest=False)
@@ -219,6 +223,16 @@ class Endpoint:
         self._paths.release_messages(session)
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
             self._on_message(Peer(session.transport_key, address), payload)
+
+    def _count_fragment(
+        self, session: Session, address: Address, sequence: int, fragment: wire.Fragment, requests_report: bool
+    ) -> None:
+        session.received_fragment_count += 1
+        if requests_report and (sequence, fragment.fragment_index) > session.reported_fragment:  # A replay gets none.
+            session.reported_fragment = sequence, fragment.fragment_index
+            fragment_id = wire.compute_fragment_id(*session.reported_fragment)
+            report = wire.Report(fragment_id, session.received_fragment_count, self._clock.time())
+            self._send_maintenance(session, address, Kind.REPORT, wire.encode_report(report))
 
     def _receive_whole_message(
         self, session: Session, is_registered: bool, payload: bytes, byte_count: int
@@ -268,6 +282,9 @@ class Endpoint:
         elif kind == Kind.ABORT:
             if partial_message := self._reassembler.get_message(session, wire.decode_sequence(body)):
                 self._reassembler.discard_message(partial_message)
+        elif kind == Kind.REPORT and session.flow:
+            self._congestion.record_report(session.flow, wire.decode_report(body), self._clock.time())
+            self.uplink_bytes_per_second = self._congestion.mean_rate
         elif kind == Kind.PATH and is_within_quota:
             self._connectivity.handle_message(session, is_registered, address, decode_path_message(body))
 
@@ -358,11 +375,20 @@ class Endpoint:
             message.sequence = message.session.allocate_sequence(self.get_sequence_time())
         if message.sequence is None:
             return
-        kind, body = message.kind, message.payload
+        kind, body, session, requests_report = message.kind, message.payload, message.session, False
         if message.fragment_count > 1:
             kind, body = wire.encode_fragment(body, index, message.fragment_count, is_repair)
             self._repair_buffer.retain_message(message)
-        header = wire.encode_header(kind, self.transport_key, message.introduce)
+            if self._congestion.is_enabled and not is_repair:
+                session.flow = session.flow or self._congestion.create_flow()
+                fragment_id, remaining_count = (
+                    wire.compute_fragment_id(message.sequence, index),
+                    message.fragment_count - index - 1,
+                )
+                requests_report = self._congestion.record_fragment(
+                    session.flow, fragment_id, remaining_count, self._clock.time()
+                )
+        header = wire.encode_header(kind, self.transport_key, message.introduce, requests_report)
         plaintext = message.sequence.to_bytes(wire.SEQUENCE_BYTES) + body
         data = wire.encrypt_datagram(message.session.send_cipher, header, plaintext)
         path = message.session.path

@@ -17,6 +17,7 @@ class TransportLimits:
     window_seconds: float  # The peers' quotas renew after this long at the latest.
     peer_quota_bytes: int  # Unrequested bytes accepted from one peer in one window.
 
+    max_uplink_factor: float = 1.0  # Congestion control may exceed `uplink_bytes_per_second` by this factor.
     link_overhead_bytes: int = 14  # Paced but not metered: a shaper also counts each packet's Ethernet header.
     unregistered_share: float = 0.08  # All unregistered peers together, apart from requested and BACKGROUND bytes.
 

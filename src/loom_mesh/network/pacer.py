@@ -1,20 +1,21 @@
 """The send queues and the token bucket that all of a node's datagrams pass through.
 
-The bucket is kept as the time at which the link becomes idle. In any interval of `t` seconds the pacer emits at most
-`rate * (t + TIMER_SLACK_SECONDS)` bytes plus two datagrams, link overhead included.
+A message whose peer is at its own rate limit lets the others pass. In any interval of `t` seconds the pacer emits at
+most `rate * (t + TIMER_SLACK_SECONDS)` bytes plus two datagrams or one packet train, link overhead included.
 """
 
+import itertools
+import math
 from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
-from loom_mesh.network.congestion import RateController
 from loom_mesh.network.interface import Address, Clock, Priority, Timer
 from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.rate_control import RateControl
 from loom_mesh.network.sessions import Session
 from loom_mesh.network.wire import Kind, compute_overhead_bytes, count_fragments, get_ip_header_bytes
 
-TIMER_SLACK_SECONDS = 0.025  # A timer may fire this late without loss of throughput. Windows ticks every 15.6 ms.
 _MIN_TIMER_SECONDS = 0.002  # Fast links send several datagrams per wake-up.
 _MAX_QUEUED_MESSAGES = 16_384
 
@@ -34,7 +35,6 @@ class OutboundMessage:
     next_index: int = 0
     repair_indices: tuple[int, ...] = ()
     repair_count: int = 0
-    rate_controller: RateController | None = None  # Created at the first loss.
     last_send_time: float = 0.0
     queued_bytes: int = 0  # Zero if and only if the message is in no queue.
 
@@ -56,6 +56,7 @@ class Pacer:
         self,
         clock: Clock,
         limits: TransportLimits,
+        uplink: RateControl,
         send_fragment: Callable[[OutboundMessage, int, bool], None],
     ) -> None:
         self.overflow_count = 0
@@ -65,7 +66,7 @@ class Pacer:
         self._queues: list[deque[OutboundMessage]] = [deque() for _ in Priority]
         self._queued_bytes = [0] * len(Priority)
         self._max_queued_bytes = limits.buffer_bytes
-        self._idle_time = clock.time()
+        self._uplink = uplink
         self._timer: Timer | None = None
         self._timer_time = 0.0
         self._is_sending = False
@@ -91,8 +92,6 @@ class Pacer:
         if not message.queued_bytes:
             self._queues[message.priority].appendleft(message)
         message.repair_indices += tuple(indices)
-        message.rate_controller = message.rate_controller or RateController()
-        message.rate_controller.record_losses(indices, message.next_index, self._clock.time())
         self._add_queued_bytes(message, sum(map(message.get_datagram_bytes, indices)))
         self.send_due_datagrams()
 
@@ -126,23 +125,22 @@ class Pacer:
             self._is_sending = False
 
     def _send_next_datagram(self) -> bool:
-        queue = next(filter(None, self._queues), None)
-        if queue is None:
+        limits, now = self._limits, self._clock.time()
+        if (message := self._select_message(now)) is None:
             return False
-        message, limits, now = queue[0], self._limits, self._clock.time()
+        flow = message.session.flow if message.fragment_count > 1 else None
         index = message.repair_indices[0] if message.repair_indices else message.next_index
         byte_count = message.get_datagram_bytes(index)
-        due_time = self._idle_time
+        due_time = now if flow and flow.is_in_train else self._uplink.idle_time
         if message.priority <= Priority.CONTROL:
             # A vote does not wait here for the previous fragment's tokens; the fragments after it repay the debt.
-            due_time -= (2 * limits.datagram_bytes - byte_count) / limits.uplink_bytes_per_second
+            due_time -= (2 * limits.datagram_bytes - byte_count) / self._uplink.rate
         if due_time > now + 1e-6:
             self._set_timer(due_time, now)
             return False
-        duration = (byte_count + limits.link_overhead_bytes) / limits.uplink_bytes_per_second
-        if message.rate_controller:
-            duration /= message.rate_controller.get_rate_share(now)
-        self._idle_time = max(self._idle_time, now - TIMER_SLACK_SECONDS) + duration
+        self._uplink.record_sent(byte_count + limits.link_overhead_bytes, now)
+        if flow:
+            flow.control.record_sent(byte_count + limits.link_overhead_bytes, now)
         if is_repair := bool(message.repair_indices):
             message.repair_indices = message.repair_indices[1:]
         else:
@@ -150,9 +148,21 @@ class Pacer:
         message.last_send_time = now
         self._add_queued_bytes(message, -byte_count)
         if not message.queued_bytes:
-            queue.popleft()
+            self._queues[message.priority].remove(message)
         self._send_fragment(message, index, is_repair)
         return True
+
+    def _select_message(self, now: float) -> OutboundMessage | None:
+        """Return the first message that its peer's rate admits. If there is none, set the timer for the earliest."""
+        due_time = math.inf
+        for message in itertools.chain.from_iterable(self._queues):
+            flow = message.session.flow
+            if not flow or message.fragment_count == 1 or flow.is_in_train or flow.control.idle_time <= now + 1e-6:
+                return message
+            due_time = min(due_time, flow.control.idle_time)
+        if due_time < math.inf:
+            self._set_timer(due_time, now)
+        return None
 
     def _add_queued_bytes(self, message: OutboundMessage, byte_count: int) -> None:
         message.queued_bytes += byte_count

@@ -16,6 +16,7 @@ from cryptography.exceptions import InvalidTag
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network import wire
 from loom_mesh.network.cipher import TAG_BYTES, Cipher
+from loom_mesh.network.congestion import PeerFlow
 from loom_mesh.network.interface import Address, Timer
 from loom_mesh.network.path_mtu import PathMtu
 
@@ -78,8 +79,10 @@ class Session:
     quota_used_bytes: int = 0  # In window `window_index`.
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
 
+    flow: PeerFlow | None = None  # Created for the first fragmented message.
+    received_fragment_count: int = 0  # First transmissions only.
+    reported_fragment: tuple[int, int] = (-1, 0)  # The sequence number and index of the latest one reported.
     inbound_progress_bytes: int = 0
-    jitter_end_time: float = float("-inf")  # Until then, a missing fragment is more probably delayed than lost.
     fragment_interval_seconds: float | None = None
     repair_seconds: float = 0.15  # From a NACK to the first fragment that it asked for.
     reorder_seconds: float = 0.02  # How long a skipped fragment may still arrive by itself.
@@ -167,7 +170,7 @@ class SessionTable:
 
     def decrypt_datagram(self, data: bytes, source_host: str) -> tuple[Session, bool, bytes] | None:
         """Return the sender's session, whether it is registered, and the plaintext; None if authentication fails."""
-        if not data or data[0] >> 4 != wire.VERSION:
+        if not data or data[0] >> wire.VERSION_SHIFT != wire.VERSION:
             return None
         introduce = data[0] & wire.INTRODUCE_FLAG
         header_bytes = 1 + (wire.KEY_BYTES if introduce else KEY_PREFIX_BYTES)

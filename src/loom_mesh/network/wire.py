@@ -1,6 +1,6 @@
 """The datagram format. Integers are big-endian.
 
-header      version (4 bits), introduce (1 bit), kind (3 bits); the sender's key prefix, or whole key if introduce
+header      version (3 bits), report, introduce (1 bit each), kind (3 bits); the sender's key prefix or whole key
 nonce       the message's sequence number (5 bytes); in a fragment, its index and the fragment count
 encrypted   a body that depends on the kind
 tag         8 bytes; authenticates the header too
@@ -15,12 +15,16 @@ from loom_mesh.network.cipher import NONCE_BYTES, TAG_BYTES, Cipher
 from loom_mesh.network.interface import Address
 
 VERSION = 4
+VERSION_SHIFT = 5
+REPORT_FLAG = 0x10  # The receiver of this fragment answers with a REPORT.
 INTRODUCE_FLAG = 0x08
 KIND_MASK = 0x07
 KEY_BYTES = 32
 SEQUENCE_BYTES = 5
 IPV4_UDP_HEADER_BYTES = 28
 IPV6_UDP_HEADER_BYTES = 48
+REPORT_COUNT_MODULUS = 1 << 16
+_REPORT_TICK_SECONDS = 20e-6
 MAX_NACK_RANGES = 32  # Fits the smallest permitted datagram.
 _MAX_SHORT_FRAGMENT_COUNT = 128  # The top bit of an index marks a repair.
 _MIN_FRAGMENT_BYTES = 64  # An even split into the smallest permitted datagrams never gives less.
@@ -34,6 +38,7 @@ class Kind(IntEnum):
     ABORT = 4  # Sequence number of a message that can no longer be repaired.
     RESYNC = 5  # The highest sequence number received; answers a datagram that looked like a replay.
     PATH = 6  # One of `path_messages`.
+    REPORT = 7  # Fragment id (2 bytes), count of first transmissions received (2 bytes), arrival time (4 bytes).
 
 
 _FRAGMENT_HEADER_BYTES: dict[int, int] = {Kind.SHORT_FRAGMENT: 2, Kind.LONG_FRAGMENT: 6}
@@ -54,6 +59,12 @@ class Nack(NamedTuple):
     sequence: int
     tail_count: int  # Number of final fragments that are missing, but may not have been sent yet.
     lost_indices: list[int]
+
+
+class Report(NamedTuple):
+    fragment_id: int
+    received_count: int
+    arrival_time: float  # On the receiver's clock.
 
 
 def get_ip_header_bytes(address: Address) -> int:
@@ -84,10 +95,9 @@ def compute_wire_bytes(
     return payload_bytes + fragment_count * (ip_header_bytes + compute_overhead_bytes(fragment_count, introduce))
 
 
-def encode_header(kind: Kind, transport_key: bytes, introduce: bool) -> bytes:
-    if introduce:
-        return bytes([VERSION << 4 | INTRODUCE_FLAG | kind]) + transport_key
-    return bytes([VERSION << 4 | kind]) + transport_key[:KEY_PREFIX_BYTES]
+def encode_header(kind: Kind, transport_key: bytes, introduce: bool, requests_report: bool = False) -> bytes:
+    first_byte = VERSION << VERSION_SHIFT | requests_report * REPORT_FLAG | introduce * INTRODUCE_FLAG | kind
+    return bytes([first_byte]) + (transport_key if introduce else transport_key[:KEY_PREFIX_BYTES])
 
 
 def _split_nonce(header: bytes, data: bytes) -> tuple[bytes, bytes]:
@@ -147,6 +157,19 @@ def decode_nack(body: bytes) -> Nack:
         start = int.from_bytes(body[offset : offset + 3])
         lost_indices.extend(range(start, start + body[offset + 3]))
     return Nack(decode_sequence(body), body[SEQUENCE_BYTES], lost_indices)
+
+
+def compute_fragment_id(sequence: int, fragment_index: int) -> int:
+    return (40_503 * sequence + fragment_index) % REPORT_COUNT_MODULUS  # Fibonacci hashing keeps messages apart.
+
+
+def encode_report(report: Report) -> bytes:
+    count, ticks = report.received_count % REPORT_COUNT_MODULUS, int(report.arrival_time / _REPORT_TICK_SECONDS) % 2**32
+    return report.fragment_id.to_bytes(2) + count.to_bytes(2) + ticks.to_bytes(4)
+
+
+def decode_report(body: bytes) -> Report:
+    return Report(int.from_bytes(body[:2]), int.from_bytes(body[2:4]), int.from_bytes(body[4:8]) * _REPORT_TICK_SECONDS)
 
 
 def decode_sequence(data: bytes) -> int:

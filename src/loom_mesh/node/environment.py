@@ -50,6 +50,7 @@ class Environment:
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:
     return TransportLimits(
         uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
+        max_uplink_factor=1 if uplink_bytes_per_second else 2,
         datagram_bytes=plan.datagram_bytes,
         # The registry, and so the signer bitmap of an entry, can outgrow the plan.
         max_message_bytes=max(plan.delta_part_bytes, plan.chunk_bytes) + plan.entry_bytes + MAX_BITMAP_BYTES,
