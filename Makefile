@@ -14,7 +14,7 @@ test: $(VENV)/.test-installed
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 
 $(BIN)/pip:
-	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or newer is required, found " + sys.version.split()[0] + "; select one with make PYTHON=python3.11")'
+	@$(PYTHON) -c 'import sys; (3, 11) <= sys.version_info < (3, 14) or sys.exit("Python 3.11 to 3.13 is required, found " + sys.version.split()[0] + "; select one with make PYTHON=python3.11")'
 	$(PYTHON) -m venv $(VENV)
 
 # Compiling every module of the dependencies takes longer than the rest of the installation.
