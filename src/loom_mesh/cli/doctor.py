@@ -19,6 +19,7 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.cli import resources
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
+from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
 from loom_mesh.cli.node_files import (
     RunFiles,
     add_node_options,
@@ -56,6 +57,7 @@ class Finding(NamedTuple):
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_options(parser)
+    add_invitation_options(parser)
     add_training_options(parser)
 
 
@@ -77,6 +79,7 @@ class Doctor:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self._arguments = arguments
         self._directory = DataDirectory(arguments.data_directory.absolute())
+        self._invitation = read_invitation(arguments, self._directory)
         self._device: str | None = None
         self._key: NodeKey | None = None
         self._files: RunFiles | None = None
@@ -128,8 +131,12 @@ class Doctor:
     def _check_version(self) -> Finding:
         version = f"loom {__version__} on Python {platform.python_version()}"
         self._files = read_run_files(self._arguments, self._directory)
+        if self._invitation and self._key:
+            self._files = redeem_invitation(self._invitation, self._key, self._files)
         if self._files is None:
-            return Finding("skip", f"{version}; pass --ticket or --genesis to check this machine against a run")
+            return Finding(
+                "skip", f"{version}; pass --invitation, --ticket or --genesis to check this machine against a run"
+            )
         genesis = self._files.genesis
         return Finding("ok", f"{version} supports protocol version {genesis.version} of run {genesis.config.name!r}")
 

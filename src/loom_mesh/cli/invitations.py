@@ -1,5 +1,6 @@
 """The one-line form of an invitation, and its redemption for a node's key."""
 
+import argparse
 import base64
 import os
 import zlib
@@ -12,9 +13,11 @@ from loom_mesh.api.http_client import MAX_JSON_BYTES, fetch_json
 from loom_mesh.chain.admission import Invitation, Ticket
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import Digest, Identity, Index, PublicKey, Record
+from loom_mesh.cli.keygen import create_identity
 from loom_mesh.cli.node_files import PeerList, RunFiles
 from loom_mesh.cli.options import parse_path
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.node.data_directory import DataDirectory
 
 LINE_PREFIX = "loom1-"  # The digit is the version of the format.
 
@@ -49,8 +52,27 @@ def parse_line(text: str) -> InvitationLine:
         raise ValueError(f"the invitation is damaged ({error}); copy the whole line again") from None
 
 
+def add_invitation_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--invitation", metavar="LINE", help="from `loom invite`, or a file with it; creates a missing key"
+    )
+    parser.add_argument("--name", help="public name of a key that --invitation creates (default: derived from the key)")
+
+
+def read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> InvitationLine | None:
+    """With an invitation, also create the key if `directory` has none."""
+    invitation = parse_line(arguments.invitation) if arguments.invitation else None
+    if invitation and not directory.key_path.exists():
+        create_identity(directory, arguments.name)
+    elif arguments.name and not invitation:
+        raise ValueError("--name needs --invitation; otherwise `loom keygen --name` sets the name")
+    return invitation
+
+
 def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | None) -> RunFiles:
     """With the `stored` files of the same run, a restart does not depend on the invitation's URL."""
+    if stored and stored.genesis.run_id != line.run_id:
+        raise ValueError(f"the invitation is for run {line.run_id.hex()}; use another --data-directory")
     genesis = stored.genesis if stored else line.genesis
     if isinstance(genesis, str):
         genesis = fetch_json(genesis, "/v1/genesis", Genesis)

@@ -14,8 +14,7 @@ from logging.handlers import QueueHandler, QueueListener
 
 from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus
 from loom_mesh.cli.formatting import escape_text, format_bytes
-from loom_mesh.cli.invitations import InvitationLine, parse_line, redeem_invitation
-from loom_mesh.cli.keygen import create_identity
+from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
 from loom_mesh.cli.node_files import (
     add_node_options,
     check_admission,
@@ -43,10 +42,7 @@ MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still h
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_options(parser)
-    parser.add_argument(
-        "--invitation", metavar="LINE", help="from `loom invite`, or a file with it; creates a missing key"
-    )
-    parser.add_argument("--name", help="public name of a key that --invitation creates (default: derived from the key)")
+    add_invitation_options(parser)
     add_training_options(parser)
     parser.add_argument(
         "--api",
@@ -101,25 +97,14 @@ def run_command(arguments: argparse.Namespace) -> int:
         return _run_node(arguments)
 
 
-def _read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> InvitationLine | None:
-    invitation = parse_line(arguments.invitation) if arguments.invitation else None
-    if invitation and not directory.key_path.exists():
-        create_identity(directory, arguments.name)
-    elif arguments.name and not invitation:
-        raise ValueError("--name needs --invitation; otherwise `loom keygen --name` sets the name")
-    return invitation
-
-
 def _run_node(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
-    invitation = _read_invitation(arguments, directory)
+    invitation = read_invitation(arguments, directory)
     key = NodeKey(read_key_file(directory.key_path))
     hour_ranges = () if arguments.hours is None else parse_hour_ranges(arguments.hours)
     participation = Participation(hour_ranges, arguments.daily_traffic, directory.path / "traffic.json")
     with directory.hold_lock():
         files = read_run_files(arguments, directory)
-        if invitation and files and files.genesis.run_id != invitation.run_id:
-            raise ValueError(f"the invitation is for run {invitation.run_id.hex()}; use another --data-directory")
         files = redeem_invitation(invitation, key, files) if invitation else files
         if files is None:
             raise ValueError(
