@@ -170,7 +170,7 @@ Back-filling makes that a race: at 3 to 6 kB of repair traffic per epoch, 10,000
 node stays. The mesh would keep running while it lost blocks.
 
 At 1.3B the ledger stays below 40% of the snapshot for 30,000 epochs, but verification takes
-[25 minutes or more](../docs/catch-up.md#long-chains). With 270,000 accounts an entry took 1,723 ms, because each join
+25 minutes or more. With 270,000 accounts an entry took 1,723 ms, because each join
 scanned all accounts; an incremental index made it 340 ms. Two threads gained nothing on the signatures.
 
 I reconsidered it with measurements. If every newcomer back-fills the ledger, a state root shortens the wait for the first
@@ -250,3 +250,23 @@ and an outage inflates the latency estimate, so the bound uses the lowest of the
 Simulated `consensus` seed 200912 halted for good. A small mesh serves one download at a time, and a paused mesh serves only
 voters. A joiner held the one slot but got no bytes, so the voter that could end the pause got none either. Deferred downloads
 now hold no slot, and the seed recovers. Its epoch still takes 10 minutes and exceeds the cap, because the voter lacks 57 epochs.
+
+## Rebuilt on the resolver
+
+The sections above describe subscriptions and batches, which one chunk transfer and one budget have replaced. See also
+[light-client.md](light-client.md) and [history-replicas.md](history-replicas.md). Figures are simulated, one seed each. Other
+parts of the protocol changed between some rows.
+
+| Fault of the first version | Change | Before | After |
+|---|---|---|---|
+| At 5% loss, one lost request blocked the ledger for 27 s | Entries and recent deltas are served ahead of idle time, with short timeouts | A joiner of 8 nodes was 16 epochs behind after 320 s | Registered within 80 s |
+| Twelve joiners of four nodes all followed the ledger | The order covers every stream, and a small mesh admits one download | 4.4 MB of requests and refusals for 0.4 MB of chunks | 1.7 MB of chunks |
+| Idle time was too little for 24 even nodes | A guaranteed share of the uplink | 2.5 kB/s from 12 nodes | 7 kB/s from 24 |
+| With one group, votes starved that share | It then has the votes' priority | Not registered after 560 s | 25 s |
+| The budget counted the lag from the tip, which moves during a resync | Count from the window's start | Stuck 7 epochs behind for good | Finishes |
+| Only verified epochs funded a download, so a full window could not fetch the entry that would fund it | The peers' median claim funds it | Stuck at epoch 31 of 55 | Finishes |
+| Downloads took a server's whole window, and a bare quorum stalled for 190 s | They leave half of a delta | 10 windows over the cap | None |
+
+Raising the guaranteed share from 15% to 25% gained little: 680 s against 640 s for a 3.3 MB snapshot on 24 nodes. Leaving a whole
+delta of the budget kept three returning nodes 11 epochs behind. Restarting the last few requests of a download cancelled chunks
+in flight, and was removed.

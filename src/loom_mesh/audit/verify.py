@@ -126,7 +126,7 @@ def replay_update(
 def check_snapshots(archive: Archive, last_epoch: int) -> None:
     """Raise ChainError if a stored snapshot up to `last_epoch` does not hash to its block's `weights_root`."""
     for epoch in [epoch for epoch in archive.store.list_snapshots() if epoch <= last_epoch]:
-        root = archive.read_entry(epoch).block.weights_root
+        root = archive.read_weights_root(epoch)
         try:
             collections.deque(read_chunks(root, functools.partial(archive.read_blob, epoch)), maxlen=0)
         except ChainError:

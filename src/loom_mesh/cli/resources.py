@@ -16,6 +16,7 @@ _INTERPRETER_BYTES = 300_000_000
 # One more is the base of an audit, and a new snapshot is complete before an old one is deleted.
 _EXTRA_SNAPSHOT_COUNT = MAX_REQUESTED_SNAPSHOT_COUNT + 2
 _STATE_BYTES_PER_NODE = 400
+_TYPICAL_BODY_BYTES = 4096
 _EVENT_LOG_BYTES = 32 << 20
 _DISK_OVERHEAD_FACTOR = 1.2  # Indexes and partly filled database pages.
 
@@ -41,7 +42,8 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     layout = StorageLayout(config, plan)
     checkpoint_bytes = estimate_memory(config.model, config.training, config.mesh.pipeline_depth).checkpoint_bytes
     snapshot_bytes = (layout.retained_snapshot_count + _EXTRA_SNAPSHOT_COUNT) * checkpoint_bytes
-    ledger_bytes = epoch_count * (plan.entry_bytes + _STATE_BYTES_PER_NODE * plan.node_count // layout.segment_epochs)
+    entry_bytes = plan.entry_bytes - plan.body_bytes + min(plan.body_bytes, _TYPICAL_BODY_BYTES)
+    ledger_bytes = epoch_count * (entry_bytes + _STATE_BYTES_PER_NODE * plan.node_count // layout.segment_epochs)
     delta_count, replica_count = epoch_count, layout.count_delta_replicas(plan.node_count, epoch_count)
     if replica_count >= MIN_PRUNED_REPLICA_COUNT:
         delta_count -= int(layout.find_retention_start(epoch_count) * max(0, 1 - replica_count / plan.node_count))

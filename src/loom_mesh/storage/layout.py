@@ -16,7 +16,8 @@ STATES_PER_SEGMENT = 8
 MIN_REPLICA_COUNT = 8
 MAX_REPLICA_COUNT = 64
 MIN_PRUNED_REPLICA_COUNT = 32  # With fewer, every node keeps its copies.
-RETAINED_DELTA_SNAPSHOTS = 4.0  # The latest deltas are kept up to this multiple of a snapshot's size.
+MIN_LARGE_NODE_COUNT = 1000  # Such a mesh always has enough replicas to prune.
+RETAINED_DELTA_SNAPSHOTS = 3.0  # The latest deltas are kept up to this multiple of a snapshot's size.
 
 
 class StorageLayout:
@@ -72,7 +73,8 @@ class StorageLayout:
     def count_delta_replicas(self, node_count: int, epoch_count: int) -> int:
         """Return as many as keep the old deltas that a newcomer fetches within the size of a snapshot."""
         count = node_count * self.snapshot_bytes // (max(1, epoch_count) * self.delta_bytes)
-        return max(MIN_REPLICA_COUNT, min(MAX_REPLICA_COUNT, count))
+        min_count = MIN_PRUNED_REPLICA_COUNT if node_count >= MIN_LARGE_NODE_COUNT else MIN_REPLICA_COUNT
+        return max(min_count, min(MAX_REPLICA_COUNT, count))
 
     def find_last_prunable_epoch(self, state: ChainState) -> int:
         """Return the end of the last segment whose deltas only its replicas must hold, or 0."""

@@ -1,0 +1,22 @@
+# Joining without the old ledger
+
+Verifying every entry made a join grow with the chain: 25 minutes or more at 1.3B after 30,000 epochs. A newcomer now skips to
+a block that has a quorum of its own registry and signatures of over a third of a trusted one.
+
+**That rule alone is unsound with aggregate signatures.** The target's registry is not verified yet, so a forger can list the
+trusted keys beside one key of its own minus their sum. Its single signature then verifies as theirs. Accounts therefore keep
+their proofs of possession, 48 bytes each, and the client checks that of each new signer. A test builds the forgery.
+
+`benchmarks/long_ledger.py` measures one skip with real signatures, 4,000 nodes, 5,000 accounts and 40% new keys: 2.9 MB and
+1.8 s of CPU time, including the trusted state. No step reads anything whose size follows the chain's length, but for expired
+accounts in the state. Without a recent trusted hash, a client needs one skip per turnover of the registry.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| The state root is the root of a blob tree | One hash over pages | Each chunk verifies on arrival, from any peer |
+| Inner nodes of the mountain range are blobs | A proof message | A node descends with the ordinary blob fetch |
+| States are stored one epoch before snapshots | At the same epoch | The snapshot's entry needs its parent state; that cost 32 more blocks and entries |
+| A skip discards the vote log | Keep it | The skipped certificates may show that the log is old |
+
+A forged block is detected only after its state has arrived, so that state may be at most eight times the trusted one. Comparing
+several peers for conflicting certificates is not built.
