@@ -159,6 +159,7 @@ def main():
     parser.add_argument("--hosts", nargs="+", help="one for each device")
     parser.add_argument("--node-index", type=int, help="run only this node of an existing run")
     parser.add_argument("--interface", help="network interface whose kernel counters to report")
+    parser.add_argument("--verify", action="store_true", help="then replay every merged update on the CPU")
     arguments = parser.parse_args()
     hosts = arguments.hosts or ["127.0.0.1"] * len(arguments.devices)
     directories = {
@@ -174,9 +175,17 @@ def main():
     run_nodes(arguments, directories)
     for directory in directories:
         print_summary(directory, arguments.interface)
-    chains = {tuple(event["hash"] for event in read_events(directory, "finalized")) for directory in directories}
+    chains = {
+        tuple(event["hash"] for event in read_events(directory, "finalized")[: arguments.epoch_count])
+        for directory in directories
+    }
     if [len(chain) for chain in chains] != [arguments.epoch_count]:
         sys.exit(f"the nodes did not all finalize the same {arguments.epoch_count} epochs; see their node.log")
+    if arguments.verify:
+        for directory in directories:
+            if not any(event["in_time"] for event in read_events(directory, "task_finished")):
+                sys.exit(f"{directory.name} finished no task in time")
+        sys.exit(subprocess.run([*LOOM, "verify", "--device", "cpu", directory], check=False).returncode)
 
 
 if __name__ == "__main__":

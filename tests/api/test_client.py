@@ -12,6 +12,8 @@ def test_client_returns_verified_weights_and_credits(stored_chain, start_api):
     np.testing.assert_equal(
         client.fetch_weights(3), dict(stored_chain.learner.get_weights(stored_chain.tips[3].checkpoint))
     )
+    gate_up = client.fetch_weights(3)["layers.1.gate_up"]
+    np.testing.assert_equal(client.fetch_llama_weights(3)["model.layers.1.mlp.up_proj.weight"], np.split(gate_up, 2)[1])
     stored_chain.append_epoch()
     assert client.fetch_checkpoint().hash == stored_chain.tips[7].state.block_hash.hex()
     assert [node.name for node in client.fetch_credits().nodes] == ["ada", "bob", "cyd", "dee"]

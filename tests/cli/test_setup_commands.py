@@ -174,6 +174,10 @@ def test_prepared_data_is_pinned_in_the_genesis(run_loom, initialized_run):
     assert run_loom("init shards.toml ada/member.json --output-directory other").exit_status == 0
     data = json.loads(Path("other/genesis.json").read_bytes())["config"]["data"]
     assert tomllib.loads(settings)["data"].items() <= data.items()
+    (shard_path,) = Path("shards/shards").iterdir()
+    shard_path.write_bytes(shard_path.read_bytes().replace(b"value_7 ", b"value_8 ", 1))
+    result = run_loom("doctor --device numpy --data-directory ada --genesis other/genesis.json --outbound-only")
+    assert re.search(f"FAIL +data .*{shard_path.name} is corrupt", result.stdout)
     Path("shards").rename("moved")
     assert (
         "as --training-data"
