@@ -69,7 +69,7 @@ the copy that encodes has its special tokens renamed. A final count of special t
 
 | `tokenizers` | Library alone, s | Whole command, s | Share of the library's throughput | Peak memory |
 |---|---|---|---|---|
-| 0.23 | 221, 207 | 249, 221 | 89 to 94% | 1.0 GB |
+| 0.23 | 221, 207, 207 | 249, 221, 222 | 89 to 94% | 1.0 GB |
 | 1.0 | 4.7, 4.8, 4.5 | 13.1, 12.5, 13.0 | 35 to 38% | 0.5 GB |
 
 The target of 80% is missed with release 1. It takes about 13 core-seconds per GB, and parsing, hashing for duplicates,
