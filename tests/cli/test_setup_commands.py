@@ -78,6 +78,19 @@ def test_task_fills_the_link_time_unless_its_size_is_set(run_loom, initialized_r
     assert run_loom("plan sized.toml --node-count 1") == run_loom("plan sized/genesis.json")
 
 
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ("", "limited by uplinks"),
+        ("training.sequence_count = 1000", "25.6 s, limited by computation"),
+        ("mesh.daily_traffic_bytes = 10_000_000", "limited by mesh.daily_traffic_bytes"),
+    ],
+)
+def test_plan_names_what_limits_the_epoch_time(run_loom, settings, expected):
+    Path("run.toml").write_text(f"mesh.pipeline_depth = 3\n{settings}\n")
+    assert expected in run_loom("plan run.toml --node-count 64").stdout
+
+
 def test_plan_accepts_a_scenario(run_loom):
     Path("scenario.toml").write_text("node_count = 32\nseed = 1\nduration_epochs = 10\n")
     assert "32 nodes, quorum 22" in run_loom("plan scenario.toml").stdout

@@ -33,6 +33,7 @@ SIGNED_MESSAGE_BYTES = 142  # A vote or certificate in its datagram, without the
 PART_HEADER_BYTES = 100  # Upper bound on a part in its message, without payload, proof, contributors and commitments.
 SLICE_ENTRY_BYTES = 44  # Upper bound on an encoded SliceEntry without contributors and commitments.
 ENTRY_HEADER_BYTES = 600  # Upper bound on a block and its certificate, without the signer bitmap.
+SECONDS_PER_DAY = 86_400
 JOIN_BYTES = 265
 CHURN_PER_HOUR = 0.3
 MAX_FLAT_COMMITTEE_SIZE = 72  # A root then receives about as many bytes as a lower aggregator would exchange.
@@ -138,15 +139,12 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     budget_bytes: dict[str, int]  # Sent plus received by the worst node in one epoch, by purpose.
     uplink_bytes_per_second: float
     roofline_epoch_seconds: float  # Time that a typical uplink needs for an average node's bytes.
+    min_epoch_seconds: float  # Keeps the daily traffic limit.
     nominal_epoch_seconds: float  # While finalization pauses, the traffic allowance renews after this time.
 
     @property
     def group_count(self) -> int:
         return self.exchange.topology.group_count
-
-    @property
-    def control_bytes(self) -> int:
-        return sum(self.budget_bytes.values()) - self.exchange.max_traffic_bytes
 
     @property
     def manifest_bytes(self) -> int:
@@ -324,5 +322,8 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         budget_bytes=budget,
         uplink_bytes_per_second=uplink,
         roofline_epoch_seconds=(framing * exchange.exchanged_payload_bytes + typical_control_bytes) / uplink,
+        min_epoch_seconds=SECONDS_PER_DAY
+        * (sum(budget.values()) + exchange.spare_bytes)
+        / (mesh.daily_traffic_bytes or math.inf),
         nominal_epoch_seconds=cap_bytes / uplink,
     )

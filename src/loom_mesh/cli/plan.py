@@ -1,6 +1,7 @@
 """Print the groups, thresholds, byte budget, forgery bound, epoch time and resource needs of a configuration."""
 
 import argparse
+import math
 from pathlib import Path
 
 from loom_mesh.chain.config import RunConfig
@@ -10,28 +11,41 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.files import parse_toml, read_json
+from loom_mesh.cli.forecast import DEFAULT_TOKENS_PER_SECOND, estimate_run
 from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate, print_fields
 from loom_mesh.cli.options import parse_count, parse_path
 from loom_mesh.cli.run_file import read_run_config, replace_node_count
+from loom_mesh.testbed.scenario import Scenario
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("config", type=parse_path, metavar="CONFIG", help="TOML settings, a scenario or a genesis.json")
-    parser.add_argument("--node-count", type=parse_count, metavar="N", help="replaces mesh.expected_node_count")
+    parser.add_argument(
+        "--node-count",
+        type=parse_count,
+        metavar="N",
+        help="default: mesh.expected_node_count, or the founders of a genesis",
+    )
+    parser.add_argument(
+        "--tokens-per-second",
+        type=parse_count,
+        metavar="N",
+        help=f"training speed of a typical node, as `loom doctor` measures it (default: {DEFAULT_TOKENS_PER_SECOND})",
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     config, plan = _load_plan(arguments.config, arguments.node_count)
-    print_fields(list_plan_fields(config, plan))
+    scenario_speed = config.cpu.tokens_per_second if isinstance(config, Scenario) else None
+    speed = arguments.tokens_per_second or scenario_speed or DEFAULT_TOKENS_PER_SECOND
+    print_fields(list_plan_fields(config, plan) + list_forecast_fields(config, plan, speed))
     return 0
 
 
 def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
     if path.suffix.lower() == ".json":
         genesis = read_json(path, Genesis)
-        if node_count is None:
-            return genesis.config, genesis.plan
-        config = replace_node_count(genesis.config, node_count, path)
+        config = replace_node_count(genesis.config, node_count or len(genesis.members), path)
     elif parse_toml(path).keys() >= {"node_count", "duration_epochs"}:
         scenario = read_scenario(path, [f"mesh.expected_node_count={node_count}"] if node_count else [])
         return scenario, create_plan(scenario, scenario.node_count)
@@ -40,9 +54,32 @@ def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
     return config, create_plan(config, config.mesh.expected_node_count or 0)
 
 
-def describe_task(config: RunConfig, plan: Plan) -> str:
-    token_count, seconds = config.training.get_task_token_count(config.model), plan.roofline_epoch_seconds
-    return f"{token_count:,} tokens: {format_duration(seconds)} at {token_count / seconds:,.0f} tokens/s"
+def describe_task(config: RunConfig, plan: Plan, tokens_per_second: float = DEFAULT_TOKENS_PER_SECOND) -> str:
+    forecast = estimate_run(config, plan, tokens_per_second)
+    duration = format_duration(forecast.task_seconds)
+    return f"{forecast.task_token_count:,} tokens: {duration} at {tokens_per_second:,.0f} tokens/s"
+
+
+def list_forecast_fields(config: RunConfig, plan: Plan, tokens_per_second: float) -> list[tuple[str, object]]:
+    forecast, epoch_count = estimate_run(config, plan, tokens_per_second), resources.get_epoch_count(config)
+    limit, daily_count = max(forecast.epoch_limits, key=forecast.epoch_limits.__getitem__), forecast.epochs_per_day
+    typical, worst = (
+        format_bytes(int(daily_count * byte_count))
+        for byte_count in (forecast.typical_bytes_per_epoch, sum(plan.budget_bytes.values()))
+    )
+    duration, token_count = (
+        format_duration(epoch_count * forecast.epoch_seconds),
+        epoch_count * forecast.tokens_per_epoch,
+    )
+    can_join = math.isfinite(forecast.join_seconds)
+    return [
+        ("Task of each group", describe_task(config, plan, tokens_per_second)),
+        ("Estimated epoch time", f"{format_duration(forecast.epoch_seconds)}, limited by {limit}"),
+        ("  tokens per day", f"{daily_count * forecast.tokens_per_epoch:,.0f}"),
+        ("  time to finish", f"{duration} for {epoch_count:,} epochs and {token_count:,} tokens"),
+        ("  traffic per day", f"{typical} for a typical node, {worst} for the busiest"),
+        ("  time to join", format_duration(forecast.join_seconds) if can_join else "never: the uplinks are full"),
+    ]
 
 
 def compute_run_forgery_bound(
@@ -82,7 +119,6 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
         *((f"  {purpose}", format_bytes(byte_count)) for purpose, byte_count in plan.budget_bytes.items()),
         ("Uplink", format_rate(plan.uplink_bytes_per_second)),
         ("Roofline epoch time", format_duration(plan.roofline_epoch_seconds)),
-        ("Task of each group", describe_task(config, plan)),
         ("Memory", f"about {cpu_memory}, or {host_memory} and a GPU with {gpu_memory}"),
         (
             "Disk",

@@ -121,4 +121,8 @@ class TimingEstimator:
     def _estimate_network_seconds(self) -> float:
         """Return the least duration of an epoch without tasks."""
         consensus_seconds = 2 * count_phase_hops(self._plan.node_count) * self._estimate_hop_seconds()
-        return max(self._plan.roofline_epoch_seconds, consensus_seconds + min(self._apply_samples, default=0))
+        return max(
+            self._plan.roofline_epoch_seconds,
+            self._plan.min_epoch_seconds,
+            consensus_seconds + min(self._apply_samples, default=0),
+        )

@@ -1,0 +1,55 @@
+"""Estimates how fast a run trains and what it costs a volunteer. See journal/exchange-planning.md."""
+
+import math
+from typing import NamedTuple
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import SECONDS_PER_DAY, Plan
+from loom_mesh.learning.memory import estimate_memory
+from loom_mesh.overlay.timing import TimingEstimator
+
+DEFAULT_TOKENS_PER_SECOND = 5000  # One GPU on the 1.3B model.
+OVERHEAD_SECONDS_PER_PARAMETER = 4 / 1.3e9  # Sketching, applying and hashing, on 8 cores.
+LINK_UTILIZATION = 0.7  # Uneven links, repairs and silent attackers take the rest.
+
+
+class Forecast(NamedTuple):
+    task_token_count: int
+    task_seconds: float
+    epoch_limits: dict[str, float]  # The least epoch duration that each resource permits.
+    tokens_per_epoch: int
+    typical_bytes_per_epoch: float  # Sent plus received.
+    join_seconds: float
+
+    @property
+    def epoch_seconds(self) -> float:
+        return max(self.epoch_limits.values())
+
+    @property
+    def epochs_per_day(self) -> float:
+        return SECONDS_PER_DAY / self.epoch_seconds
+
+
+def estimate_run(config: RunConfig, plan: Plan, tokens_per_second: float = DEFAULT_TOKENS_PER_SECOND) -> Forecast:
+    mesh, uplink = config.mesh, plan.uplink_bytes_per_second
+    task_seconds = mesh.task_seconds or config.training.get_task_token_count(config.model) / tokens_per_second
+    compute_seconds = task_seconds + OVERHEAD_SECONDS_PER_PARAMETER * config.model.parameter_count
+    timing, link_seconds = TimingEstimator(plan).estimate_timing(), plan.roofline_epoch_seconds / LINK_UTILIZATION
+    consensus_seconds = 3 * timing.estimate_phase_seconds(plan.node_count)
+    attestation_seconds = 4 * timing.hop_seconds * (1 + plan.exchange.topology.round_count)
+    latency_seconds = link_seconds + attestation_seconds + consensus_seconds
+    limits = {
+        "computation": compute_seconds,
+        "uplinks": link_seconds,
+        "consensus": consensus_seconds,
+        "mesh.pipeline_depth": (compute_seconds + latency_seconds) / mesh.pipeline_depth,
+        "mesh.daily_traffic_bytes": plan.min_epoch_seconds,
+    }
+    # A newcomer gets what one traffic cap leaves per epoch, from the unused uplinks, and must outrun the deltas.
+    epoch_seconds, sent_bytes = max(limits.values()), plan.roofline_epoch_seconds * uplink
+    spare_bytes = min(plan.traffic_cap_bytes, plan.node_count * (uplink * epoch_seconds - sent_bytes))
+    checkpoint_bytes = estimate_memory(config.model, config.training, mesh.pipeline_depth).checkpoint_bytes
+    gained_bytes = spare_bytes - plan.exchange.delta_bytes
+    join_seconds = epoch_seconds * checkpoint_bytes / gained_bytes if gained_bytes > 0 else math.inf
+    token_count = round(task_seconds * tokens_per_second)
+    return Forecast(token_count, task_seconds, limits, token_count * plan.group_count, 2 * sent_bytes, join_seconds)
