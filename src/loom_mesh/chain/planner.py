@@ -250,9 +250,7 @@ def _fit_exchange(config: RunConfig, group_count: int, free_bytes: int, relay_fa
     payload_bytes = min(payload_bytes, free_bytes)
     while payload_bytes >= MIN_SLICE_BYTES:
         plan = _select_topology(config, group_count, payload_bytes, relay_factor)
-        if plan and plan.max_traffic_bytes - plan.merge_inbound_bytes <= share * (
-            free_bytes - plan.merge_inbound_bytes
-        ):
+        if plan and plan.max_traffic_bytes <= share * free_bytes:
             return plan
         payload_bytes = payload_bytes * 31 // 32
     return None

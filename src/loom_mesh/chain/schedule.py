@@ -22,7 +22,7 @@ from loom_mesh.chain.state import Era
 FORWARDING_DELAY = 0.5  # In transmissions of one chunk at the planned rate, like all times in a tree.
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
 MAX_PUBLIC_SLOWDOWN = 4
-ROOT_COUNT = 3
+ROOT_COUNT = 4
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
 
@@ -30,6 +30,7 @@ COLLECTOR_COUNT = 8
 @dataclass
 class Tree:
     sources: Sequence[int]
+    receivers: Sequence[int]  # Ascending. They may include sources.
     arrival_times: dict[int, float]  # Of all its nodes, each after its parent. Sources have time 0.
     parents: dict[int, int] = field(default_factory=dict)
     child_counts: Counter[int] = field(default_factory=Counter)
@@ -152,7 +153,8 @@ class TrafficSchedule:
     def _build_broadcast_tree(self, nodes: Sequence[int], max_child_count: int) -> Tree:
         """The sources are the roots, to which the origin of a chunk sends it."""
         order = self._order_receivers(nodes)
-        roots = sorted(order, key=lambda node: not self._is_public(node))[:ROOT_COUNT]
+        public_nodes = list(filter(self._is_public, order))[: ROOT_COUNT // 2]  # Every origin can reach them.
+        roots = list(dict.fromkeys(public_nodes + order))[:ROOT_COUNT]
         return self._build_trees([roots], [order], round(max_child_count * self._plan.relay_factor), 0, True)[0]
 
     def _build_trees(
@@ -167,7 +169,11 @@ class TrafficSchedule:
 
         A node has at most `max_child_count` children in all of them, and `spare_count` more unless it is public.
         """
-        links, trees = self._links, [Tree(nodes, dict.fromkeys(nodes, 0.0)) for nodes in sources]
+        links = self._links
+        trees = [
+            Tree(nodes, sorted(set(others)), dict.fromkeys(nodes, 0.0))
+            for nodes, others in zip(sources, receivers, strict=True)
+        ]
         durations = self._durations
         idle_times: dict[int, float] = {}
         child_counts: Counter[int] = Counter()

@@ -8,7 +8,7 @@ second round averages the rows. Without rows, the exchange is direct: the delta 
 from collections import Counter
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask
-from loom_mesh.chain.records import Manifest, Record
+from loom_mesh.chain.records import Manifest, Record, list_merged_groups
 
 MAX_MERGER_MISS_COUNT = 3  # Consecutive blocks without a merge's output, after which another group takes it over.
 
@@ -76,16 +76,15 @@ class Topology(Record, frozen=True):
         return tuple(merge % self.group_count for merge in range(self.merge_count))
 
     def list_missing_merges(self, manifest: Manifest) -> list[int]:
-        """Return the merges that a block lacks. A missing slice says nothing about the first of two rounds."""
+        """Return the merges whose output a block lacks, or which lack most of the groups that other slices have."""
         masks = {entry.slice_index: decode_mask(entry.contributors) for entry in manifest}
-        missing = []
+        merged_mask, missing = build_mask(list_merged_groups(manifest)), []
         for merge in range(self.merge_count):
             row, slice_index = divmod(merge, self.slice_count)
-            if merge >= self.merge_count - self.slice_count:
-                is_missing = slice_index not in masks
-            else:
-                is_missing = not masks.get(slice_index, -1) & build_mask(range(row, self.group_count, self.row_count))
-            if is_missing:
+            is_last = merge >= self.merge_count - self.slice_count
+            expected = merged_mask & (-1 if is_last else build_mask(range(row, self.group_count, self.row_count)))
+            is_known = is_last or slice_index in masks  # A missing slice says nothing about the first of two rounds.
+            if is_known and 2 * (masks.get(slice_index, 0) & expected).bit_count() <= expected.bit_count():
                 missing.append(merge)
         return missing
 

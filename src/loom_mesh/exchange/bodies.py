@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from loom_mesh.chain.records import Body, Index, Kind, Record, Signature, Topic
-from loom_mesh.chain.schedule import Tree
+from loom_mesh.chain.schedule import ROOT_COUNT, Tree
 from loom_mesh.chain.state import Assignment
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.channel import BODY_STREAM, Channel, decode_chunk
@@ -35,9 +35,9 @@ class BodyTransfer:
         channel.expect_chunk(self._route, self._accept_body)
 
     @property
-    def body(self) -> Body:
+    def body(self) -> Body | None:
         """The first body that has arrived."""
-        return next(iter(self._bodies.values()), ())
+        return next(iter(self._bodies.values()), None)
 
     def close(self) -> None:
         self._timers.close()
@@ -49,16 +49,28 @@ class BodyTransfer:
 
     def provide_body(self, view: int, select_body: Callable[[int], Body]) -> Body:
         """Return the body for this node's block in `view`: one that has spread already, or a new one for the epoch."""
-        if self.body or not (body := select_body(self._assignment.epoch)):
+        if view > MAX_UNNAMED_VIEW and view % 2:
+            return ()  # Earlier views may have failed because their bodies did not spread.
+        if self.body or (self.body is not None and view < MAX_UNNAMED_VIEW):
             return self.body
+        body = select_body(self._assignment.epoch)
         channel, route, operations = self._channel, self._route, msgspec.msgpack.encode(body)
         self._cancel_request()
         self._named_digest = hash_bytes(operations)
         signature = channel.local.sign_vote(Topic(Kind.BODY, self._assignment.epoch, view), self._named_digest)
         signed = SignedBody(view, operations, signature)
-        channel.send_chunk(route.tree.sources, route.key, signed)
+        neighbors = [parent for parent, _ in channel.list_parents()]
+        receivers = dict.fromkeys(channel.select_peers(route.tree.sources, ROOT_COUNT) + neighbors)
+        channel.send_chunk(list(receivers)[:ROOT_COUNT], route.key, signed)
         self._accept_body(channel.node_id, msgspec.msgpack.encode(signed))
-        return self.body
+        return body
+
+    def expect_body(self) -> None:
+        """The leader should be publishing its body now."""
+        channel, route = self._channel, self._route
+        if self.body is None:
+            fetch = functools.partial(channel.fetch_chunk, route, self._accept_body)
+            self._timers.schedule("first", channel.estimate_overdue_seconds(route), fetch)
 
     def request_body(self, digest: bytes, view: int, is_overdue: bool) -> None:
         """The leader of `view` has named the body `digest` in a block."""
@@ -87,14 +99,17 @@ class BodyTransfer:
             or len(signed.operations) > self._channel.local.plan.body_bytes
             or (signed.view > MAX_UNNAMED_VIEW and digest != self._named_digest)
             or not self._channel.local.verifier.verify_vote([leader], topic, digest, signed.signature)
-            or not (body := decode_chunk(signed.operations, Body))
+            or (body := decode_chunk(signed.operations, Body)) is None
             or msgspec.msgpack.encode(body) != signed.operations
         ):
             return False
         if digest not in self._bodies:
             self._bodies[digest] = body
+            self._timers.cancel("first")
             self._channel.publish_chunk(self._route, data, sender, digest[:VERSION_BYTES])
-            if digest == self._named_digest and expected_digest is None:
+            if expected_digest:
+                self._channel.resolver.cancel_fetch(self._route.key)
+            elif digest == self._named_digest:
                 self._cancel_request()
             self._on_body()
         return True

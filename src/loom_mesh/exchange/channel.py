@@ -11,19 +11,21 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from loom_mesh.chain.reachability import can_connect
+from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, Tree
-from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.overlay.chunk_server import ChunkServer
+from loom_mesh.overlay.chunk_server import ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 
 BODY_STREAM = FIRST_EXCHANGE_STREAM
-BACKUP_SAMPLE_SIZE = 24
+BACKUP_COUNT = 4
+BACKUP_SAMPLE_SIZE = 48
+PARENT_GRACE = 0.6  # Share of the roofline epoch time by which a parent that has been delivering may be late.
 ORIGIN_CLIENT_COUNT = 12
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
@@ -61,7 +63,7 @@ class Channel:
     def __init__(self, outbox: Outbox, transport: Transport, local: LocalState) -> None:
         self.outbox, self.local, self._transport = outbox, local, transport
         account = TrafficAccount.EXCHANGE
-        self.resolver = Resolver(outbox, transport, account, self._get_peer, local.timing)
+        self.resolver = Resolver(outbox, transport, account, self._get_peer, local.timing, self._count_download_reserve)
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
@@ -69,7 +71,8 @@ class Channel:
         self._chunks: dict[ChunkKey, bytes] = {}
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
         self.deadline_factor = 1.0
-        self.repair_bytes = 0
+        self.repair_bytes, self._quota = 0, Quota(0, 0)
+        self._repaired_keys: set[ChunkKey] = set()
         self.received_payload_bytes = 0
         self.delta_time = -math.inf  # When the latest delta became ready.
         self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
@@ -80,6 +83,10 @@ class Channel:
     def node_id(self) -> int:
         return -1 if self.local.node_id is None else self.local.node_id
 
+    def set_quota(self, quota: Quota) -> None:
+        self._quota = quota
+        self._transport.budget.set_quota(TrafficAccount.EXCHANGE, *quota)
+
     def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
         self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes)
         return self._routes[stream]
@@ -88,6 +95,7 @@ class Channel:
         """Keep only what concerns `first_epoch` and later ones."""
         self._chunks = {key: data for key, data in self._chunks.items() if key.index >= first_epoch}
         self._routes = {stream: route for stream, route in self._routes.items() if route.key.index >= first_epoch}
+        self._repaired_keys.clear()
         self.server.expire_leases(first_epoch)
         self.resolver.expire_subscriptions(first_epoch)
 
@@ -98,7 +106,11 @@ class Channel:
         return tree_time * max(route.max_bytes / timing.uplink_bytes_per_second, timing.hop_seconds / 2)
 
     def estimate_overdue_seconds(self, route: Route) -> float:
-        return self.estimate_arrival_seconds(route) + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
+        has_grace = (
+            self.resolver.is_parent_working(route.key.stream) and self._find_leader(route.key.index) != self.node_id
+        )
+        grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds * has_grace
+        return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
 
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
         self.resolver.expect_chunk(route.key, route.max_bytes, route.tree.parents.get(self.node_id), accept)
@@ -107,6 +119,10 @@ class Channel:
         self, route: Route, accept: Callable[[int, bytes], bool], version: bytes = b"", origin: int | None = None
     ) -> None:
         """Nodes near the roots also ask the chunk's `origin`, since the roots may be silent."""
+        if route.key.index == self.local.state.epoch + 1 and route.key not in self._repaired_keys:
+            self._repaired_keys.add(route.key)  # The bytes that were set aside for its push now pay for its request.
+            byte_count = min(estimate_wire_bytes(route.max_bytes), self._quota.inbound_bytes)
+            self.set_quota(Quota(self._quota.outbound_bytes + byte_count, self._quota.inbound_bytes - byte_count))
         holders = self._list_holders(route)
         if origin is not None and self.node_id in itertools.islice(route.tree.arrival_times, ORIGIN_CLIENT_COUNT):
             holders.insert(0, origin)
@@ -119,7 +135,7 @@ class Channel:
         self._chunks[route.key] = self._chunks[versioned_key] = data
         if sender == self.node_id:
             self.resolver.cancel_fetch(route.key, is_computed=sender in route.tree.sources)
-        self.server.publish_chunk(route.key if is_first else versioned_key, sender)
+        self.server.publish_chunk(route.key if is_first else versioned_key, sender, self._find_leader(route.key.index))
 
     def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record) -> None:
         """Send `record` without a lease, as the origin of a chunk does to the roots of its tree."""
@@ -132,12 +148,9 @@ class Channel:
         stream, state = lease.key.stream, self.local.state
         if (route := self._routes.get(stream)) is None:
             return
-        if lease.length == 1 and any(
-            (item.epoch, item.leader) == (lease.key.index, sender) for item in state.assignments
-        ):
-            self.server.add_lease(sender, lease, -1)
-        elif (
+        if (
             route.tree.parents.get(sender) == self.node_id
+            or (lease.length == 1 and sender == self._find_leader(lease.key.index))
             or sender in self.server.list_subscribers(stream, state.epoch + 1)
             or self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
         ):
@@ -153,30 +166,45 @@ class Channel:
         parents = ((self.resolver.get_parent(stream), route) for stream, route in self._routes.items())
         return [(parent, route) for parent, route in parents if parent is not None]
 
-    def select_peers(self, nodes: Sequence[int], seed: int) -> list[int]:
-        """Return a sample of the `nodes` that this node can reach, with those that are slow or absent last."""
+    def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
+        """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""
         state, min_rate = self.local.state, MIN_RELAY_WEIGHT * self.local.plan.uplink_bytes_per_second
         own = state.accounts[self.node_id].profile.reachability
-        sample = random.Random(seed << 32 | self.node_id).sample(nodes, min(len(nodes), 4 * BACKUP_SAMPLE_SIZE))
         keys = {
-            node: (node in state.missed_heartbeats, 0 < profile.uplink_bytes_per_second < min_rate)
-            for node in sample
+            node: (
+                node in state.missed_heartbeats or self.resolver.has_failed(node),
+                0 < profile.uplink_bytes_per_second < min_rate,
+                is_public(profile.reachability),  # Those have the least traffic to spare.
+            )
+            for node in random.Random(self.node_id).sample(nodes, min(len(nodes), BACKUP_SAMPLE_SIZE))
             if node != self.node_id and can_connect(own, (profile := state.accounts[node].profile).reachability)
         }
-        return sorted(keys, key=keys.__getitem__)[:BACKUP_SAMPLE_SIZE]
+        return sorted(keys, key=keys.__getitem__)[:count]
 
     def _list_holders(self, route: Route) -> list[int]:
-        """Neighbors come first, because a first contact costs as much as several queries. Among them and among the
-        others, those that are scheduled earlier come first, so that adopting one delays no subtree."""
-        times, stream, epoch = route.tree.arrival_times, route.key.stream, route.key.index
+        """A first contact costs as much as ten queries, so neighbors come first and all streams share their backups.
+
+        Neighbors that are scheduled earlier come before later ones, so that adopting one delays no subtree.
+        """
+        times, epoch = route.tree.arrival_times, route.key.index
         neighbors = {parent for parent, _ in self.list_parents()}
         neighbors.update(*(self.server.list_subscribers(other, epoch) for other in self._routes))
+        backups = self.select_peers(route.tree.receivers, BACKUP_COUNT)
+        neighbors.update(node for node in backups if self._is_connected(node))
         known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
-        max_time = max(0, route.tree.get_arrival_time(self.node_id) - 1)
-        earlier = self.select_peers([node for node, time in times.items() if time <= max_time], stream)
-        others = [*earlier[: BACKUP_SAMPLE_SIZE // 3], *self.select_peers(list(times), stream)]
-        holders = itertools.chain(*itertools.zip_longest(known[::2], known[1::2], others))
-        return [node for node in (self.resolver.get_parent(stream), *holders) if node is not None]
+        holders = (
+            self.resolver.get_parent(route.key.stream),
+            *known,
+            *backups,
+            *self.select_peers(route.tree.sources, 2),
+        )
+        return [node for node in holders if node is not None]
+
+    def _find_leader(self, epoch: int) -> int | None:
+        return next((item.leader for item in self.local.state.assignments if item.epoch == epoch), None)
+
+    def _is_connected(self, node_id: int) -> bool:
+        return self._transport.is_connected(self._get_peer(node_id).transport_key)
 
     def _get_peer(self, node_id: int) -> Peer:
         account = self.local.state.accounts[node_id]
@@ -193,6 +221,9 @@ class Channel:
             if is_attestation_stream(key.stream)
             else Priority(min(Priority.URGENT + lead, Priority.PREFETCH))
         )
+
+    def _count_download_reserve(self, key: ChunkKey) -> int:
+        return self._count_reserved_bytes(key) if key.index > self.local.state.epoch + 1 else 0
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return the bytes that this node needs for its own repairs, for bodies and for the parts of earlier epochs."""

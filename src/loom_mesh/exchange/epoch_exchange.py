@@ -59,18 +59,21 @@ class BodyDue(Effect):
 
 
 class EpochExchange:
-    def __init__(self, channel: Channel, learner: Learner, assignment: Assignment) -> None:
-        self._channel, self._learner, self.assignment = channel, learner, assignment
+    def __init__(
+        self, channel: Channel, learner: Learner, assignment: Assignment, on_ready: Callable[[], None]
+    ) -> None:
+        self._channel, self._learner, self.assignment, self._on_ready = channel, learner, assignment, on_ready
         self._epoch, self._topology = assignment.epoch, assignment.era.exchange.topology
         self.schedule = schedule = create_schedule(assignment.era, assignment.mergers)
         self._timers = Timers(channel.outbox)
         self.activity_time = channel.outbox.time()
         self.release_time = math.inf  # When this node's group had its sketch.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
-        self.is_delta_ready = False
+        self.is_delta_ready = self._has_evidence = False
         self._routes: dict[int, Route] = {}  # By output.
         self._slices: dict[int, dict[bytes, Slice]] = {}  # By output and version.
         self._requested_versions: set[ChunkKey] = set()
+        self._named_outputs: set[tuple[int, bool]] = set()
         self._results: dict[tuple[int, bytes], RoleResult] = {}  # By role and digest.
         self._merged_input_counts: Counter[int] = Counter()
         self._collectors: dict[int, VoteCollector] = {}
@@ -86,7 +89,7 @@ class EpochExchange:
         if assignment.leader == channel.node_id and self._topology.row_count:
             # The leader gets the delta first, so that its proposal travels while the others still receive.
             for route in map(self._get_route, self._topology.delta_outputs):
-                for source in channel.select_peers(list(route.tree.sources), self._epoch)[:LEADER_SOURCE_COUNT]:
+                for source in channel.select_peers(route.tree.sources, LEADER_SOURCE_COUNT):
                     channel.resolver.lease_chunk(route.key, route.max_bytes, source)
 
     def close(self) -> None:
@@ -161,6 +164,9 @@ class EpochExchange:
         """A block names these parts, so they exist unless its leader is hostile."""
         for output, version in named.items():
             if output not in self._slices:
+                if (output, is_overdue) not in self._named_outputs:
+                    self._named_outputs.add((output, is_overdue))
+                    self._channel.resolver.reset_backoff(get_output_stream(output))
                 self._delta_inputs.expect_output(output, -math.inf if is_overdue else self._channel.outbox.time())
             elif version not in self._slices[output] and not self._timers.is_closed:
                 route = self._get_route(output)
@@ -190,7 +196,6 @@ class EpochExchange:
             channel.expect_chunk(route, functools.partial(self._accept_part, output, None))
 
         def request_output(output: int) -> None:
-            channel.resolver.reset_backoff(routes[output].key.stream)
             channel.fetch_chunk(routes[output], functools.partial(self._accept_part, output, None))
 
         stage = self._topology.get_stage(self._topology.get_role(outputs[0]))
@@ -211,6 +216,14 @@ class EpochExchange:
             return False
         return any(state.recent[-1].commitments) and role in state.omitting_leaders
 
+    def _record_evidence(self) -> None:
+        """A group has attested a result of this epoch."""
+        if not self._has_evidence:
+            self._has_evidence, self.release_time = True, min(self.release_time, self._channel.outbox.time())
+            self.bodies.expect_body()
+            if self.assignment.leader == self._channel.node_id:
+                self._channel.outbox.emit(BodyDue(self._epoch))
+
     def _report_progress(self) -> None:
         self._channel.outbox.emit(DeltaProgress(self._epoch))
 
@@ -224,6 +237,7 @@ class EpochExchange:
 
     def _report_ready_delta(self) -> None:
         self.is_delta_ready = True
+        self._on_ready()
         slice_count = sum(output in self._slices for output in self._topology.delta_outputs)
         self._channel.outbox.record_event("delta_ready", epoch=self._epoch, slice_count=slice_count)
         self._report_progress()
@@ -242,7 +256,7 @@ class EpochExchange:
             return
         self._merged_input_counts[role] = len(inputs)
         # A second vote before this timeout could get two versions attested.
-        self._timers.schedule(role, voter.get_timeout_seconds(), functools.partial(self._start_merge, role))
+        self._timers.schedule(role, voter.get_timeout_seconds(), functools.partial(self._repeat_merge, role))
         stage, start_time = topology.get_stage(role), outbox.time()
 
         def handle_result(result: RoleResult) -> None:
@@ -253,6 +267,14 @@ class EpochExchange:
         is_last_round = stage == topology.round_count
         job = functools.partial(merge_slices, self._learner, self.assignment.settings, inputs, is_last_round)
         outbox.submit_job(JobQueue.MERGING, job, handle_result)
+
+    def _repeat_merge(self, role: int) -> None:
+        """Without an attestation, other members have probably merged more inputs."""
+        if self._topology.list_outputs(role)[0] not in self._slices:
+            for output in self._topology.list_inputs(role):
+                self._channel.resolver.reset_backoff(get_output_stream(output))
+                self._merge_inputs[role].expect_output(output, -math.inf)
+            self._start_merge(role)
 
     def _submit_result(self, role: int, result: RoleResult) -> None:
         self.activity_time, digest = self._channel.outbox.time(), hash_statement(result.statement)
@@ -266,9 +288,7 @@ class EpochExchange:
         topology, stage = self._topology, self._topology.get_stage(role)
         self.activity_time = now = self._channel.outbox.time()
         self._channel.outbox.record_event("attested", epoch=self._epoch, stage=stage)
-        self.release_time = min(self.release_time, now)
-        if stage == 0 and self.assignment.leader == self._channel.node_id:
-            self._channel.outbox.emit(BodyDue(self._epoch))
+        self._record_evidence()
         self._publish_result(role)
         for other, inputs in self._merge_inputs.items():
             if topology.get_stage(other) == stage + 1:
@@ -318,6 +338,7 @@ class EpochExchange:
         if (inputs := self._find_input_set(output)) is None:
             return
         inputs.record_arrival(output)
+        self._record_evidence()
         if inputs is self._delta_inputs:
             self._report_progress()
         elif inputs.is_due:

@@ -12,7 +12,7 @@ from loom_mesh.chain.records import Commitment, Operation
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.interface import Learner, Update
-from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.budget import Quota
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, ChunkLease, ChunkRequest
 from loom_mesh.network.interface import Transport
 from loom_mesh.network.messages import ChunkMessage, Message, ResultVote
@@ -27,6 +27,7 @@ CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and le
 MAX_UPLINK_SHARE = 0.7  # Of an epoch. A node accepts no unscheduled lease beyond it.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
+SETTLING_EPOCH_COUNT = 2
 RELEASE_INTERVAL = 1.0
 
 
@@ -96,7 +97,7 @@ class Exchange:
             return
         for assignment in state.assignments:
             if assignment.epoch not in self.epochs:
-                self.epochs[assignment.epoch] = EpochExchange(channel, self._learner, assignment)
+                self.epochs[assignment.epoch] = EpochExchange(channel, self._learner, assignment, self._release_updates)
         messages = list(self._early_messages)
         self._early_messages.clear()
         for sender, message in messages:
@@ -111,11 +112,16 @@ class Exchange:
         self._release_updates()
 
     def _release_updates(self) -> None:
-        """One epoch is exchanged while its predecessor is finalized, so a traffic window holds at most those two."""
+        """At most two epochs use the links at once, and the first ones of an era replace failed parents alone."""
         local, now = self._channel.local, self._outbox.time()
-        for epoch in sorted(epoch for epoch in self._held_updates if epoch <= local.state.epoch + DELTAS_PER_WINDOW):
-            if epoch > local.state.epoch + 1 and self._timers.is_scheduled("release"):
-                return
+        for epoch in sorted(self._held_updates):
+            if epoch > local.state.epoch + 1:
+                previous, era = self.epochs.get(epoch - 1), local.state.get_assignment(epoch).era
+                is_alone = epoch <= era.start_epoch + SETTLING_EPOCH_COUNT and not (
+                    previous and previous.is_delta_ready
+                )
+                if is_alone or epoch > local.state.epoch + DELTAS_PER_WINDOW or self._timers.is_scheduled("release"):
+                    return
             arguments = self._held_updates.pop(epoch)
             if exchange := self.epochs.get(epoch):
                 exchange.submit_sketch(*arguments)
@@ -153,9 +159,9 @@ class Exchange:
         outbound_bytes = min(
             max(scheduled.outbound_bytes, channel.count_leased_bytes()), self._count_max_upload_bytes()
         )
-        channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + 2 * plan.part_bytes[-1]
+        channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
         inbound_bytes = plan.delta_inbound_bytes // 2 + sum(route.max_bytes for _, route in channel.list_parents())
-        self._transport.budget.set_quota(TrafficAccount.EXCHANGE, outbound_bytes + channel.repair_bytes, inbound_bytes)
+        channel.set_quota(Quota(outbound_bytes + channel.repair_bytes, inbound_bytes))
         channel.server.max_peer_bytes = plan.delta_inbound_bytes
 
     def _check_activity(self) -> None:

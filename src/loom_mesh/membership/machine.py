@@ -80,13 +80,6 @@ class WriteMembershipLog(Effect):
     log: MembershipLog
 
 
-@dataclass(frozen=True)
-class PublishBody(Effect):
-    """This node leads view 0 of `epoch`, and its body must start to spread now to be in time for the proposal."""
-
-    epoch: int
-
-
 class Membership:
     def __init__(self, outbox: Outbox, local: LocalState, applicant: Applicant, log: MembershipLog) -> None:
         self._outbox, self._local, self._applicant, self._log = outbox, local, applicant, log
@@ -100,7 +93,7 @@ class Membership:
         self._departures: dict[int, Departure] = {}  # Collected but not yet aggregated, by sender.
         self._sent: dict[Operation, None] = {}  # To leaders, in this epoch.
         self._speeds: deque[float] = deque(maxlen=SPEED_SAMPLE_COUNT)
-        self._view, self._registration_epoch, self._overdue_epoch = 0, -1, -1
+        self._view, self._registration_epoch = 0, -1
         self._finalization_time = outbox.time()
         self._is_leaving = self._is_released = self.has_left = False
 
@@ -121,7 +114,6 @@ class Membership:
         """This node is caught up."""
         self._send_claims()
         self._send_held_operations()
-        self.handle_body_due(self._overdue_epoch)
 
     def estimate_quota(self) -> Quota:
         """Return the bytes that this node's roles need in the current epoch."""
@@ -145,8 +137,6 @@ class Membership:
         """A leader of `epoch` has published `body`."""
         if epoch > self._local.state.epoch and self._bodies.get(epoch) != body:
             self._bodies[epoch], self._pending_state = body, None
-            if self._overdue_epoch == epoch + 1:
-                self.handle_body_due(epoch + 1)
 
     def select_body(self, epoch: int) -> Body:
         local = self._local
@@ -247,13 +237,6 @@ class Membership:
         """Return the receivers of `operation`, and mark it as sent."""
         self._sent[operation] = None
         return self._list_leaders(state) + [self._get_backup_leader()] * isinstance(operation, QuorumOperation)
-
-    def handle_body_due(self, epoch: int) -> None:
-        """Wait for the previous body, whose operations this one would otherwise repeat."""
-        if epoch - 1 <= self._local.state.epoch or epoch - 1 in self._bodies:
-            self._outbox.emit(PublishBody(epoch))
-        else:
-            self._overdue_epoch = epoch
 
     def _write_log(self, log: MembershipLog) -> None:
         self._log = log

@@ -44,7 +44,7 @@ from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
-from loom_mesh.membership.machine import Membership, MembershipLog, PublishBody, WriteMembershipLog
+from loom_mesh.membership.machine import Membership, MembershipLog, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
@@ -215,8 +215,6 @@ class NodeCore:
             case SnapshotLoaded(tip):
                 self._handle_snapshot(tip)
             case BodyDue(epoch):
-                self.membership.handle_body_due(epoch)
-            case PublishBody(epoch):
                 if epoch > self.tip.state.epoch and (exchange := self.exchange.epochs.get(epoch)):
                     exchange.bodies.provide_body(0, self.membership.select_body)
             case DeltaProgress(epoch):
@@ -340,7 +338,7 @@ class NodeCore:
         return self._trainer.is_training(epoch) or not self.ledger.is_caught_up
 
     def _handle_delta_progress(self, epoch: int) -> None:
-        if (exchange := self.exchange.epochs.get(epoch)) and (body := exchange.bodies.body):
+        if (exchange := self.exchange.epochs.get(epoch)) and (body := exchange.bodies.body) is not None:
             self.membership.handle_body(epoch, body)
         if epoch != self.tip.state.epoch + 1:
             self._propose_successor()

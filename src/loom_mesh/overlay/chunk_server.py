@@ -79,9 +79,9 @@ class ChunkServer(Generic[PeerId]):
             if (current := {peer: lease for peer, lease in leases.items() if lease[1].stop > first_index})
         }
 
-    def publish_chunk(self, key: ChunkKey, holder: PeerId | None = None) -> None:
-        """`read_chunk` now returns new data for `key`. The peer `holder` has it already."""
-        leases = sorted(self._leases.get(key.stream, {}).items(), key=lambda item: item[1][0])
+    def publish_chunk(self, key: ChunkKey, holder: PeerId | None = None, first: PeerId | None = None) -> None:
+        """Push the new chunk `key`. The peer `holder` has it already, and `first` needs it most."""
+        leases = sorted(self._leases.get(key.stream, {}).items(), key=lambda item: (item[0] != first, item[1][0]))
         subscribers = [peer for peer, (_, indices) in leases if key.index in indices and peer != holder]
         self._push_chunks([(peer, key) for peer in subscribers])
         queries = (

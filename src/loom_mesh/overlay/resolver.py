@@ -82,11 +82,13 @@ class Resolver(Generic[PeerId]):
         account: TrafficAccount,
         get_peer: Callable[[PeerId], Peer],
         timing: Timing,
+        count_reserved_bytes: Callable[[ChunkKey], int] = lambda key: 0,
     ) -> None:
-        """The owner may replace `account` and `timing` at any time."""
+        """The owner may replace `account` and `timing` at any time. See ChunkServer for `count_reserved_bytes`."""
         self._outbox, self._transport, self._get_peer = outbox, transport, get_peer
         self.account, self.timing = account, timing
         self.query_interval_seconds = 0.0  # The least time between two queries of one stream to one source.
+        self._count_reserved_bytes = count_reserved_bytes
         self._timers = Timers(outbox)
         self._streams: dict[int, _Stream[PeerId]] = {}
         self._subscriptions: dict[int, _Subscription[PeerId]] = {}
@@ -145,6 +147,12 @@ class Resolver(Generic[PeerId]):
 
     def get_parent(self, stream: int) -> PeerId | None:
         return self._subscriptions[stream].parent if stream in self._subscriptions else None
+
+    def is_parent_working(self, stream: int) -> bool:
+        return self.get_parent(stream) is not None and not self._subscriptions[stream].miss_count
+
+    def has_failed(self, peer: PeerId) -> bool:
+        return self._penalties[peer] >= FAILURE_PENALTY
 
     def handle_message(self, sender: PeerId, message: Chunk | ChunkStatus) -> None:
         key, stream = message.key, self._streams.get(message.key.stream)
@@ -251,7 +259,9 @@ class Resolver(Generic[PeerId]):
         skipped = stream.ready_sources.keys() | stream.query_times.keys()
         sources = [source for source in dict.fromkeys(fetch.sources) if source not in skipped]
         sources.sort(key=lambda source: (fetch.query_counts[source], source != parent, self._penalties[source]))
-        for source in sources[:QUERIES_PER_ROUND]:
+        # Later rounds are smaller, since the chunk has then probably reached nobody.
+        count = max(1, QUERIES_PER_ROUND - stream.backoff_exponent) * self._can_afford(key, fetch)
+        for source in sources[:count]:
             fetch.query_counts[source] += 1
             self._add_penalty(source, 1)
             stream.queried_sources.add(source)
@@ -278,13 +288,19 @@ class Resolver(Generic[PeerId]):
         for source, max_count in stream.ready_sources.items():
             if busy.count(source) < max_count and source in fetch.sources:
                 byte_count = estimate_wire_bytes(fetch.max_bytes)
-                if self._transport.budget.try_reserve(self.account, (source, key), byte_count):
+                if self._can_afford(key, fetch) and self._transport.budget.try_reserve(
+                    self.account, (source, key), byte_count
+                ):
                     fetch.requested_source = source
                     self._timers.cancel((source, key))
                     self._admit_chunk(source, fetch.max_bytes)
                     self._send_message(source, ChunkRequest(key, ChunkAction.SEND))
                     self._schedule_timeout(key, source, MAX_TIMEOUT_EXTENSIONS)
                 return
+
+    def _can_afford(self, key: ChunkKey, fetch: _Fetch[PeerId]) -> bool:
+        byte_count = estimate_wire_bytes(fetch.max_bytes) + self._count_reserved_bytes(key)
+        return byte_count <= self._transport.budget.get_available_bytes(self.account)
 
     def _get_progress(self, source: PeerId) -> int:
         return self._transport.get_inbound_progress(self._get_peer(source).transport_key)

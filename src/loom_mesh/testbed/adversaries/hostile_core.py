@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 
 from loom_mesh.chain.records import Body, Equivocation, FalseResult
+from loom_mesh.exchange.epoch_exchange import BodyDue
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update, WeightedSlice
-from loom_mesh.membership.machine import PublishBody
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Message, Submission, decode_message
 from loom_mesh.node.core import NodeCore
@@ -66,7 +66,7 @@ class HostileCore(NodeCore):
         )
 
     def _route_effect(self, effect: Effect) -> None:
-        if not (isinstance(effect, PublishBody) and self._is_waiting_for_parent(effect.epoch)):
+        if not (isinstance(effect, BodyDue) and self._is_waiting_for_parent(effect.epoch)):
             super()._route_effect(effect)
 
     def _propose_successor(self) -> None:

@@ -1,0 +1,115 @@
+"""Scripted schedules for gossip rounds. Each withholds chosen messages from chosen nodes."""
+
+import pytest
+
+from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.exchange.channel import get_output_stream
+from loom_mesh.exchange.service import Exchange
+from loom_mesh.network.chunks import Chunk
+from loom_mesh.network.messages import ResultVote
+from loom_mesh.node.assembler import BlockAssembler
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+ONE_ROUND = {"group_count": 4, "max_direct_group_count": 0, "max_hostile_fraction": 0.05, "era_epochs": 64}
+
+
+@pytest.fixture
+def start_mesh(monkeypatch):
+    """`is_dropped(assignment, receiver, message)` filters what the exchange receives."""
+    handle_message = Exchange.handle_message
+
+    def start(is_dropped=lambda *_: False, node_count=24, **mesh_settings):
+        simulation = Simulation(create_small_config(ONE_ROUND | mesh_settings, node_count=node_count))
+        assignment = simulation.monitor.latest_state.assignments[0]
+
+        def filter_message(exchange, sender, message):
+            cores = (host.process.core for host in simulation.hosts if host.process)
+            receiver = next(core.local.node_id for core in cores if core.exchange is exchange)
+            if not is_dropped(assignment, receiver, message):
+                handle_message(exchange, sender, message)
+
+        monkeypatch.setattr(Exchange, "handle_message", filter_message)
+        return simulation
+
+    return start
+
+
+def list_contributor_masks(simulation, epoch):
+    assert simulation.run_to_epoch(epoch)
+    assert simulation.monitor.records.violations == []
+    return [decode_mask(item.contributors) for item in simulation.monitor.chain[epoch].entry.manifest]
+
+
+@pytest.mark.parametrize("max_fan_in", [2, 4])
+@pytest.mark.parametrize("pipeline_depth", [2, 3])
+def test_missing_group_fails_no_block_and_resets_only_its_own_residual(start_mesh, max_fan_in, pipeline_depth):
+    def is_dropped(assignment, receiver, message):
+        return isinstance(message, ResultVote) and message.role == 1 and message.epoch > 2
+
+    simulation = start_mesh(is_dropped, max_fan_in=max_fan_in, pipeline_depth=pipeline_depth)
+    assert [list_contributor_masks(simulation, epoch) for epoch in range(3, 9)] == [[0b1101] * 2] * 6
+    assert {item.entry.certificate.topic.index for item in simulation.monitor.chain.values()} == {0}
+    start_epochs = simulation.monitor.latest_state.assignments[-1].residual_start_epochs
+    assert [epoch > 1 for epoch in start_epochs] == [False, True, False, False]
+
+
+def test_other_group_takes_over_a_merge_that_keeps_failing(start_mesh):
+    def is_dropped(assignment, receiver, message):
+        is_input = isinstance(message, Chunk) and message.key.stream in map(get_output_stream, range(0, 8, 2))
+        return is_input and receiver in assignment.era.groups[assignment.mergers[0]]
+
+    simulation = start_mesh(is_dropped, max_hostile_fraction=0.1)
+    assert list_contributor_masks(simulation, 2) != [0b1111] * 2
+    assert list_contributor_masks(simulation, 9) == [0b1111] * 2
+
+
+@pytest.mark.parametrize("max_hostile_fraction", [0.05, 0.15], ids=["both versions attested", "neither attested"])
+def test_mergers_that_sign_different_inputs_still_produce_one_slice(start_mesh, max_hostile_fraction):
+    """Half of the mergers get a sketch only after they have signed without it, and their votes reach no collector."""
+    first_votes = set()
+
+    def is_dropped(assignment, receiver, message):
+        mergers = assignment.era.groups[assignment.mergers[0]]
+        if isinstance(message, ResultVote) and (message.epoch, message.role) == (3, 4):
+            first_votes.add(message.digest)
+            return len(first_votes) < 2
+        is_input = isinstance(message, Chunk) and (message.key.stream, message.key.index) == (get_output_stream(6), 3)
+        return is_input and receiver in mergers[:3] and len(first_votes) < 2
+
+    simulation = start_mesh(is_dropped, max_hostile_fraction=max_hostile_fraction)
+    masks = list_contributor_masks(simulation, 3)
+    assert len(first_votes) == 2
+    assert masks in ([[0b1111] * 2] + [[0b0111, 0b1111]] * (max_hostile_fraction == 0.05))
+    assert list_contributor_masks(simulation, 5) == [0b1111] * 2
+    assert simulation.list_lagging_hosts(4) == []
+
+
+def test_block_that_omits_held_parts_is_refused(start_mesh, monkeypatch):
+    build_block = BlockAssembler.build_block
+    monkeypatch.setattr(
+        BlockAssembler, "build_block", lambda self, view, _, on_built: build_block(self, view, view == 0, on_built)
+    )
+    simulation = start_mesh()
+    assert [list_contributor_masks(simulation, epoch) for epoch in range(1, 5)] == [[0b1111] * 2] * 4
+
+
+def test_group_count_and_rounds_follow_a_growing_registry(start_mesh):
+    simulation = start_mesh(node_count=4, group_count=None, max_direct_group_count=2, era_epochs=4)
+    for _ in range(10):
+        simulation.admit_host()
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.assignments[0].era.group_count > 2)
+    assert list_contributor_masks(simulation, simulation.monitor.latest_state.epoch + 3)
+    items = list(simulation.monitor.chain.values())
+    topologies = [item.state.recent[-1].assignment.era.exchange.topology for item in items]
+    assert (topologies[0].round_count, topologies[-1].round_count) == (0, 1)
+    merged_counts = [len(list_merged_groups(item.entry.manifest)) for item in items]
+    assert merged_counts == [topology.group_count for topology in topologies]
+
+
+def test_daily_traffic_limit_slows_the_epochs(start_mesh):
+    simulation = start_mesh(daily_traffic_bytes=50_000_000)
+    assert list_contributor_masks(simulation, 10) == [0b1111] * 2
+    max_bytes = max(host.link.sent_bytes + host.link.received_bytes for host in simulation.hosts)
+    assert max_bytes / simulation.scheduler.now * 86_400 <= 50_000_000
