@@ -58,7 +58,7 @@ def build_report(history: History) -> Report:
         "parameter_count": history.genesis.config.model.parameter_count,
         "time_compression": history.scenario.time_compression,
         "finalized_epoch_count": chain.last_epoch,
-        "median_epoch_seconds": _compute_median(durations),
+        "median_epoch_seconds": _compute_median(durations[: history.scenario.duration_epochs]),
         "max_epoch_seconds": max(durations, default=None),
         "roofline_epoch_seconds": max(traffic["link_roofline_seconds"], learning["compute_roofline_seconds"]),
         "view_change_count": sum(entry.certificate.topic.index for entry in chain.entries),
@@ -93,13 +93,13 @@ def _compute_ratio(numerator: float, denominator: float) -> float | None:
 
 
 def _summarize_learning(history: History, chain: RecordedChain) -> Report:
-    config, times = history.genesis.config, chain.finalization_times
+    times = chain.finalization_times
     evaluation = next(reversed(history.select_all(ChainEvaluated)), None)
     losses = evaluation.validation_losses if evaluation else ()
     update_counts = [len(list_merged_groups(entry.manifest)) for entry in chain.entries]
     assignments = (state.recent[-1].assignment for state in chain.states[1:])
     task_count = sum(assignment.era.group_count for assignment in assignments if assignment.has_task)
-    token_count = sum(update_counts) * config.training.get_task_token_count(config.model)
+    token_count = chain.states[-1].merged_token_count
     return {
         "merged_token_count": token_count,
         "merged_tokens_per_second": _compute_ratio(token_count, max(times.values())),

@@ -177,7 +177,7 @@ class Launcher:
 
     def _run_mesh(self, faults: FaultInjector) -> None:
         epoch, progress_time = 0, time.monotonic()
-        while epoch < self._scenario.duration_epochs and max(self._progress.phases) == Phase.RUNNING:
+        while not self.observer.state.is_finished and max(self._progress.phases) == Phase.RUNNING:
             faults.inject_faults(self._history.get_time(), epoch)
             self._follow_chain()
             self._wait_for_events()
