@@ -30,7 +30,7 @@ class ScriptedMesh:
             self.pauses.record_stop(self.now, node)
 
     def finalize_epoch(self, epoch, nodes):
-        self.pauses.record_state(self.now, replace(self.state, epoch=epoch))
+        self.pauses.record_state(self.now, replace(self.state, epoch=epoch, is_finished=epoch == FINAL_EPOCH))
         for node in nodes:
             self.pauses.record_finalization(self.now, node, epoch)
 

@@ -20,7 +20,7 @@ def test_empty_block_is_excused_only_near_a_disturbed_epoch(
     for epoch in epochs:
         chain.append_epoch(contributors=[(), ()] if epoch == empty_epoch else None)
     conditions = {epoch: EpochConditions(NODES, unavailable_count * (epoch == 1), frozenset()) for epoch in epochs}
-    entries = list(map(chain.archive.read_entry, epochs))
+    entries = [(chain.archive.read_entry(epoch), chain.tips[epoch].state) for epoch in epochs]
     verdict = judge_progress(chain.genesis, entries, conditions, NODES[:hostile_count])
     assert (verdict.merged_share, bool(verdict.failures)) == (expected_share, expected_share not in (1, None))
 

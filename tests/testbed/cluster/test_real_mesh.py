@@ -102,7 +102,7 @@ def append_interrupted_resync(history, stored_epoch, counters):
 def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     report = build_report(history)
     assert list_failures(report) == []
-    assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) == 8
+    assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) > 8
     assert report["validation_losses"][-1] < report["initial_validation_loss"]
     assert report["restart_counts"] == {"intact": 4}
     assert min(resource["median"] for resource in report["resource_samples"]["8"].values()) > 0
@@ -135,7 +135,7 @@ def test_record_with_a_forged_certificate_breaks_p1(history):
     [
         (HoldingsProbed, None, "P1"),
         (SignerProbed, {"is_served": False}, "P1"),
-        (HashReported, {"epoch": 9}, "P1"),
+        (HashReported, {"epoch": 99}, "P1"),
         (ChainEvaluated, {"weights_failure": "epoch 3 is missing"}, "P1"),
         (Finalized, {"hash": "00" * 32}, "P2"),
         (HashReported, {"hash": "00" * 32}, "P2"),
@@ -159,7 +159,7 @@ def test_unregistered_node_does_not_count_for_p1(history):
 
 @pytest.mark.parametrize(("excess_bytes", "flood_bytes", "expected"), [(-1, 0, []), (0, 0, ["P5"]), (0, 1, [])])
 def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expected):
-    start = [event for event in history.select_all(Finalized) if event.is_live and event.epoch == 8][-1]
+    start = [event for event in history.select_all(Finalized) if event.is_live][-1]
     stop = [event for event in history.select_all(NodeStopped) if event.node == start.node][-1]
     received_bytes = start.counters.received_bytes + history.genesis.plan.traffic_cap_bytes + excess_bytes
     counters = replace(start.counters, received_bytes=received_bytes, flood_bytes=flood_bytes)
@@ -167,10 +167,11 @@ def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expect
 
 
 @pytest.mark.parametrize(("excess_bytes", "expected"), [(-1, []), (0, ["P5"])])
-@pytest.mark.parametrize(("stored_epoch", "allowed_epoch_count"), [(0, 8), (5, 3), (7, 1), (8, 1)])
+@pytest.mark.parametrize(("missing_epoch_count", "allowed_epoch_count"), [(8, 8), (3, 3), (1, 1), (0, 1)])
 def test_interrupted_resync_gets_one_cap_per_missing_epoch(
-    history, stored_epoch, allowed_epoch_count, excess_bytes, expected
+    history, missing_epoch_count, allowed_epoch_count, excess_bytes, expected
 ):
+    stored_epoch = history.select_all(EntryFetched)[-1].epoch - missing_epoch_count
     counters = Counters(0, allowed_epoch_count * history.genesis.plan.traffic_cap_bytes + excess_bytes)
     assert list_broken_promises(append_interrupted_resync(history, stored_epoch, counters)) == expected
 
@@ -338,4 +339,5 @@ def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, 
             assert (first.wait(300), second.wait(300)) == (0, 0)
     assert main(["cluster", "report", str(tmp_path), "--output-directory", str(tmp_path)]) == 0
     report = json.loads((tmp_path / "report.json").read_text())
-    assert (report["machine_count"], report["unfinished_machines"], report["finalized_epoch_count"]) == (2, [], 8)
+    assert (report["machine_count"], report["unfinished_machines"]) == (2, [])
+    assert report["finalized_epoch_count"] > 8

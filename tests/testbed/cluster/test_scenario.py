@@ -88,8 +88,9 @@ def test_disk_states(tmp_path):
     assert not store_path.exists()
 
 
-@pytest.mark.parametrize(("core_count", "expected_node_count"), [(1, 8), (2, 8), (8, 16), (32, 20)])
+@pytest.mark.parametrize(("core_count", "expected_node_count"), [(1, 12), (2, 12), (8, 16), (32, 24)])
 def test_demo_adapts_to_the_core_count(core_count, expected_node_count):
     scenario = create_demo_scenario(core_count, None, 16)
     assert scenario.node_count == expected_node_count
+    assert scenario.mesh.group_count >= 3 > scenario.mesh.max_direct_group_count
     assert 1 <= scenario.hostile_node_count < (scenario.node_count - 1) // 3

@@ -77,7 +77,7 @@ class NodeImage:
                 core = create_hostile_core(settings, environment, adversary)
             else:
                 core = NodeCore(settings, environment)
-            history.append_observation(NodeLoaded(history.get_time(), name, core.get_status().finalized_epoch))
+            history.append_observation(NodeLoaded(history.get_time(), name, core.tip.state.epoch))
             return core
 
         components = NodeComponents(

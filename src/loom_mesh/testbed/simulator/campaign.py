@@ -20,7 +20,7 @@ from loom_mesh.testbed.simulator.random_scenarios import HEALING_SECONDS, SCENAR
 from loom_mesh.testbed.simulator.records import Violation
 from loom_mesh.testbed.simulator.simulation import Simulation
 
-EPOCHS_AFTER_HEALING = 3
+EPOCHS_AFTER_HEALING = 13  # The last ten count for the progress verdict.
 SNAPSHOT_TIMEOUT_FACTOR = 8  # Within the cap, a full-size snapshot takes over 40 epochs.
 MIN_SCENARIO_EPOCHS = 32  # In fewer, single empty blocks would decide the progress verdict.
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exact.interface import FloatArray
+from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import (
@@ -26,6 +27,7 @@ from loom_mesh.testbed.simulator.config import SimulationConfig
 CACHED_CHECKPOINT_COUNT = 16
 CACHED_REAL_UPDATE_COUNT = 64
 CACHED_RESULT_COUNT = 1024
+MIRROR_RETRY_SECONDS = 5.0
 
 
 @dataclass
@@ -61,7 +63,7 @@ class SharedLearner:
         if task.is_cancelled():
             raise TaskCancelledError
         if self.cost.is_mirror_down:
-            raise ConnectionError("the simulated data mirror is down")
+            raise DataUnavailableError("the simulated data mirror is down", MIRROR_RETRY_SECONDS)
         self.cost.seconds += self._config.training_seconds
         self.cost.task = task
         return self._compute_update(base, dataclasses.replace(task, is_cancelled=Task.is_cancelled), residual)
