@@ -71,7 +71,7 @@ class Mesh:
         self._addresses = AddressAllocator(shares, FIRST_HOST, random.Random(f"addresses {config.seed}"))
         self._heartbeats = HeartbeatLog()
         self._colluder_names: set[str] = set()
-        self.host_table = config.scenario and HostTable(config.scenario)
+        self.host_table = HostTable(config.scenario) if config.scenario else None
         for profile in self.host_table.profiles[: config.node_count] if self.host_table else self._draw_founders():
             self.add_host(profile)
         members = [host.profile.create_member(host.settings.key, host.name, PORT) for host in self.hosts]

@@ -14,7 +14,7 @@ POLLS_PER_EPOCH = 20
 class Simulation(Mesh):
     def __init__(self, config: SimulationConfig, shard_index: int = 0) -> None:
         super().__init__(config, shard_index)
-        self.timeline = self.host_table and SimulatedTimeline(self, self.host_table)
+        self.timeline = SimulatedTimeline(self, self.host_table) if self.host_table else None
         for host in () if self.timeline else self.hosts:
             self.start_process(host)
         self.faults = FaultInjector(self)
