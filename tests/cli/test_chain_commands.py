@@ -86,7 +86,7 @@ def test_requests_outside_the_chain_are_refused(run_loom, stored_chain):
     for command, exit_status, expected in [
         ("verify --run-id 00", 1, f"holds run {stored_chain.run_id}"),
         ("verify --last-epoch 7", 2, "epoch=7 is after the source's finalized_epoch=6"),
-        ("replay --group 2", 2, "group=2 must be below the run's group_count=2"),
+        ("replay --group 2", 2, "group=2 must be below the group_count=2 of epoch=6"),
     ]:
         result = run_loom(command, stored_chain.directory.path)
         assert (result.exit_status, expected in result.stderr) == (exit_status, True), result
@@ -111,7 +111,7 @@ def test_successor_run_starts_from_the_exported_weights(run_loom, stored_chain):
     Path("run.toml").write_text(config)
     assert run_loom("init run.toml default/member.json").exit_status == 0
     Path("data").rename("copy")
-    learner = create_learner(read_json(Path("genesis.json"), Genesis), "copy", "numpy")
+    learner = create_learner(read_json(Path("genesis.json"), Genesis).config, "copy", "numpy")
     np.testing.assert_equal(
         dict(learner.get_weights(learner.create_initial_checkpoint())),
         dict(learner.get_weights(stored_chain.tip.checkpoint)),

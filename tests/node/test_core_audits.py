@@ -25,7 +25,7 @@ def test_audit_of_a_captured_group_raises_an_alarm_and_bans_its_signers(run_epoc
     honest_core = next(host.process.core for host in simulation.hosts if not host.adversary)
     assert simulation.run_until(lambda: alarm.epoch in honest_core.get_status().audit_alarm_epochs)
     invariants = {violation.invariant for violation in simulation.monitor.records.violations}
-    assert invariants == {"invalid_merge", "invalid_credit"}
+    assert invariants == {"invalid_merge"}  # These forgers run the real task, so their credit keys replay.
 
 
 def test_false_accusation_reaches_a_jury_that_dismisses_it():
