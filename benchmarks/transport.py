@@ -145,7 +145,8 @@ def run_side(arguments, side, tunnel, remote_address):
                 ip route add {HOSTS["receiver"]} via {ROUTER_HOST}""")
             for job in jobs:
                 cleanup.callback(fork_process(job).kill)
-        run_script(f"ip link set lan up; ip route add {HOSTS[side]} dev lan; echo 1 > /proc/sys/net/ipv4/ip_forward")
+        run_script(f"ip link set lan up; ip address add {ROUTER_HOST} dev lan; ip route add {HOSTS[side]} dev lan")
+        run_script("echo 1 > /proc/sys/net/ipv4/ip_forward")
         if side == "sender":
             limit_bytes = int(rate * arguments.buffer_ms / 1000)
             run_script(f"tc qdisc replace dev uplink root tbf rate {int(8 * rate)}bit burst 5000 limit {limit_bytes}")

@@ -8,13 +8,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 import msgspec
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PeerTable, Reachability, is_public, split_levels
-from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.network.addresses import AddressPolicy, is_on_local_network, unpack_address
 from loom_mesh.network.interface import Address, Peer
 from loom_mesh.network.path_messages import AddressRecord, NodeAddresses
 
 MAX_RECORD_COUNT = 16_384
+_SHUFFLED_COUNT = 12
 
 
 def list_recorded_public_addresses(record: AddressRecord, policy: AddressPolicy) -> list[Address]:
@@ -111,11 +112,16 @@ class AddressBook:
         return split_levels(record.reachability)[self.policy.get_family(address)] if record else OUTBOUND_ONLY
 
     def iterate_directory_keys(self, transport_key: bytes) -> Iterator[bytes]:
-        """Yield the other public nodes in the order in which they hold a node's record: its successors by key."""
+        """Yield the other public nodes in the order in which they hold a node's record.
+
+        They are its successors by key. The first few are shuffled, which evens out the load.
+        """
         ring = self.get_peer_table().public_node_keys
         start = bisect.bisect(ring, transport_key)
         keys = map(ring.__getitem__, itertools.chain(range(start, len(ring)), range(start)))
-        return (key for key in keys if key != transport_key)
+        others = (key for key in keys if key != transport_key)
+        yield from sorted(itertools.islice(others, _SHUFFLED_COUNT), key=lambda key: hash_bytes(key + transport_key))
+        yield from others
 
     def _hash_record(self, record: AddressRecord) -> bytes:
         return hash_values("address record", self.run_id, record.number, record.reachability, record.addresses)

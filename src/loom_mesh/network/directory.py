@@ -12,7 +12,7 @@ from loom_mesh.network.path_messages import AddressRecord, Connect, Lookup, Look
 from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 
-REPUBLISH_SECONDS = 300.0  # A directory node that restarts loses the records of nodes that are not public.
+REPUBLISH_SECONDS = 900.0  # A directory node that restarts loses the records of nodes that are not public.
 _MAX_PUBLISHER_COUNT = 128
 
 
@@ -38,12 +38,14 @@ class Directory:
         if record is None or own_key not in self._book.get_peer_table().entries:
             return
         keys = itertools.filterfalse(paths.is_silent, self._book.iterate_directory_keys(own_key))
-        current = {key: value for key, value in self._publications.items() if value.number == record.number}
         self._publications = {
-            key: current.get(key) or _Publication(record.number) for key in itertools.islice(keys, DIRECTORY_NODE_COUNT)
+            key: publication
+            for key, publication in self._publications.items()
+            if publication.number == record.number and paths.clock.time() < publication.next_time + REPUBLISH_SECONDS
         }
-        for key, publication in self._publications.items():
+        for key in itertools.islice(keys, DIRECTORY_NODE_COUNT):
             if session := paths.sessions.open_session(key):
+                publication = self._publications.setdefault(key, _Publication(record.number))
                 self._maintain_publication(session, publication, record)
 
     def handle_record(self, session: Session, address: Address, record: AddressRecord) -> None:

@@ -45,7 +45,7 @@ _MAX_CREDIT_BYTES = 4096
 _CHALLENGE_BYTES = 96  # Messages leave this much credit, so that their address can still be validated.
 _NEIGHBOR_SECONDS = 80.0  # By then, keepalives have cost as much as a new connection.
 _SILENT_COUNT = 3  # Of unanswered messages before an attempt, and of unanswered attempts before a peer is avoided.
-_AVOIDANCE_SECONDS = 60.0
+_MAX_IDLE_SECONDS = 120.0
 _MAX_PENDING_LOOKUPS = 32
 _MIN_TIMEOUT_SECONDS = 0.6
 _OPENER_SECONDS = 0.3  # By then, the directory node's reply has reached the requester too.
@@ -76,6 +76,7 @@ class PathManager:
         # At the start of a run, every public node has several datagrams' worth of replies in its queue.
         self._max_reply_seconds = self._reply_seconds = 3 * limits.datagram_bytes / limits.uplink_bytes_per_second
         self._retry_times = [-math.inf, -math.inf]  # Token buckets, by whether a message waits.
+        self._window_start = -1, 0.0  # The index of the budget's window, and when it was first seen.
         self.mtu = PathMtu()
         self.waiting_bytes = self.dropped_count = 0
         self._limits = limits
@@ -88,6 +89,12 @@ class PathManager:
     @property
     def timeout_seconds(self) -> float:
         return _MIN_TIMEOUT_SECONDS + 3 * self._reply_seconds
+
+    def _get_idle_seconds(self) -> float:
+        """Return the least time between two tests of a silent path. It grows while no epoch renews the budgets."""
+        if self._window_start[0] != self.sender.budget.window_index:
+            self._window_start = self.sender.budget.window_index, self.clock.time()
+        return min(max(KEEPALIVE_SECONDS, (self.clock.time() - self._window_start[1]) / 2), _MAX_IDLE_SECONDS)
 
     def try_count_retry(self, is_awaited: bool = False) -> bool:
         """Limit the retries towards all peers together, since overloaded public nodes would cause ever more."""
@@ -169,7 +176,7 @@ class PathManager:
         return (
             session is not None
             and session.path.attempt_count >= _SILENT_COUNT
-            and self.clock.time() < session.path.next_attempt_time + _AVOIDANCE_SECONDS
+            and self.clock.time() < session.path.next_attempt_time + 3 * self._get_idle_seconds()
         )
 
     def send_request(self, session: Session, message: PathMessage) -> None:
@@ -211,7 +218,7 @@ class PathManager:
             path.next_attempt_time = now + _MIN_TIMEOUT_SECONDS * 2 ** min(path.attempt_count, 5)
             return
         path.next_attempt_time = now + min(
-            2 ** min(max(0, path.attempt_count - 2), 6) * self.timeout_seconds, MAPPING_SECONDS
+            2 ** min(max(0, path.attempt_count - 2), 6) * self.timeout_seconds, self._get_idle_seconds()
         )
         path.attempt_count += 1
         if path.address and is_active:
@@ -358,7 +365,7 @@ class PathManager:
         if not path.unanswered_count:
             path.unanswered_time, path.unanswered_window_index = now, window_index
         path.unanswered_count += 1
-        min_count, timeout_seconds = _SILENT_COUNT, KEEPALIVE_SECONDS
+        min_count, timeout_seconds = _SILENT_COUNT, self._get_idle_seconds()
         if window_index > path.unanswered_window_index + 1:
             is_known_public = path.validated_addresses and self.book.get_peer_table().is_public_node(
                 session.transport_key
@@ -396,7 +403,7 @@ class PathManager:
         pending_lookups[prefix] = key
         if len(pending_lookups) > _MAX_PENDING_LOOKUPS:
             del pending_lookups[next(iter(pending_lookups))]
-        needs_connect = not is_public(entry.reachability) or path.attempt_count > 1
+        needs_connect = not is_public(entry.reachability) or path.attempt_count == _SILENT_COUNT + 1
         self.send_request(
             directory, Lookup(prefix, number, own_record.addresses if own_record and needs_connect else NodeAddresses())
         )
