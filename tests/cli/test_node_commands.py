@@ -120,3 +120,27 @@ def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_
     wait_for_log(upgraded, "ada", r"(credited updates(.|\n)*){6}")
     assert "install loom-mesh 9.1 or later" in run_loom("steer show ada").stderr
     subprocess.run([*get_program(2), *["verify", "--device", "numpy", "--workers", "1", "ada"]], check=True)
+
+
+def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_options(run_loom, start_node):
+    names, ports = ("ada", "bob", "cyd"), [find_free_udp_port() for _ in range(3)]
+    for name, options in zip(names, [f"--advertise 127.0.0.1:{ports[0]}", "", ""], strict=True):
+        run_loom(f"keygen --data-directory {name} {options}")
+    run_loom("init run.toml", *(f"{name}/member.json" for name in names))
+    processes = [start_node(name, "--genesis genesis.json" + " --outbound-only" * (name != "ada")) for name in names]
+    wait_for_log(processes[0], "ada", "credited updates: [1-9]")
+    for process in processes:
+        process.kill()
+        process.wait()
+    log = Path("ada.log").read_text()
+    epoch, key = int(re.findall(r"epoch (\d+) \w{12}", log)[-1]), re.search(r"(\w{64})@", log)[1]
+    peer_option = f"--peer {key}@localhost:{ports[1]}"
+    closed_port_options = f"{peer_option} --listen 127.0.0.1:0 --advertise 127.0.0.1:{ports[2]}"
+    moved = start_node("ada", f"--advertise 127.0.0.1:{ports[1]}")
+    wait_for_log(moved, "ada", "peer address")
+    report = run_loom(f"doctor --device numpy --data-directory cyd {closed_port_options}").stdout
+    assert re.search("warn +port +IPv4 public.*no peer reached the advertised address", report), report
+    start_node("bob", f"{peer_option} --outbound-only")
+    wait_for_log(start_node("cyd", closed_port_options), "cyd", "no peer reached the advertised address")
+    wait_for_log(moved, "ada", rf"epoch ({'|'.join(map(str, range(epoch + 20, epoch + 500)))}) ")
+    assert "IPv4 punchable" in run_loom("status --data-directory bob").stdout

@@ -203,3 +203,34 @@ def test_datagrams_shrink_to_a_small_path_mtu(network):
     network.packets.clear()
     assert is_delivered(senders[0], senders[1], byte_count=2400) and is_delivered(*senders[:2], byte_count=2400)
     assert sum(len(packet.data) > 600 for packet in network.packets) == 8
+
+
+@pytest.mark.parametrize("has_twin", [False, True])
+def test_second_process_with_the_same_key_is_reported_but_a_clock_that_was_set_back_is_not(network, has_twin):
+    founders, host, twin = add_founders(network), add_home_node(network), add_home_node(network, None)
+    twin.node_key = host.node_key
+    twin.restart_endpoint(clock_offset_seconds=5)
+    for step in range(8):
+        for sender in [host, twin] if has_twin else [host if step else twin]:
+            for founder in founders:
+                sender.endpoint.send_message(founder.peer, b"vote", Priority.CONTROL)
+            network.advance_time(2)
+    assert any("key in use" in warning for warning in host.endpoint.get_network_status().warnings) == has_twin
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_mutated_path_messages_raise_nothing_and_leave_other_pairs_connected(network, seed):
+    generator, hostile = random.Random(seed), add_founders(network)[0]
+    first, second, send_message = add_home_node(network), add_home_node(network), hostile.endpoint.send_path_message
+    values = [0, 1, 15, 2**32 - 1, None, b"", bytes(4), bytes(32), b"\xff" * 6, b"\xff" * 18, first.key[:4], [], [b"1"]]
+    values += [pack_address(first.address), [pack_address(first.address)] * 3, [0, hostile.key[:4], 1, 15, []]]
+    start_hosts(network)
+    sessions = list(hostile.endpoint._sessions)
+    for _ in range(10_000):
+        session = generator.choice(sessions)
+        message = [generator.randrange(8), *generator.choices(values, k=generator.randrange(1, 5))]
+        hostile.endpoint.budget.start_window()
+        send_message(session, session.path.address, message)
+        network.advance_time(0.05)
+    finalize_epochs(network)
+    assert is_delivered(first, second, timeout_seconds=MAX_WAIT_SECONDS)

@@ -1,7 +1,11 @@
+import asyncio
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from loom_mesh.network.interface import Peer
+from loom_mesh.node import addresses
 from loom_mesh.node.addresses import select_advertised_address, select_listen_address
 from loom_mesh.node.options import NodeOptions
 
@@ -40,3 +44,20 @@ def test_address_defaults(fields, genesis_address, expected_listen, expected_adv
 def test_invalid_option_is_named(fields):
     with pytest.raises(ValueError, match=next(iter(fields))):
         select_advertised_address(NodeOptions(Path(), **fields), None, PRIVATE)
+
+
+def test_host_names_are_resolved_again_and_a_failure_keeps_the_latest_address(monkeypatch):
+    results, hints = [PUBLIC, None, PRIVATE], []
+
+    def resolve_address(address):
+        if (result := results.pop(0)) is None:
+            raise OSError(f"cannot resolve {address=}")
+        return result
+
+    monkeypatch.setattr(addresses, "resolve_address", resolve_address)
+    monkeypatch.setattr(addresses, "RESOLVE_INTERVAL_SECONDS", 0)
+    options = NodeOptions(Path(), bootstrap_peers=(Peer(b"key", ("peer.invalid", 7400)),))
+    endpoint = SimpleNamespace(address_book=SimpleNamespace(set_hints=hints.extend))
+    with pytest.raises(IndexError):
+        asyncio.run(addresses.follow_host_names(options, endpoint))
+    assert [address for _, address in hints] == [PUBLIC, PUBLIC, PRIVATE]

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan, create_plan, validate_group_count
-from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, Reachability
+from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, Reachability
 from loom_mesh.chain.records import (
     Digest,
     ExpiredAccount,
@@ -39,7 +39,7 @@ class Member(Struct, frozen=True, forbid_unknown_fields=True):
     uplink_bytes_per_second: Index = 0
 
     def create_profile(self) -> Profile:
-        return Profile(self.reachability or (PUBLIC if self.address else OUTBOUND_ONLY), self.uplink_bytes_per_second)
+        return Profile(self.reachability or (PUBLIC if self.address else PUNCHABLE), self.uplink_bytes_per_second)
 
 
 class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):

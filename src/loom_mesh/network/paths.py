@@ -364,8 +364,9 @@ class PathManager:
         path, now, window_index = session.path, self.clock.time(), self.sender.budget.window_index
         if not path.unanswered_count:
             path.unanswered_time, path.unanswered_window_index = now, window_index
+            path.max_unanswered_seconds = self._get_idle_seconds()
         path.unanswered_count += 1
-        min_count, timeout_seconds = _SILENT_COUNT, self._get_idle_seconds()
+        min_count, timeout_seconds = _SILENT_COUNT, path.max_unanswered_seconds
         if window_index > path.unanswered_window_index + 1:
             is_known_public = path.validated_addresses and self.book.get_peer_table().is_public_node(
                 session.transport_key

@@ -49,6 +49,7 @@ class Path:
     unanswered_count: int = 0  # Messages since the latest arrival...
     unanswered_time: float = 0.0  # ...and when the first of them was sent.
     unanswered_window_index: int = 0
+    max_unanswered_seconds: float = 0.0
     attempt_count: int = 0  # Connection attempts since the latest arrival.
     next_attempt_time: float = -math.inf
     challenge_time: float = -math.inf
