@@ -164,6 +164,7 @@ def run_side(arguments, side, tunnel, remote_address):
         else:
             result["goodput_share"] = (byte_counts[0] - start_counts[0]) / seconds / rate / arguments.duty_cycle
             result["tcp_share"] = (byte_counts[1] - start_counts[1]) / seconds / rate
+        time.sleep(START_SECONDS)  # The other side may have started later.
     print(json.dumps({name: round(value, 3) for name, value in result.items()}), flush=True)
 
 

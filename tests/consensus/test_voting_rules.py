@@ -59,7 +59,7 @@ class ScriptedMesh(Mesh):
         self.host.process.clock.call_later(0, lambda: [self.deliver_message(peer, reply) for peer in self.peers])
 
     def deliver_message(self, sender, message):
-        peer = Peer(sender.settings.key.transport_key, sender.link.address)
+        peer = Peer(sender.settings.key.transport_key)
         self.host.process.core.handle_message(peer, msgspec.msgpack.encode(message))
 
     def deliver_messages(self, *messages):
@@ -239,7 +239,7 @@ def test_polls_of_unknown_keys_leave_reply_budget_for_voters(mesh):
     process.endpoint.send_message = lambda peer, *_, **__: receivers.append(peer.transport_key)
     voter_key = mesh.peers[0].settings.key.transport_key
     for key in [*(index.to_bytes(32) for index in range(1000)), voter_key]:
-        process.core.handle_message(Peer(key, None), msgspec.msgpack.encode(Poll(nonce=0, latest_epoch=0)))
+        process.core.handle_message(Peer(key), msgspec.msgpack.encode(Poll(nonce=0, latest_epoch=0)))
     assert voter_key in receivers
 
 

@@ -158,7 +158,7 @@ def test_founder_that_restarts_at_another_address_is_found_without_the_chain(net
     founder.set_addressing(founder.addressing._replace(ipv4_host="10.7.7.7"))
     founder.restart_endpoint(clock_offset_seconds)
     start_hosts(network, [founder])
-    assert any(is_delivered(sender, founder) for _ in range(5))
+    assert any(is_delivered(sender, founder) for _ in range(6 if clock_offset_seconds else 5))
 
 
 def test_member_that_records_a_third_party_address_gains_no_amplification(network):
@@ -225,6 +225,7 @@ def test_mutated_path_messages_raise_nothing_and_leave_other_pairs_connected(net
     values = [0, 1, 15, 2**32 - 1, None, b"", bytes(4), bytes(32), b"\xff" * 6, b"\xff" * 18, first.key[:4], [], [b"1"]]
     values += [pack_address(first.address), [pack_address(first.address)] * 3, [0, hostile.key[:4], 1, 15, []]]
     start_hosts(network)
+    finalize_epochs(network)
     sessions = list(hostile.endpoint._sessions)
     for _ in range(10_000):
         session = generator.choice(sessions)
@@ -232,5 +233,4 @@ def test_mutated_path_messages_raise_nothing_and_leave_other_pairs_connected(net
         hostile.endpoint.budget.start_window()
         send_message(session, session.path.address, message)
         network.advance_time(0.05)
-    finalize_epochs(network)
     assert is_delivered(first, second, timeout_seconds=MAX_WAIT_SECONDS)

@@ -46,7 +46,7 @@ def test_datagram_is_bound_to_its_bytes_run_and_direction(network):
 @pytest.mark.parametrize("key", [bytes(32), b"short"])
 def test_invalid_peer_key_is_ignored(network, key):
     host = network.add_host()
-    host.endpoint.send_message(Peer(key, OTHER_ADDRESS), b"vote", Priority.CONTROL)
+    host.endpoint.send_message(Peer(key), b"vote", Priority.CONTROL)
     host.endpoint.expect_bytes(key, 100)
     host.endpoint.receive_datagram(wire.encode_header(Kind.MESSAGE, key, True) + bytes(60), OTHER_ADDRESS)
     assert (network.packets, host.get_counter("sessions")) == ([], 0)
@@ -61,7 +61,7 @@ def test_replays_change_neither_deliveries_nor_quota_nor_address(network):
     client.restart_endpoint()
     for packet in recorded_packets * 100:
         server.endpoint.receive_datagram(packet.data, OTHER_ADDRESS)
-    server.endpoint.send_message(Peer(client.key, None), b"reply", Priority.CONTROL)
+    server.endpoint.send_message(Peer(client.key), b"reply", Priority.CONTROL)
     client.endpoint.send_message(server.peer, bytes(2000), Priority.BULK)
     network.advance_time(5)
     assert (server.payloads, client.payloads) == ([bytes(1500), b"vote", bytes(2000)], [b"reply"])
@@ -78,7 +78,7 @@ def test_restarted_receiver_rejects_replays_after_one_current_datagram(network):
     client.endpoint.send_message(server.peer, b"current", Priority.CONTROL)
     network.advance_time(1)
     server.endpoint.receive_datagram(network.packets[1].data, OTHER_ADDRESS)
-    server.endpoint.send_message(Peer(client.key, None), b"reply", Priority.CONTROL)
+    server.endpoint.send_message(Peer(client.key), b"reply", Priority.CONTROL)
     network.advance_time(1)
     assert client.payloads == [b"reply"]
 

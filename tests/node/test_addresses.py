@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import Contact
 from loom_mesh.node import addresses
 from loom_mesh.node.addresses import select_advertised_address, select_listen_address
 from loom_mesh.node.options import NodeOptions
@@ -56,7 +56,7 @@ def test_host_names_are_resolved_again_and_a_failure_keeps_the_latest_address(mo
 
     monkeypatch.setattr(addresses, "resolve_address", resolve_address)
     monkeypatch.setattr(addresses, "RESOLVE_INTERVAL_SECONDS", 0)
-    options = NodeOptions(Path(), bootstrap_peers=(Peer(b"key", ("peer.invalid", 7400)),))
+    options = NodeOptions(Path(), bootstrap_peers=(Contact(b"key", ("peer.invalid", 7400)),))
     endpoint = SimpleNamespace(address_book=SimpleNamespace(set_hints=hints.extend))
     with pytest.raises(IndexError):
         asyncio.run(addresses.follow_host_names(options, endpoint))

@@ -66,7 +66,7 @@ def test_handlers_survive_mutations_of_all_traffic(seed):
     )
     simulation = Simulation(config)
     hostile = next(host for host in simulation.hosts if host.adversary)
-    senders = [Peer(hostile.settings.key.transport_key, hostile.link.address), Peer(bytes(range(32)), None)]
+    senders = [Peer(hostile.settings.key.transport_key), Peer(bytes(range(32)))]
 
     def deliver_mutations(message):
         fuzzed_types.add(type(message).__name__)

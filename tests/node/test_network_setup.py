@@ -1,6 +1,6 @@
 from loom_mesh.network.sessions import MAX_SEQUENCE_LEAD_SECONDS
 from loom_mesh.node.network_setup import SAVE_INTERVAL_SECONDS
-from loom_mesh.testbed.simulator.config import create_small_config
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 

@@ -29,7 +29,7 @@ def wait_for_registration(simulation, host):
 def exhaust_unregistered_quota(simulation, host):
     """Before each datagram that `host` receives, new keys send requests until its transport refuses them."""
     clock, endpoint = host.process.clock, host.process.endpoint
-    limits, peer = create_transport_limits(simulation.genesis.plan), Peer(endpoint.transport_key, host.link.address)
+    limits, peer = create_transport_limits(simulation.genesis.plan), Peer(endpoint.transport_key)
 
     def count_refusals():
         return [endpoint.get_statistics().get(name) for name in ("over_quota_messages", "unauthenticated_bytes")]
@@ -40,8 +40,15 @@ def exhaust_unregistered_quota(simulation, host):
             secret, run_id = hash_values("stranger", endpoint.received_bytes), simulation.genesis.run_id
             stranger = Endpoint(
                 clock,
-                AddressBook(NodeKey(secret, simulation.rules.scheme), run_id, dict([peer]), lambda: PeerTable({})),
-                SimpleNamespace(send_datagram=lambda datagram, _: endpoint.receive_datagram(datagram, peer.address)),
+                AddressBook(
+                    NodeKey(secret, simulation.rules.scheme),
+                    run_id,
+                    {peer.transport_key: host.link.address},
+                    lambda: PeerTable({}),
+                ),
+                SimpleNamespace(
+                    send_datagram=lambda datagram, _: endpoint.receive_datagram(datagram, host.link.address)
+                ),
                 None,
                 lambda prefix: [],
                 limits,
@@ -72,7 +79,7 @@ def test_ticket_of_another_key_gives_no_priority():
     settings, core = simulation.admit_host().settings, simulation.hosts[0].process.core
     payload = msgspec.msgpack.encode(TicketProof(settings.ticket.public_key, settings.ticket.admission))
     for key, is_holder in [(bytes(range(32)), False), (settings.key.transport_key, True)]:
-        core.handle_message(Peer(key, None), payload)
+        core.handle_message(Peer(key), payload)
         assert (key in core.find_transport_keys(key[:KEY_PREFIX_BYTES])) == is_holder
 
 
@@ -83,7 +90,7 @@ def test_snapshot_is_retained_while_it_is_requested():
         simulation.run_to_epoch(epoch)
         key = ChunkKey(Stream.SNAPSHOT, 4, simulation.monitor.chain[4].entry.block.weights_root)
         payload = msgspec.msgpack.encode(ChunkRequest(key, ChunkAction.QUERY))
-        server.process.core.handle_message(Peer(requester.settings.key.transport_key, None), payload)
+        server.process.core.handle_message(Peer(requester.settings.key.transport_key), payload)
     assert 4 in server.disk.list_snapshots() and 4 not in bystander.disk.list_snapshots()
     assert simulation.run_until(lambda: 4 not in server.disk.list_snapshots())
 

@@ -37,7 +37,7 @@ from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
-from loom_mesh.network.interface import NetworkStatus, Peer
+from loom_mesh.network.interface import Contact, NetworkStatus
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
 from loom_mesh.node.data_directory import DataDirectory
@@ -224,7 +224,7 @@ class Doctor:
         if address is None:
             return Finding("ok", "outbound-only until peers test it: no open port is needed")
         if self._is_node_running():
-            is_reachable = bool(poll_peers(genesis, [Peer(key.transport_key, address)]))
+            is_reachable = bool(poll_peers(genesis, [Contact(key.transport_key, address)]))
         else:
             is_reachable = probe_own_address(listen_address, address)
         remote_check = f"`loom doctor --peer {key.transport_key.hex()}@{format_address(address)}` on another machine"
@@ -241,14 +241,14 @@ class Doctor:
         named_count = len(set(self._arguments.peer))
         peers = self._list_peers(files)
         if not named_count:
-            peers += [Peer(member.identity.transport_key, member.address) for member in files.genesis.members]
+            peers += map(Contact._make, files.genesis.founder_addresses.items())
             own_key = self._key and self._key.transport_key
-            peers = [peer for peer in dict.fromkeys(peers) if peer.address and peer.transport_key != own_key]
+            peers = [peer for peer in dict.fromkeys(peers) if peer.transport_key != own_key]
         peers = peers[: named_count or MAX_POLLED_PEER_COUNT]
         if not peers:
             return Finding("skip", "no other node has an address")
         epochs = poll_peers(files.genesis, peers)
-        silent = [format_address(peer.address) for peer in peers if peer.address and peer.transport_key not in epochs]
+        silent = [format_address(peer.address) for peer in peers if peer.transport_key not in epochs]
         if epochs and not (named_count and silent):
             return Finding("ok", f"{len(epochs)} of {len(peers)} answered, at epoch {max(epochs.values())}")
         return Finding(
@@ -256,7 +256,7 @@ class Doctor:
             f"no answer from {', '.join(silent)}; check that they are running this run and that UDP is not blocked",
         )
 
-    def _list_peers(self, files: RunFiles) -> list[Peer]:
+    def _list_peers(self, files: RunFiles) -> list[Contact]:
         return list(map(resolve_peer, list_bootstrap_peers(files, self._arguments.peer)))
 
     def _is_node_running(self) -> bool:

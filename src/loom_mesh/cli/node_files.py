@@ -15,7 +15,7 @@ from loom_mesh.cli.files import Value, read_json, write_json
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.migration.records import RELEASED_VERSION
-from loom_mesh.network.interface import Address, Peer
+from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import format_address, parse_address, resolve_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
@@ -168,7 +168,7 @@ def parse_peer(text: str) -> tuple[bytes | None, Address]:
     return bytes.fromhex(key) or None, parse_named_address(address)
 
 
-def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, Address]]) -> tuple[Peer, ...]:
+def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, Address]]) -> tuple[Contact, ...]:
     """Return `named_peers`, with missing transport keys looked up by address, followed by the ticket's peers."""
     known_keys = {member.address: member.identity.transport_key for member in files.genesis.members}
     known_keys |= {address: key for key, address in files.peers.entries}
@@ -181,7 +181,7 @@ def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, 
                 "pass KEY@HOST:PORT, which that node prints when it starts"
             )
         if is_valid_address(resolved):
-            peers.append(Peer(key or known_keys[resolved], address))
+            peers.append(Contact(key or known_keys[resolved], address))
     return tuple(dict.fromkeys(peers))
 
 

@@ -13,7 +13,7 @@ from loom_mesh.chain.reachability import PeerTable
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
-from loom_mesh.network.interface import Address, NetworkStatus, Peer, Priority
+from loom_mesh.network.interface import Address, Contact, NetworkStatus, Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply, decode_message
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.environment import create_transport_limits
@@ -26,7 +26,7 @@ _POLL_WITHOUT_ENTRIES = Poll(nonce=0, latest_epoch=2**31 - 1)
 
 @contextlib.contextmanager
 def _open_endpoint(
-    genesis: Genesis, peers: Sequence[Peer], listen_address: Address, on_message: Callable[[Peer, bytes], None]
+    genesis: Genesis, peers: Sequence[Contact], listen_address: Address, on_message: Callable[[Peer, bytes], None]
 ) -> Iterator[tuple[asyncio.Runner, Endpoint]]:
     """A one-time key leaves the sessions of a running node undisturbed."""
     key, table = NodeKey(secrets.token_bytes(SECRET_BYTES)), PeerTable({})
@@ -43,7 +43,7 @@ def _open_endpoint(
             yield runner, endpoint
 
 
-def poll_peers(genesis: Genesis, peers: Sequence[Peer]) -> dict[bytes, int]:
+def poll_peers(genesis: Genesis, peers: Sequence[Contact]) -> dict[bytes, int]:
     """Return the latest epoch by transport key, for the peers that answer. Only nodes of this run can answer."""
     epochs: dict[bytes, int] = {}
     keys = {peer.transport_key for peer in peers}
@@ -64,7 +64,7 @@ def poll_peers(genesis: Genesis, peers: Sequence[Peer]) -> dict[bytes, int]:
 
 
 def measure_reachability(
-    genesis: Genesis, peers: Sequence[Peer], listen_address: Address, advertised_address: Address | None
+    genesis: Genesis, peers: Sequence[Contact], listen_address: Address, advertised_address: Address | None
 ) -> NetworkStatus:
     """Have `peers` and the founders test `listen_address`, as they do when a node starts."""
     with _open_endpoint(genesis, peers, listen_address, lambda peer, payload: None) as (runner, endpoint):

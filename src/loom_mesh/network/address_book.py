@@ -11,7 +11,7 @@ from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PeerTable, Reach
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.network.addresses import AddressPolicy, is_on_local_network, unpack_address
-from loom_mesh.network.interface import Address, Peer
+from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.path_messages import AddressRecord, NodeAddresses
 
 MAX_RECORD_COUNT = 16_384
@@ -38,10 +38,10 @@ class AddressBook:
         self.own_record: AddressRecord | None = None  # None until peers have tested this node's reachability.
         self._founder_addresses = founder_addresses
 
-    def set_hints(self, peers: Iterable[Peer]) -> None:
+    def set_hints(self, peers: Iterable[Contact]) -> None:
         self.hints = {}
         for key, address in peers:
-            self.hints.setdefault(key, []).extend([address] if address else [])
+            self.hints.setdefault(key, []).append(address)
 
     def sign_own_record(self, number: int, reachability: Reachability, addresses: NodeAddresses) -> None:
         number = max(number, self.own_record.number + 1 if self.own_record else 1)

@@ -94,8 +94,6 @@ class Endpoint:
             )
         if (session := self._sessions.open_session(peer.transport_key)) is None:
             return
-        if peer.address and not session.path.address and not self.address_book.list_public_addresses(peer[0]):
-            self._paths.challenge_addresses(session, filter(self.address_book.policy.is_permitted, [peer.address]))
         if introduction := self._create_introduction(session):
             self._paths.submit_message(introduction)
         self._paths.submit_message(
@@ -222,7 +220,7 @@ class Endpoint:
             self._counters["malformed_bytes"] += byte_count
         self._paths.release_messages(session)
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
-            self._on_message(Peer(session.transport_key, address), payload)
+            self._on_message(Peer(session.transport_key), payload)
 
     def _count_fragment(
         self, session: Session, address: Address, sequence: int, fragment: wire.Fragment, requests_report: bool
@@ -241,7 +239,7 @@ class Endpoint:
         if admission is Admission.REFUSED:
             self._counters["over_quota_messages"] += 1
             if not is_registered:
-                self._on_over_quota_message(Peer(session.transport_key, session.path.address), payload)
+                self._on_over_quota_message(Peer(session.transport_key), payload)
             return None
         return payload
 

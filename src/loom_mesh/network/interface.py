@@ -42,7 +42,13 @@ class DatagramSocket(Protocol):
 
 class Peer(NamedTuple):
     transport_key: bytes  # X25519 public key.
-    address: Address | None = None  # A hint, for a peer that is not registered.
+
+
+class Contact(NamedTuple):
+    """A public node that a ticket or `--peer` names."""
+
+    transport_key: bytes
+    address: Address
 
 
 class Priority(IntEnum):
@@ -104,9 +110,6 @@ class Transport(Protocol):
 
     def get_inbound_progress(self, transport_key: bytes) -> int:
         """Return a counter of the payload bytes of fragmented messages received from a peer, duplicates excluded."""
-
-    def get_jitter_seconds(self) -> float:
-        """Return how long a missing datagram may still be under way. It is 0 unless repairs have proved needless."""
 
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         """`handler` receives the one-datagram messages of unknown keys that are otherwise dropped for lack of quota."""

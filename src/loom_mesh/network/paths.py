@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Hashable, Iterable
 from typing import Protocol
 
-from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.reachability import PUNCHABLE, is_public, split_levels
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.addresses import pack_address
@@ -243,7 +243,7 @@ class PathManager:
         path.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
         self.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
         path.credit_bytes = min(path.credit_bytes + AMPLIFICATION_FACTOR * byte_count, _MAX_CREDIT_BYTES)
-        has_moved = address != previous_address and self.is_active(session)
+        has_moved = address != previous_address and (self.is_active(session) or self._has_lost_mapping(session))
         path.receive_time, path.unanswered_count = self.clock.time(), 0
         if path.attempt_count:
             path.attempt_count, path.asked_keys = 0, ()
@@ -328,6 +328,13 @@ class PathManager:
             self.release_messages(target)
         else:
             self.challenge_addresses(target, self.book.list_public_addresses(signer_key))
+
+    def _has_lost_mapping(self, session: Session) -> bool:
+        """Return whether a new source address after a silence is news to the peer. A symmetric NAT always gives one."""
+        entry = self.book.get_peer_table().entries.get(session.transport_key)
+        return bool(
+            entry and session.path.receive_time > -math.inf and split_levels(entry.reachability)[0] == PUNCHABLE
+        )
 
     def _try_release_message(self, message: OutboundMessage) -> bool:
         path, now = message.session.path, self.clock.time()

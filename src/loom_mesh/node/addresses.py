@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from loom_mesh.chain.genesis import is_valid_address
 from loom_mesh.network.endpoint import Endpoint
-from loom_mesh.network.interface import Address, Peer
+from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import UdpSocket, format_address, resolve_address
 from loom_mesh.node.options import NodeOptions
 
@@ -47,13 +47,13 @@ def select_advertised_address(
     return bound_address if is_valid_address(bound_address) else None
 
 
-def resolve_peer(peer: Peer) -> Peer:
-    return Peer(peer.transport_key, peer.address and resolve_address(peer.address))
+def resolve_peer(peer: Contact) -> Contact:
+    return Contact(peer.transport_key, resolve_address(peer.address))
 
 
 async def follow_host_names(options: NodeOptions, endpoint: Endpoint) -> None:
     """Resolve the names in `options` again and again. A name that fails to resolve keeps its latest address."""
-    peers: dict[Peer, Peer] = {}
+    peers: dict[Contact, Contact] = {}
     while True:
         for peer in options.bootstrap_peers:
             with contextlib.suppress(OSError):

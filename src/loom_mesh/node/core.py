@@ -78,6 +78,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.admission import TicketExchange
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, EntriesSkipped, EntryVerified, LedgerAdvanced
+from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS
 from loom_mesh.sync.poller import EpochClaimed, PeerEstimatesReceived, Poller, TipConfirmed
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS
 from loom_mesh.sync.service import SyncService
@@ -124,7 +125,8 @@ class NodeCore:
             checkpoint_bytes=checkpoint_bytes,
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
-        self._poller = Poller(self.outbox, local, self.ledger, settings.bootstrap_peers)
+        contacts = environment.transport.list_contacts()[:MAX_RESPONSIVE_PEERS]
+        self._poller = Poller(self.outbox, local, self.ledger, list(map(Peer, contacts)))
         profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
         if self.local.node_id is not None:
             profile = self.tip.state.accounts[self.local.node_id].profile

@@ -11,7 +11,7 @@ from loom_mesh.chain.records import MAX_BITMAP_BYTES
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.interface import Learner
-from loom_mesh.network.interface import Address, Clock, Peer, Transport
+from loom_mesh.network.interface import Address, Clock, Contact, Transport
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.overlay.effects import JobQueue as JobQueue
 from loom_mesh.storage.interface import Store
@@ -30,7 +30,7 @@ class NodeSettings:
     name: str
     advertised_address: Address | None  # Peers test it.
     ticket: Ticket | None = None
-    bootstrap_peers: tuple[Peer, ...] = ()
+    bootstrap_peers: tuple[Contact, ...] = ()
     is_outbound_only: bool = False  # The node never registers as public.
     keeps_history: bool = False
 

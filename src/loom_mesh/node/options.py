@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
-from loom_mesh.network.interface import Address, Peer
+from loom_mesh.network.interface import Address, Contact
 
 DEFAULT_PORT = 7470
 DEFAULT_API_ADDRESS = ("127.0.0.1", 8470)
@@ -22,7 +22,7 @@ class NodeOptions:
     # these is outbound-only.
     advertised_address: Address | None = None
     outbound_only: bool = False
-    bootstrap_peers: tuple[Peer, ...] = ()
+    bootstrap_peers: tuple[Contact, ...] = ()
     api_address: Address | None = DEFAULT_API_ADDRESS  # None disables the HTTP API.
     uplink_bits_per_second: float | None = None  # By default the rate that the run was planned for.
     # Fetch and keep every old epoch, so that `loom verify` works on the data directory. It is off because a 1.3B run

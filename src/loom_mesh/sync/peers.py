@@ -24,16 +24,12 @@ def insert_bounded(mapping: dict[Key, Value], key: Key, value: Value, max_count:
 
 class PeerSelector:
     def __init__(self, own_key: bytes, bootstrap_peers: Sequence[Peer], generator: random.Random) -> None:
-        self._own_key, self._bootstrap_peers, self._random = (
-            own_key,
-            [Peer(key) for key, _ in bootstrap_peers],
-            generator,
-        )
+        self._own_key, self._bootstrap_peers, self._random = own_key, bootstrap_peers, generator
         self._responsive: dict[bytes, Peer] = {}
 
     def record_response(self, peer: Peer) -> None:
         """Remember a peer that answered a poll."""
-        insert_bounded(self._responsive, peer.transport_key, Peer(peer.transport_key), MAX_RESPONSIVE_PEERS)
+        insert_bounded(self._responsive, peer.transport_key, peer, MAX_RESPONSIVE_PEERS)
 
     def select_peers(self, state: ChainState, is_state_current: bool, count: int) -> list[Peer]:
         """The relays of an old state may all have left, so a node that is behind also asks peers known otherwise."""

@@ -13,7 +13,7 @@ import psutil
 
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.state import ChainState
-from loom_mesh.network.interface import Address, Peer
+from loom_mesh.network.interface import Address, Contact
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.options import NodeOptions
@@ -82,7 +82,8 @@ class Supervisor:
         node.start_epoch = max(state.epoch, *self._network.progress.epochs)  # On a new machine, `state` is the genesis.
         self._create_directory(node, state)
         identities = [state.accounts[node_id].identity for node_id in state.roster.public_nodes if state.epoch]
-        peers = [Peer(identity.transport_key, self._get_advertised_address(identity.name)) for identity in identities]
+        addresses = {identity.transport_key: self._get_advertised_address(identity.name) for identity in identities}
+        peers = [Contact(key, address) for key, address in addresses.items() if address]
         port, profile = population.get_port(node.generation), population.profiles[slot]
         address = self._get_advertised_address(node.name)
         options = NodeOptions(

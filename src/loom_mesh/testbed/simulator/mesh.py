@@ -14,7 +14,7 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
 from loom_mesh.learning.interface import Learner
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import Contact, Peer
 from loom_mesh.network.messages import Message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
@@ -114,7 +114,7 @@ class Mesh:
         """Give a new identity bootstrap peers, and a ticket for the latest checkpoint."""
         state = self.monitor.latest_state
         peers = [
-            Peer(other.settings.key.transport_key, other.link.address)
+            Contact(other.settings.key.transport_key, other.link.address)
             for other in self.hosts
             if other.is_running and not other.adversary and not other.link.is_outbound_only
         ]
