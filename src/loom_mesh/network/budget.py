@@ -72,6 +72,9 @@ class TrafficBudget:
         """Raise the limit and every quota of this window by `share` of their usual size. Only a pause permits it."""
         self._scale += share
 
+    def is_extended(self) -> bool:
+        return self._scale > 1
+
     def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
         """Set what `account` is guaranteed in this window and in later ones."""
         self._quotas[account] = Quota(outbound_bytes, inbound_bytes)

@@ -25,6 +25,7 @@ NODES_PER_ADMISSION = 32  # A smaller mesh cannot feed two downloads faster than
 MAX_DOWNLOAD_COUNT = 256
 IDLE_TIMEOUT_WINDOWS = 3  # An admitted download that sends no request for this long yields its slot.
 RETENTION_WINDOWS = 32  # Of an idle download's rank, and of its snapshot.
+MAX_VOTER_LAG_EPOCHS = 3
 MAX_URGENT_LAG_EPOCHS = 16
 URGENT_QUOTA_EPOCHS = 4  # Of deltas and entries, per requester.
 QUOTA_DOWNLOAD_COUNT = 4  # A requester ranks lower once it has drawn this server's share of this many downloads.
@@ -55,12 +56,13 @@ class SyncServer:
         self._download_bytes: Counter[bytes] = Counter()
         self._snapshot_pins: dict[int, int] = {}  # By epoch, the remaining windows.
         self._quota_bytes = archive.layout.snapshot_bytes
-        self._guaranteed_bytes = 0.0
+        self._guaranteed_bytes, self._is_overdue = 0.0, False
 
     def list_requested_snapshots(self) -> list[int]:
         return sorted(self._snapshot_pins, reverse=True)
 
     def start_window(self, state: ChainState, epoch_seconds: float, checkpoint_bytes: int) -> None:
+        self._is_overdue = state is self._state and not state.is_finished and state.epoch > 0
         self._state, layout = state, self._archive.layout
         server_count = min(MAX_SOURCE_COUNT, len(state.registry))
         download_bytes = checkpoint_bytes + layout.segment_epochs * layout.epoch_bytes
@@ -140,13 +142,13 @@ class SyncServer:
         return self._read_affordable_chunk(peer, key) if peer in self._list_admitted_peers() else None
 
     def _read_affordable_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
-        """Leave half of a delta for failed views, and for a voter that lacks only the current epoch."""
-        data, spare_bytes = (
-            self._chunks.read_chunk(key),
-            self._transport.budget.get_available_bytes(TrafficAccount.SYNC),
-        )
-        if key.stream != Stream.ENTRY and not (key.index >= self._state.epoch and self._bypasses_order(peer, key)):
-            spare_bytes -= self._archive.layout.delta_bytes // 2
+        """Leave half of a delta, or in an overdue epoch everything, for failed views and voters that lack little."""
+        budget, data = self._transport.budget, self._chunks.read_chunk(key)
+        spare_bytes = budget.get_available_bytes(TrafficAccount.SYNC)
+        if not (key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS and self._bypasses_order(peer, key)):
+            if self._is_overdue and not budget.is_extended():
+                return None
+            spare_bytes -= 0 if key.stream == Stream.ENTRY else self._archive.layout.delta_bytes // 2
         return data if data is not None and len(data) <= spare_bytes else None
 
 
