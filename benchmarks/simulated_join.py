@@ -1,7 +1,7 @@
 """Simulates nodes that join, or lose their disks, on a chain of a given length, and prints the time of each phase.
 
 The first epochs are simulated. The others repeat their bodies and manifests, and are signed with the founders' keys.
-Repeated deltas are downloaded only once, so use an `epoch_count` of 120 or more, at which nodes choose the snapshot.
+Repeated deltas are downloaded only once, so use an `epoch_count` of 300 or more, at which nodes choose the snapshot.
 Arguments are lines of TOML, as for the simulator, and override the defaults below.
 """
 
@@ -73,6 +73,7 @@ def extend_chain(simulation, last_epoch):
     tip, archive = first_host.process.core.tip, Archive(simulation.rules, first_host.disk)
     for host in simulation.hosts:
         simulation.stop_process(host)
+    monitor._replay.check_block = lambda entry, state: ()  # The repeated deltas do not replay.
     for epoch in range(SIMULATED_EPOCH_COUNT + 1, last_epoch + 1):
         has_snapshot = epoch > last_epoch - 2 * simulation.config.run.mesh.era_epochs
         entry, checkpoint = sign_successor(
@@ -83,7 +84,6 @@ def extend_chain(simulation, last_epoch):
         monitor.record_entry(simulation.scheduler.now, entry)
         if has_snapshot and archive.layout.is_snapshot_due(epoch, 0):
             archive.write_snapshot(simulation.learner, tip)
-    monitor.records.violations.clear()  # The repeated deltas do not replay.
     archive.write_values({LOG_KEY: VoteLog(last_epoch + 1)})
     for host in simulation.hosts:
         own_records = {key: value for key, value in host.disk.records.items() if key.startswith(("network", "member"))}
@@ -170,7 +170,7 @@ def main():
     print(
         f"ledger {ledger_bytes / 1e6:.2f} MB, snapshot {snapshot_bytes / 1e6:.2f} MB; roofline "
         + ", ".join(
-            f"{download_count * (ledger_bytes + snapshot_bytes) / rate:.0f} s at {rate / 1e3:.1f} kB/s of {name}"
+            f"{download_count * snapshot_bytes / rate:.0f} s at {rate / 1e3:.1f} kB/s of {name}"
             for name, rate in rates.items()
         )
     )

@@ -15,9 +15,11 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-def start_mesh(epoch, node_count=4, checkpoint_bytes=30_000):
+def start_mesh(epoch, node_count=4, checkpoint_bytes=30_000, **settings):
     mesh = {"snapshot_interval_epochs": 2}
-    simulation = Simulation(create_small_config(mesh, node_count=node_count, checkpoint_bytes=checkpoint_bytes))
+    simulation = Simulation(
+        create_small_config(mesh, node_count=node_count, checkpoint_bytes=checkpoint_bytes, **settings)
+    )
     assert simulation.run_to_epoch(epoch)
     return simulation
 
@@ -37,7 +39,7 @@ def has_delta(simulation, host, epoch):
 
 
 def test_old_epochs_and_an_old_ticket_outlive_all_founders():
-    simulation = start_mesh(24)
+    simulation = start_mesh(24, training_seconds=20)
     for founder in simulation.hosts[:4]:
         joiner = simulation.admit_host()
         assert wait_for_registration(simulation, joiner)

@@ -54,11 +54,13 @@ class History:
         self._parent: ChainState | None = None  # Of the next entry that is downloaded.
         self._state_sync: StateSync | None = None
         self._idle_tick_count: int | None = None  # None unless a repair is in progress.
+        self._tick_count = archive.layout.state_interval_epochs  # Since the scan last started.
         self._is_scanning = False
 
     def handle_tick(self, local: LocalState, sources: list[bytes]) -> None:
         """Call about once per epoch while the node is caught up."""
         self._local, self._sources = local, sources
+        self._tick_count += 1
         if self._idle_tick_count is not None:
             self._idle_tick_count += 1
             if self._idle_tick_count == REPAIR_TIMEOUT_TICKS:
@@ -87,7 +89,8 @@ class History:
         if not self._items:
             count = max(2, min(MAX_SCANNED_EPOCH_COUNT, MAX_SCANNED_BYTES // self._layout.epoch_bytes))
             self._items = list(itertools.islice(self._scan, count))
-            if len(self._items) < count:
+            if len(self._items) < count and self._tick_count >= self._layout.state_interval_epochs:
+                self._tick_count = 0
                 self._scan = iterate_held_epochs(self._local, self._layout, self._archive.read_first_epoch())
                 epochs = range(1, self._local.state.epoch + 1) if self._keeps_history else ()
                 self._scan = itertools.chain(self._scan, (HeldEpoch(epoch, True) for epoch in epochs))

@@ -1,10 +1,7 @@
 """The state machine of catch-up: connects the ledger, the weights, the history and the server to the resolver."""
 
 import dataclasses
-from collections import deque
 
-from loom_mesh.chain.beacon import shuffle_nodes
-from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkRequest, ChunkStatus
@@ -16,11 +13,12 @@ from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.custody import Custody
-from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel
+from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.history import History
 from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, SyncServer
+from loom_mesh.sync.sources import SourceSelector
 from loom_mesh.sync.streams import Stream
 from loom_mesh.sync.weights import WeightSync
 
@@ -29,7 +27,6 @@ DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from ren
 BACKGROUND_RATE_SHARE = 0.5  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
 ENTRY_SIZE_RATIO = 3  # The bound on an entry, from which its timeout follows, over a typical entry.
 REQUERY_EPOCHS = 2  # Servers repeat their offers to a long download in every epoch.
-MAX_CLAIMANT_COUNT = 8
 
 
 class SyncService:
@@ -48,7 +45,7 @@ class SyncService:
     ) -> None:
         self._transport, self._local, self._timers = transport, local, Timers(outbox)
         self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
-        self._claimants: deque[bytes] = deque(maxlen=MAX_CLAIMANT_COUNT)  # They claim to have what this node lacks.
+        self._sources = SourceSelector(transport, local.key.transport_key)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._channels = {}
         for stream in Stream:
@@ -83,7 +80,7 @@ class SyncService:
     def handle_claim(self, peer: bytes, claimed_epoch: int) -> None:
         """`peer` has answered a poll with `claimed_epoch`."""
         if claimed_epoch >= max(self.ledger.reported_epoch, self.ledger.state.epoch):
-            self._claimants.appendleft(peer)
+            self._sources.claimants.appendleft(peer)
         self._continue_ledger_download()
 
     def continue_download(self) -> bool:
@@ -120,22 +117,20 @@ class SyncService:
         self.weights.check_progress(self._get_timeout_seconds())
         self._continue_ledger_download()
         if self.ledger.is_caught_up and self.ledger.state.epoch == self.ledger.tip_epoch:
-            self.history.handle_tick(self._local, sources := self._list_sources(prefers_public=False))
+            self.history.handle_tick(self._local, sources := self._sources.list_members(self.ledger.state))
             if self._custody:
                 self._custody.handle_tick(self._local, sources)
 
     def _update_sources(self) -> None:
-        """Public nodes answer sooner, but are busier. A long download uses the others, if there are enough."""
-        sources = self._list_sources(prefers_public=True)
-        for stream in (Stream.ENTRY, Stream.DELTA, Stream.SNAPSHOT):
+        ledger, state = self.ledger, self.ledger.state
+        is_stale = ledger.estimate_latest_epoch() > state.epoch + self._layout.segment_epochs
+        is_bulk = self._local.node_id not in state.registry or self.weights.snapshot_epoch is not None
+        sources = self._sources.list_sources(state, is_stale, is_bulk=False)
+        for stream in (Stream.ENTRY,) if ledger.is_caught_up else (Stream.ENTRY, Stream.BLOCK, Stream.STATE):
             self._channels[stream].set_sources(sources)
-        if not self.ledger.is_caught_up:
-            for stream in (Stream.BLOCK, Stream.STATE):
-                self._channels[stream].set_sources(sources)
-        if self._local.node_id not in self.ledger.state.registry or self.weights.snapshot_epoch is not None:
-            sources = self._list_sources(prefers_public=False)
-            for stream in (Stream.DELTA, Stream.SNAPSHOT):
-                self._channels[stream].set_sources(sources)
+        sources = self._sources.list_sources(state, is_stale, is_bulk)
+        for stream in (Stream.DELTA, Stream.SNAPSHOT):
+            self._channels[stream].set_sources(sources)
 
     def _continue_ledger_download(self) -> None:
         self._update_sources()
@@ -155,20 +150,3 @@ class SyncService:
         local = self._local
         renewal_seconds = local.plan.nominal_epoch_seconds
         return max(DOWNLOAD_TIMEOUT_EPOCHS * local.timing.epoch_seconds, DOWNLOAD_TIMEOUT_RENEWALS * renewal_seconds)
-
-    def _list_sources(self, prefers_public: bool) -> list[bytes]:
-        """The order is stable, so that downloads reuse their paths. The members of an old state may all have left."""
-        state, own_key = self.ledger.state, self._local.key.transport_key
-        reachability = self._transport.get_reachability() or OUTBOUND_ONLY
-        node_ids = sorted(shuffle_nodes(state.registry, "sources", own_key), key=state.missed_heartbeats.__contains__)
-        public_keys, other_keys = list(self._claimants), list[bytes]()
-        for account in map(state.accounts.__getitem__, node_ids):
-            if can_connect(reachability, account.profile.reachability):
-                (public_keys if is_public(account.profile.reachability) else other_keys).append(
-                    account.identity.transport_key
-                )
-        spares_public = not prefers_public and len(other_keys) > 2 * len(state.roster.public_nodes)
-        keys = other_keys if spares_public else public_keys + other_keys
-        is_stale = self.ledger.estimate_latest_epoch() > state.epoch + self._layout.segment_epochs
-        contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
-        return [key for key in dict.fromkeys(contacts + keys) if key != own_key]

@@ -1,0 +1,48 @@
+"""Chooses the peers that a node downloads from. The order is stable, so that downloads reuse their paths."""
+
+from collections import deque
+
+from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
+from loom_mesh.chain.state import ChainState
+from loom_mesh.network.interface import Transport
+from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
+
+MAX_CLAIMANT_COUNT = 8
+NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a few stale ones cost little.
+
+
+class SourceSelector:
+    def __init__(self, transport: Transport, own_key: bytes) -> None:
+        self._transport, self._own_key = transport, own_key
+        self.claimants: deque[bytes] = deque(maxlen=MAX_CLAIMANT_COUNT)  # They claim to have what this node lacks.
+        self._version: tuple[int, int] | None = None
+        self._public_keys: list[bytes] = []
+        self._other_keys: list[bytes] = []
+
+    def list_sources(self, state: ChainState, is_stale: bool, is_bulk: bool) -> list[bytes]:
+        """Public nodes answer sooner, but are busier. The members of a stale `state` may all have left."""
+        self._refresh_members(state)
+        if is_bulk and len(self._other_keys) > 2 * len(self._public_keys):
+            keys = self._other_keys[: 2 * MAX_SOURCE_COUNT]
+        else:
+            keys = [*self.claimants, *self._public_keys[:MAX_SOURCE_COUNT], *self._other_keys[:MAX_SOURCE_COUNT]]
+        contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
+        return [key for key in dict.fromkeys(contacts + keys) if key != self._own_key]
+
+    def list_members(self, state: ChainState) -> list[bytes]:
+        """Return all registered nodes to which this one can connect."""
+        self._refresh_members(state)
+        return self._other_keys + self._public_keys
+
+    def _refresh_members(self, state: ChainState) -> None:
+        reachability = self._transport.get_reachability() or OUTBOUND_ONLY
+        version = reachability, state.epoch // (1 + len(state.registry) // NODES_PER_REFRESH_EPOCH)
+        if version == self._version:
+            return
+        self._version, self._public_keys, self._other_keys = version, [], []
+        node_ids = shuffle_nodes(state.registry, "sources", self._own_key)
+        for node_id in sorted(node_ids, key=state.missed_heartbeats.__contains__):
+            key, other = state.accounts[node_id].identity.transport_key, state.accounts[node_id].profile.reachability
+            if key != self._own_key and can_connect(reachability, other):
+                (self._public_keys if is_public(other) else self._other_keys).append(key)
