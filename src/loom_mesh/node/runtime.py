@@ -19,7 +19,7 @@ from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.records import Steering
-from loom_mesh.chain.transition import ChainRules
+from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint
@@ -93,7 +93,9 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
                 bind_store(store, rules.genesis)
                 try:
                     return _NodeProcess(options, components, directory, store).run_until_stopped(rules, key, ticket)
-                except CorruptStoreError as error:
+                except (CorruptStoreError, ChainError) as error:
+                    if not store.is_corrupt:
+                        raise
                     # Synced writes may be lost, so the core must derive its state from the disk again.
                     logger.warning("%s; reopening it", error)
             time.sleep(_REOPEN_DELAY_SECONDS)

@@ -93,7 +93,8 @@ class TimingEstimator:
         if len(samples) < MIN_SAMPLE_COUNT:
             prior_seconds = max(ROOFLINE_FACTOR * network_seconds, work_seconds, min(self._peer_epoch_seconds))
             epoch_seconds = max(prior_seconds, min([*samples, ceiling]) if samples else 0)
-            min_seconds = max(network_seconds, statistics.median_low(self._peer_epoch_seconds))
+            # Peers report their usual epoch, which this node's own download has just lengthened.
+            min_seconds = max(network_seconds, statistics.median_low(self._peer_epoch_seconds) / 2)
         else:
             # Pipelined epochs alternate between short and long. The longest sample may be a pause.
             epoch_seconds = max(network_seconds, min(statistics.fmean(samples[:-1]), ceiling))
