@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.signatures import BLS
 from loom_mesh.learning.offline import merge_sketches
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
@@ -34,6 +35,7 @@ from loom_mesh.testbed.checker.history import (
 )
 from loom_mesh.testbed.cluster.mirror import start_mirror
 from loom_mesh.testbed.cluster.population import Population
+from loom_mesh.testbed.cluster.shared_work import SharedScheme, create_sharing_learner
 from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner, create_slow_learner
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 
@@ -47,7 +49,9 @@ class NodeImage:
         self.slowdowns = RawArray("d", [1.0] * population.slot_count)
         self.audit_stalls = RawArray("B", population.slot_count)
         self.mirror_outages = RawArray("B", population.slot_count)
-        self.rules = ChainRules(population.genesis)  # Creating the genesis has decoded and cached every public key.
+        scenario = population.scenario
+        scheme = SharedScheme(scenario.time_compression) if scenario.cpu.shares_results else BLS
+        self.rules = ChainRules(population.genesis, scheme)  # Creating the genesis has cached every public key.
         self.learner = create_learner(population.genesis.config, device="cpu", thread_count=1)
         # Both values are immutable, so all nodes can share the pages of one copy.
         state, checkpoint = self.rules.create_initial_state(), self.learner.create_initial_checkpoint()
@@ -71,7 +75,7 @@ class NodeImage:
         self.network.close_descriptors(kept_slot=slot)
 
         def create_core(settings: NodeSettings, environment: Environment) -> NodeCore:
-            environment = self._emulate_processor(slot, environment)
+            environment = self._emulate_processor(slot, options, environment)
             if adversary := population.profiles[slot].adversary:
                 adversary = replace(adversary, colluder_names=population.colluder_names)
                 core = create_hostile_core(settings, environment, adversary)
@@ -93,8 +97,11 @@ class NodeImage:
                 options = dataclasses.replace(options, data_location=url, device="cpu", thread_count=1)
             run_node(options, components)
 
-    def _emulate_processor(self, slot: int, environment: Environment) -> Environment:
+    def _emulate_processor(self, slot: int, options: NodeOptions, environment: Environment) -> Environment:
         learner, task_seconds = environment.learner, self.population.task_seconds
+        if (scenario := self.population.scenario).cpu.shares_results:
+            directory = options.data_directory.with_name("shared-checkpoints")
+            learner = create_sharing_learner(learner, directory, scenario.time_compression)
         if task_seconds:
             learner = create_slow_learner(learner, lambda: task_seconds * self.slowdowns[slot])
         jobs = SlowJobRunner(
