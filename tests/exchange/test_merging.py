@@ -67,14 +67,14 @@ def test_other_group_takes_over_a_merge_that_keeps_failing(start_mesh):
 
 @pytest.mark.parametrize("max_hostile_fraction", [0.05, 0.15], ids=["both versions attested", "neither attested"])
 def test_mergers_that_sign_different_inputs_still_produce_one_slice(start_mesh, max_hostile_fraction):
-    """Half of the mergers get a sketch only after they have signed without it, and their votes reach no collector."""
+    """Half of the mergers get a sketch only after they have signed without it. Nothing is attested earlier."""
     first_votes = set()
 
     def is_dropped(assignment, receiver, message):
         mergers = assignment.era.groups[assignment.mergers[0]]
         if isinstance(message, ResultVote) and (message.epoch, message.role) == (3, 4):
             first_votes.add(message.digest)
-            return len(first_votes) < 2
+            return len(first_votes) < 2 and assignment.era.threshold <= 3
         is_input = isinstance(message, Chunk) and (message.key.stream, message.key.index) == (get_output_stream(6), 3)
         return is_input and receiver in mergers[:3] and len(first_votes) < 2
 
@@ -82,8 +82,8 @@ def test_mergers_that_sign_different_inputs_still_produce_one_slice(start_mesh, 
     masks = list_contributor_masks(simulation, 3)
     assert len(first_votes) == 2
     assert masks in ([[0b1111] * 2] + [[0b0111, 0b1111]] * (max_hostile_fraction == 0.05))
-    assert list_contributor_masks(simulation, 5) == [0b1111] * 2
-    assert simulation.list_lagging_hosts(4) == []
+    assert list_contributor_masks(simulation, 4) == [0b1111] * 2
+    assert simulation.list_lagging_hosts(3) == []
 
 
 def test_block_that_omits_held_parts_is_refused(start_mesh, monkeypatch):

@@ -41,9 +41,11 @@ MIN_SLICE_BYTES = 128
 MAX_SLICE_COUNT = 32
 TARGET_PART_BYTES = 2**18  # A relay forwards only whole parts, so larger ones lengthen every hop.
 MAX_PART_CAP_SHARE = 1 / 32
-MAX_MERGE_CAP_SHARE = 1 / 5  # For the inputs of one group's merges.
+DELTA_PART_FACTOR = 1.4  # Parts of the delta take the most hops, so they are smaller than that bound by this factor.
+MAX_MERGE_CAP_SHARE = 1 / 7  # For the inputs of one group's merges.
 MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
 DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
+MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
 BODY_COPY_COUNT = 3  # Sent by a relay.
 # A payload is worthwhile up to the fixed costs of an epoch: its round trips, and several times its control bytes.
 PAYLOAD_SECONDS = 2
@@ -111,7 +113,11 @@ class ExchangePlan(Record, frozen=True, dict=True):
 
     @property
     def max_traffic_bytes(self) -> int:
-        return DELTAS_PER_WINDOW * self.delta_inbound_bytes + self.merge_inbound_bytes + self.max_upload_bytes
+        return (
+            DELTAS_PER_WINDOW * self.delta_inbound_bytes
+            + int(MERGES_PER_WINDOW * self.merge_inbound_bytes)
+            + self.max_upload_bytes
+        )
 
     @property
     def exchanged_payload_bytes(self) -> int:
@@ -235,7 +241,7 @@ def _select_topology(
         plan = ExchangePlan(Topology(group_count, *shape), payload_bytes, relay_factor)
         if (
             plan.slice_bytes[0] >= MIN_SLICE_BYTES
-            and max(plan.part_bytes) <= max_part_bytes
+            and max(*plan.part_bytes, DELTA_PART_FACTOR * plan.part_bytes[-1]) <= max_part_bytes
             and plan.merge_inbound_bytes <= MAX_MERGE_CAP_SHARE * cap_bytes
         ):
             return plan

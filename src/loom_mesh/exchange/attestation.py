@@ -1,6 +1,6 @@
 """Turns the votes of a role's members into its attestation, and returns that to them.
 
-A member votes to the collector of the previous attestation and to one that rotates, and to two more after each timeout.
+A member votes to the collector of the previous attestation and to one that rotates, and to others after each timeout.
 """
 
 import math
@@ -155,7 +155,7 @@ class RoleVoter:
     def _send_vote(self, vote: ResultVote, attempt: int) -> None:
         channel, epoch, count = self._channel, vote.epoch, len(self._collectors)
         preferred_rank = channel.collector_ranks.get(self._role, 0)
-        ranks = (epoch + 2 * attempt - 1, epoch + 2 * attempt) if attempt else (preferred_rank, epoch)
+        ranks = {0: (preferred_rank, epoch), 1: (epoch + 1, epoch + 2)}.get(attempt, (epoch + attempt + 1,))
         collectors = [self._collectors[rank % count] for rank in ranks]
 
         def retry_vote() -> None:
@@ -171,6 +171,6 @@ class RoleVoter:
         )
         self._timers.schedule("retry", backoff_seconds or self.get_timeout_seconds(), handle_timeout)
         if channel.node_id in self._assignment.era.get_attesters(self._topic.group):
-            channel.outbox.send_message(collectors, vote, TrafficAccount.EXCHANGE)
+            channel.outbox.send_message(collectors, vote, TrafficAccount.CONSENSUS)
             if channel.node_id in collectors:
                 self._on_vote(vote)

@@ -15,6 +15,7 @@ from loom_mesh.overlay.timers import Timers
 
 HEADER_BYTES = 64
 VERSION_BYTES = 8
+TIMEOUT_HOPS = 12
 MAX_UNNAMED_VIEW = 2  # The body of a later view is accepted only once a block names it.
 
 
@@ -64,6 +65,14 @@ class BodyTransfer:
         channel.send_chunk(list(receivers)[:ROOT_COUNT], route.key, signed)
         self._accept_body(channel.node_id, msgspec.msgpack.encode(signed))
         return body
+
+    def estimate_timeout_seconds(self) -> float:
+        """Return the time after its publication by which a body has reached nearly all nodes, repairs included."""
+        channel = self._channel
+        return (
+            channel.estimate_arrival_seconds(self._route, self._route.tree.end_time)
+            + TIMEOUT_HOPS * channel.local.timing.hop_seconds
+        )
 
     def expect_body(self) -> None:
         """The leader should be publishing its body now."""

@@ -6,6 +6,7 @@ A stream has one chunk per epoch: the body, a role's attestation or one of its o
 import itertools
 import math
 import random
+import sys
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -44,6 +45,15 @@ def get_output_stream(output: int) -> int:
     return BODY_STREAM + 2 + 2 * output
 
 
+def _get_account(key: ChunkKey) -> TrafficAccount:
+    """Parts can use up their account. Attestations and bodies, which have few holders, must still pass."""
+    return (
+        TrafficAccount.CONSENSUS
+        if key.stream == BODY_STREAM or is_attestation_stream(key.stream)
+        else TrafficAccount.EXCHANGE
+    )
+
+
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
     try:
         return msgspec.msgpack.decode(data, type=record_type)
@@ -67,11 +77,13 @@ class Channel:
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
+        self.server.get_account = _get_account
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
         self.deadline_factor = 1.0
         self.repair_bytes, self._quota = 0, Quota(0, 0)
+        self.max_sent_bytes = 0.0  # Beyond this total, parts of a later epoch wait for the next window.
         self._repaired_keys: set[ChunkKey] = set()
         self.received_payload_bytes = 0
         self.delta_time = -math.inf  # When the latest delta became ready.
@@ -140,7 +152,7 @@ class Channel:
     def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record) -> None:
         """Send `record` without a lease, as the origin of a chunk does to the roots of its tree."""
         self.outbox.send_message(
-            receivers, Chunk(key, msgspec.msgpack.encode(record)), TrafficAccount.EXCHANGE, self._get_priority(key)
+            receivers, Chunk(key, msgspec.msgpack.encode(record)), _get_account(key), self._get_priority(key)
         )
 
     def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
@@ -226,12 +238,16 @@ class Channel:
         return self._count_reserved_bytes(key) if key.index > self.local.state.epoch + 1 else 0
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
-        """Return the bytes that this node needs for its own repairs, for bodies and for the parts of earlier epochs."""
-        if key.stream == BODY_STREAM or is_attestation_stream(key.stream):
-            return 0
+        """Return the bytes that this node needs for its own repairs, and for the parts of an earlier epoch."""
         next_epoch = self.local.state.epoch + 1
-        return self.repair_bytes // (1 if key.index > next_epoch else 2) + sum(
+        if _get_account(key) is not TrafficAccount.EXCHANGE:
+            return 0
+        if key.index <= next_epoch:
+            return self.repair_bytes // 2
+        if self.server.sent_data_bytes > self.max_sent_bytes:
+            return sys.maxsize
+        return self.repair_bytes + sum(
             route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
             for stream, route in self._routes.items()
-            if (key.index > next_epoch or stream == BODY_STREAM) and ChunkKey(stream, next_epoch) not in self._chunks
+            if ChunkKey(stream, next_epoch) not in self._chunks
         )

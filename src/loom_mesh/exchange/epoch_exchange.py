@@ -60,16 +60,16 @@ class BodyDue(Effect):
 
 class EpochExchange:
     def __init__(
-        self, channel: Channel, learner: Learner, assignment: Assignment, on_ready: Callable[[], None]
+        self, channel: Channel, learner: Learner, assignment: Assignment, on_progress: Callable[[], None]
     ) -> None:
-        self._channel, self._learner, self.assignment, self._on_ready = channel, learner, assignment, on_ready
+        self._channel, self._learner, self.assignment, self._on_progress = channel, learner, assignment, on_progress
         self._epoch, self._topology = assignment.epoch, assignment.era.exchange.topology
         self.schedule = schedule = create_schedule(assignment.era, assignment.mergers)
         self._timers = Timers(channel.outbox)
         self.activity_time = channel.outbox.time()
-        self.release_time = math.inf  # When this node's group had its sketch.
+        self.start_time = math.inf  # Of the transfers, as far as this node knows.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
-        self.is_delta_ready = self._has_evidence = False
+        self.is_delta_ready = self.is_released = False
         self._routes: dict[int, Route] = {}  # By output.
         self._slices: dict[int, dict[bytes, Slice]] = {}  # By output and version.
         self._requested_versions: set[ChunkKey] = set()
@@ -86,11 +86,12 @@ class EpochExchange:
             for role in list(self._voters)[1:]
         }
         self._delta_inputs = self._create_input_set(self._topology.delta_outputs, self._handle_delta_due)
-        if assignment.leader == channel.node_id and self._topology.row_count:
-            # The leader gets the delta first, so that its proposal travels while the others still receive.
-            for route in map(self._get_route, self._topology.delta_outputs):
-                for source in channel.select_peers(route.tree.sources, LEADER_SOURCE_COUNT):
-                    channel.resolver.lease_chunk(route.key, route.max_bytes, source)
+        for role in self._merge_inputs:
+            self._expect_outputs(self._topology.list_inputs(role))
+        # The edges of a new era are opened in two traffic windows.
+        self._is_delta_expected = not (self._topology.row_count and self._epoch == assignment.era.start_epoch)
+        if self._is_delta_expected:
+            self._expect_delta()
 
     def close(self) -> None:
         """Stop all downloads and votes. What this node holds is still served."""
@@ -118,9 +119,28 @@ class EpochExchange:
         self._delta_inputs.end_wait()
 
     def submit_sketch(self, group: int, slices: Sequence[bytes], commitment: Commitment) -> None:
-        self.release_time = min(self.release_time, self._channel.outbox.time())
         if group in self._voters:
             self._submit_result(group, build_result(slices, 1 << group, commitment))
+
+    def release_sketches(self) -> None:
+        if not self.is_released:
+            self.is_released, self.activity_time = True, self._channel.outbox.time()
+            if not (self._is_delta_expected or self._timers.is_closed):
+                self._expect_delta()
+            for role in list(self._voters)[:1]:
+                if self._voters[role].attestation:
+                    self._start_transfers(role)
+
+    def resume_transfers(self) -> None:
+        for inputs in (self._delta_inputs, *self._merge_inputs.values()):
+            inputs.resume_transfers()
+
+    def count_missing_bytes(self) -> int:
+        """Return the bytes of the parts and the body that this node has yet to receive."""
+        body_bytes = self._channel.local.plan.body_bytes * (self.bodies.body is None)
+        return body_bytes + sum(
+            inputs.count_missing_bytes() for inputs in (self._delta_inputs, *self._merge_inputs.values())
+        )
 
     def handle_vote(self, sender: int, vote: ResultVote) -> None:
         channel, role = self._channel, vote.role
@@ -190,10 +210,21 @@ class EpochExchange:
         on_attested = functools.partial(self._handle_attestation, role)
         return RoleVoter(self._channel, self.assignment, self.schedule, role, on_vote, on_attested)
 
+    def _expect_outputs(self, outputs: range) -> None:
+        for output in outputs:
+            self._channel.expect_chunk(self._get_route(output), functools.partial(self._accept_part, output, None))
+
+    def _expect_delta(self) -> None:
+        """The leader gets it first, so that its proposal travels while the others still receive."""
+        channel, outputs = self._channel, self._topology.delta_outputs
+        self._expect_outputs(outputs)
+        if self.assignment.leader == channel.node_id and self._topology.row_count:
+            for route in map(self._get_route, outputs):
+                for source in channel.select_peers(route.tree.sources, LEADER_SOURCE_COUNT):
+                    channel.resolver.lease_chunk(route.key, route.max_bytes, source)
+
     def _create_input_set(self, outputs: range, on_due: Callable[[], None]) -> InputSet:
         channel, routes = self._channel, {output: self._get_route(output) for output in outputs}
-        for output, route in routes.items():
-            channel.expect_chunk(route, functools.partial(self._accept_part, output, None))
 
         def request_output(output: int) -> None:
             channel.fetch_chunk(routes[output], functools.partial(self._accept_part, output, None))
@@ -218,8 +249,9 @@ class EpochExchange:
 
     def _record_evidence(self) -> None:
         """A group has attested a result of this epoch."""
-        if not self._has_evidence:
-            self._has_evidence, self.release_time = True, min(self.release_time, self._channel.outbox.time())
+        if self.start_time == math.inf:
+            self.start_time = self._channel.outbox.time()
+            self._on_progress()
             self.bodies.expect_body()
             if self.assignment.leader == self._channel.node_id:
                 self._channel.outbox.emit(BodyDue(self._epoch))
@@ -237,7 +269,7 @@ class EpochExchange:
 
     def _report_ready_delta(self) -> None:
         self.is_delta_ready = True
-        self._on_ready()
+        self._on_progress()
         slice_count = sum(output in self._slices for output in self._topology.delta_outputs)
         self._channel.outbox.record_event("delta_ready", epoch=self._epoch, slice_count=slice_count)
         self._report_progress()
@@ -247,11 +279,12 @@ class EpochExchange:
         inputs = [
             next(iter(self._slices[item].values())) for item in topology.list_inputs(role) if item in self._slices
         ]
+        is_partial = len(inputs) < len(topology.list_inputs(role))  # The last vote is kept for all inputs.
         if (
             topology.list_outputs(role)[0] in self._slices
             or len(inputs) == self._merged_input_counts[role]
             or (self._timers.is_scheduled(role) and not voter.attestation)
-            or sum(other == role for other, _ in self._results) >= MAX_VOTES_PER_MEMBER
+            or sum(other == role for other, _ in self._results) + is_partial >= MAX_VOTES_PER_MEMBER
         ):
             return
         self._merged_input_counts[role] = len(inputs)
@@ -285,9 +318,14 @@ class EpochExchange:
             self._voters[role].cast_vote(digest)
 
     def _handle_attestation(self, role: int) -> None:
+        stage = self._topology.get_stage(role)
+        self._channel.outbox.record_event("attested", epoch=self._epoch, stage=stage)
+        if stage or self.is_released:
+            self._start_transfers(role)
+
+    def _start_transfers(self, role: int) -> None:
         topology, stage = self._topology, self._topology.get_stage(role)
         self.activity_time = now = self._channel.outbox.time()
-        self._channel.outbox.record_event("attested", epoch=self._epoch, stage=stage)
         self._record_evidence()
         self._publish_result(role)
         for other, inputs in self._merge_inputs.items():
@@ -306,7 +344,8 @@ class EpochExchange:
 
     def _publish_result(self, role: int) -> None:
         attestation = self._voters[role].attestation
-        if attestation and (result := self._results.get((role, attestation.digest))):
+        is_due = self.is_released or role >= self._topology.group_count
+        if is_due and attestation and (result := self._results.get((role, attestation.digest))):
             outputs = self._topology.list_outputs(role)
             parts = list(zip(outputs, result.list_parts(attestation.aggregate), strict=True))
             first = self._channel.node_id % len(parts)  # So that all mergers receive at the same rate.

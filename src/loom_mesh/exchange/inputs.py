@@ -34,12 +34,15 @@ class InputSet:
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
         self._first_time = self._half_time = math.inf
-        self.is_due = False
+        self.is_due = self._is_stalled = False
 
     def close(self) -> None:
         self._timers.close()
         for route in self._missing.values():
             self._channel.resolver.cancel_fetch(route.key)
+
+    def count_missing_bytes(self) -> int:
+        return sum(route.max_bytes for route in self._missing.values())
 
     def record_arrival(self, output: int) -> None:
         if (route := self._missing.pop(output, None)) is None:
@@ -77,7 +80,22 @@ class InputSet:
             if key.index - epoch <= channel.local.config.pipeline_depth:
                 deadline = max(deadline, arrival_time + (key.index - epoch) * period_seconds + wait_seconds)
         self._timers.cancel("deadline")
-        self._timers.schedule("deadline", max(0, deadline - now), self.end_wait)
+        self._timers.schedule("deadline", max(0, deadline - now), self._handle_deadline)
+
+    def resume_transfers(self) -> None:
+        """The previous epoch is final, so senders can afford what they have deferred."""
+        if self._is_stalled:
+            self._first_time = self._half_time = self._channel.outbox.time()
+            self.start_deadline()
+        for route in self._missing.values():
+            self._channel.resolver.reset_backoff(route.key.stream)
+
+    def _handle_deadline(self) -> None:
+        """If several likely inputs of a later epoch are missing, the cause is congestion rather than failed groups."""
+        epochs = [route.key.index for output, route in self._missing.items() if output not in self._unlikely_outputs]
+        self._is_stalled = len(epochs) > 1 and epochs[0] > self._channel.local.state.epoch + 1
+        if not self._is_stalled:
+            self.end_wait()
 
     def end_wait(self) -> None:
         if not self.is_due:

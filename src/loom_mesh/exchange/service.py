@@ -24,11 +24,9 @@ RETAINED_EPOCH_COUNT = 2  # Finalized epochs whose chunks are still served, and 
 MAX_EARLY_MESSAGE_COUNT = 256
 MAX_EARLY_MESSAGES_PER_PEER = 32
 CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and leases.
-MAX_UPLINK_SHARE = 0.7  # Of an epoch. A node accepts no unscheduled lease beyond it.
+EPOCHS_PER_WINDOW = 1.25  # What a node sends, and so what its children receive. The excess over 1 fills the pipeline.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
-SETTLING_EPOCH_COUNT = 2
-RELEASE_INTERVAL = 1.0
 
 
 def is_exchange_message(message: Message) -> TypeGuard[ChunkMessage | ResultVote]:
@@ -80,6 +78,7 @@ class Exchange:
             self.epochs[epoch].close()
             if epoch <= state.epoch - RETAINED_EPOCH_COUNT:
                 del self.epochs[epoch]
+        self._held_updates = {epoch: item for epoch, item in self._held_updates.items() if epoch > state.epoch}
         channel.drop_epochs(state.epoch + 1 - RETAINED_EPOCH_COUNT)
         if not state.degraded_epoch_count:  # Other epochs last as long as the deadlines, which would then keep growing.
             channel.period_seconds = local.timing.epoch_seconds
@@ -87,7 +86,7 @@ class Exchange:
             channel.deadline_factor = 1
             if successor := self.epochs.get(state.epoch + 1):
                 successor.activity_time = self._outbox.time()
-        elif state.epoch in self.epochs and math.isfinite(self.epochs[state.epoch].release_time):
+        elif state.epoch in self.epochs and math.isfinite(self.epochs[state.epoch].start_time):
             channel.deadline_factor = min(MAX_DEADLINE_FACTOR, DEADLINE_GROWTH * channel.deadline_factor)
 
     def open_epochs(self) -> None:
@@ -97,37 +96,48 @@ class Exchange:
             return
         for assignment in state.assignments:
             if assignment.epoch not in self.epochs:
-                self.epochs[assignment.epoch] = EpochExchange(channel, self._learner, assignment, self._release_updates)
+                self.epochs[assignment.epoch] = EpochExchange(
+                    channel, self._learner, assignment, self._schedule_release
+                )
         messages = list(self._early_messages)
         self._early_messages.clear()
         for sender, message in messages:
             self.handle_message(sender, message)
-        self._update_quota()
         self._release_updates()
+        self._update_quota()
         channel.server.start_window()
+        self.epochs[state.epoch + 1].resume_transfers()
         self._timers.schedule("idle", 0, self._check_activity)
 
     def submit_update(self, epoch: int, group: int, update: Update) -> None:
-        self._held_updates[epoch] = group, update.slices, create_commitment(update)
-        self._release_updates()
+        if epoch > self._channel.local.state.epoch:
+            self._held_updates[epoch] = group, update.slices, create_commitment(update)
+            self._release_updates()
+
+    def _schedule_release(self) -> None:
+        self._timers.schedule("release", 0, self._release_updates)
 
     def _release_updates(self) -> None:
-        """At most two epochs use the links at once, and the first ones of an era replace failed parents alone."""
+        """Let an epoch's sketches travel once the links and the traffic window have room for them.
+
+        That is while its predecessor is finalized. The first epochs of an era, which replace failed parents, go alone.
+        Its attestations are collected one epoch earlier.
+        """
         local, now = self._channel.local, self._outbox.time()
-        for epoch in sorted(self._held_updates):
-            if epoch > local.state.epoch + 1:
-                previous, era = self.epochs.get(epoch - 1), local.state.get_assignment(epoch).era
-                is_alone = epoch <= era.start_epoch + SETTLING_EPOCH_COUNT and not (
-                    previous and previous.is_delta_ready
-                )
-                if is_alone or epoch > local.state.epoch + DELTAS_PER_WINDOW or self._timers.is_scheduled("release"):
+        for epoch, exchange in self.epochs.items():
+            if epoch in self._held_updates:
+                exchange.submit_sketch(*self._held_updates.pop(epoch))
+            lead, previous = epoch - local.state.epoch, self.epochs.get(epoch - 1)
+            if lead > 1 and previous and not exchange.is_released:
+                era_age = epoch - exchange.assignment.era.start_epoch
+                delay = previous.start_time + local.plan.roofline_epoch_seconds - now
+                if lead > DELTAS_PER_WINDOW or era_age == 1 or (era_age == 2 and not previous.is_delta_ready):
                     return
-            arguments = self._held_updates.pop(epoch)
-            if exchange := self.epochs.get(epoch):
-                exchange.submit_sketch(*arguments)
-                self._timers.cancel("release")
-                delay = exchange.release_time + RELEASE_INTERVAL * local.plan.roofline_epoch_seconds - now
-                self._timers.schedule("release", max(0, delay), self._release_updates)
+                if delay > 0 and not previous.is_delta_ready:
+                    if math.isfinite(delay):
+                        self._timers.schedule("release", delay + local.timing.hop_seconds, self._release_updates)
+                    return
+            exchange.release_sketches()
 
     def handle_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
         channel, last_epoch = self._channel, max(self.epochs, default=-1)
@@ -143,7 +153,8 @@ class Exchange:
             case ChunkRequest():
                 channel.server.handle_request(sender, message)
             case ChunkLease():
-                link_bytes = MAX_UPLINK_SHARE * self._transport.uplink_bytes_per_second * channel.period_seconds
+                seconds = max(channel.local.plan.roofline_epoch_seconds, channel.local.timing.task_seconds / 2)
+                link_bytes = self._transport.uplink_bytes_per_second * seconds
                 channel.handle_lease(sender, message, min(link_bytes, self._count_max_upload_bytes()))
             case _:
                 channel.resolver.handle_message(sender, message)
@@ -160,8 +171,10 @@ class Exchange:
             max(scheduled.outbound_bytes, channel.count_leased_bytes()), self._count_max_upload_bytes()
         )
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
-        inbound_bytes = plan.delta_inbound_bytes // 2 + sum(route.max_bytes for _, route in channel.list_parents())
+        epochs = (self.epochs[assignment.epoch] for assignment in channel.local.state.assignments)
+        inbound_bytes = sum(exchange.count_missing_bytes() for exchange in epochs if exchange.is_released)
         channel.set_quota(Quota(outbound_bytes + channel.repair_bytes, inbound_bytes))
+        channel.max_sent_bytes = channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes
         channel.server.max_peer_bytes = plan.delta_inbound_bytes
 
     def _check_activity(self) -> None:

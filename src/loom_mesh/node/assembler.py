@@ -158,6 +158,14 @@ class BlockAssembler:
             exchange.request_slices(named or {}, is_overdue)
             if exchange.bodies.find_body(block.body_digest) is None:
                 exchange.bodies.request_body(block.body_digest, block.view, target.is_certified)
+                refuse = functools.partial(self._refuse_withheld_body, target, block, exchange)
+                self._timers.schedule(block.body_digest, exchange.bodies.estimate_timeout_seconds(), refuse)
+
+    def _refuse_withheld_body(self, target: _Target, block: Block, exchange: EpochExchange) -> None:
+        """The view need not last as long as a delta may take. If the body still arrives, the node can vote."""
+        if not target.is_certified and exchange.bodies.find_body(block.body_digest) is None:
+            for callback in list(target.callbacks):
+                callback(None)
 
     def _check_omissions(
         self, target: _Target, block: Block, exchange: EpochExchange, named: dict[int, bytes] | None
