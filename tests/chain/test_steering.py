@@ -3,7 +3,15 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_task
-from loom_mesh.chain.records import Authority, ChangeTraining, RemoveKey, Steering, Upgrade, hash_public_key
+from loom_mesh.chain.records import (
+    AdoptWeights,
+    Authority,
+    ChangeTraining,
+    RemoveKey,
+    Steering,
+    Upgrade,
+    hash_public_key,
+)
 from loom_mesh.chain.steering import build_steering_message
 
 
@@ -92,3 +100,19 @@ def test_tasks_continue_the_shuffled_data_after_a_change_of_their_size(create_ch
     tasks = [create_task(state, state.assignments[-1].epoch, 0) for state in states]
     offsets = [task.first_sequence_index - tasks[0].first_sequence_index for task in tasks]
     assert offsets == [count * tasks[0].settings.group_count for count in (0, 7, 57)]
+
+
+def test_adoption_needs_a_restore_point_and_a_quorum_of_holders(create_chain):
+    chain = create_chain(pipeline_depth=2)
+    for _ in range(40):
+        chain.append_block()
+    assert not any(
+        chain.is_accepted(create_steering(chain, change))
+        for change in (AdoptWeights(8, b"1" * 32), AdoptWeights(7, bytes(32)))
+    )
+    chain.append_block(create_steering(chain, change := AdoptWeights(8, bytes(32))))
+    chain.append_block(*(chain.create_presence(node_id, prepared_epoch=8) for node_id in range(10)))
+    assert chain.append_block(chain.create_presence(10, prepared_epoch=8)).controls.adoption is None
+    assignments = [chain.append_block().assignments[-1] for _ in range(3)]
+    assert [(item.adoption, item.has_task) for item in assignments] == [(change, False), (None, False), (None, True)]
+    assert set(assignments[-1].residual_start_epochs) == {assignments[-1].epoch}

@@ -11,7 +11,10 @@ from pathlib import Path
 
 import pytest
 
-TIMEOUT_SECONDS = 240
+from loom_mesh.api.client import MeshClient
+from loom_mesh.cli.admit import read_latest_state
+
+TIMEOUT_SECONDS = 50
 
 
 def get_program(protocol_version):
@@ -144,3 +147,28 @@ def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_opti
     wait_for_log(start_node("cyd", closed_port_options), "cyd", "no peer reached the advertised address")
     wait_for_log(moved, "ada", rf"epoch ({'|'.join(map(str, range(epoch + 20, epoch + 500)))}) ")
     assert "IPv4 punchable" in run_loom("status --data-directory bob").stdout
+
+
+def wait_for_state(is_expected):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_expected(state := read_latest_state("ada", None)):
+        assert time.monotonic() < deadline, Path("ada.log").read_text()[-2000:]
+        time.sleep(0.2)
+    return state
+
+
+def test_run_adopts_the_weights_of_an_older_epoch_and_verifies(run_loom, founder):
+    wait_for_state(lambda state: state.epoch >= 20)
+    assert (result := submit_change(run_loom, "adopt 20")).exit_status == 0, result.stderr
+    controls = wait_for_state(lambda state: 0 < state.controls.adoption_epoch < state.epoch - 6).controls
+    runtime = json.loads(Path("ada/runtime.json").read_text())
+    client = MeshClient(runtime["api_url"], runtime["run_id"])
+    epochs = (
+        controls.adoption.source_epoch,
+        controls.adoption_epoch,
+        controls.adoption_epoch - 1,
+        controls.adoption_epoch + 6,
+    )
+    source, adopted, before, after = (client.fetch_weights(epoch)["embedding"].tobytes() for epoch in epochs)
+    assert before != source == adopted != after
+    assert run_loom("verify --device numpy --workers 1 ada").exit_status == 0

@@ -23,7 +23,7 @@ from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.checkpoint import CheckpointCodec
 from loom_mesh.learning.data.urls import redact_url
-from loom_mesh.learning.interface import Learner
+from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.learning.model_config import split_llama_tensors
 from loom_mesh.learning.weights import view_weights
 from loom_mesh.storage.archive import decode_value
@@ -37,9 +37,9 @@ WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply or restore many d
 class RemoteArchive:
     """A node's chain over HTTP, as a `ChainSource`. Blobs match their digests; entries are not verified here."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, rules: ChainRules | None = None) -> None:
         self.url = url
-        self.rules = ChainRules(fetch_json(url, "/v1/genesis", Genesis))
+        self.rules = rules or ChainRules(fetch_json(url, "/v1/genesis", Genesis))
         self.trusted_checkpoint: tuple[int, bytes] | None = None
 
     def read_latest_epoch(self) -> int:
@@ -81,10 +81,13 @@ class RemoteArchive:
             weights_root = predecessor.weights_root
         else:
             return Tip(state, learner.create_initial_checkpoint())
+        return Tip(state, self.read_checkpoint(learner, epoch, weights_root))
+
+    def read_checkpoint(self, learner: Learner, epoch: int, weights_root: bytes) -> Checkpoint:
         with tempfile.TemporaryDirectory() as directory:
             self.download_checkpoint(epoch, weights_root, path := Path(directory) / "checkpoint")
             with path.open("rb") as file:
-                return Tip(state, learner.deserialize_checkpoint(_read_chunks(file)))
+                return learner.deserialize_checkpoint(_read_chunks(file))
 
     def download_checkpoint(self, epoch: int, weights_root: bytes, path: Path) -> None:
         """Create `path` only if the download hashes to `weights_root`. A repeated call resumes an interrupted one."""

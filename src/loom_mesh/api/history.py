@@ -90,7 +90,9 @@ class History:
                 missing_parts = await self.run_job(archive.list_missing_parts, entry)
                 if may_restore and missing_parts:
                     deadline = await self.restore_delta(entry, deadline)
-                tip = await self.run_job(archive.advance_tip, self._learner, tip)
+                change = tip.state.assignments[0].adoption
+                adopted = (await self.load_tip(change.source_epoch, may_restore)).checkpoint if change else None
+                tip = await self.run_job(archive.advance_tip, self._learner, tip, adopted)
         finally:
             self._cache_tip(tip)  # A repeated request continues from here.
         return tip

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol, TypeAlias
 
 from loom_mesh.audit.light_client import LedgerSource, LightClient
-from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
+from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
@@ -48,6 +48,10 @@ def iterate_checkpoints(
     """Apply each certified delta after `tip`, and compare the result with the block's `weights_root`."""
     for entry, state in iterate_ledger(source, last_epoch, tip.state):
         payloads = {digest: source.read_blob(state.epoch, digest) for digest in list_part_digests(entry.manifest)}
+        tip = adopt_weights(
+            tip,
+            lambda change: load_verified_tip(source, learner, change.source_epoch, lambda _, epochs: epochs).checkpoint,
+        )
         tip = Tip(state, apply_manifest(learner, tip, entry.manifest, payloads))
         root = compute_weights_root(learner, tip.checkpoint, source.rules.genesis.plan.chunk_bytes)
         if root != entry.block.weights_root:

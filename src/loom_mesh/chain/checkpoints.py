@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.records import COMMITMENT_BYTES, Commitment, Manifest
+from loom_mesh.chain.records import COMMITMENT_BYTES, AdoptWeights, Commitment, Manifest
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
@@ -25,6 +25,13 @@ def create_task(base: ChainState, epoch: int, group: int, is_cancelled: Callable
 
 def create_commitment(update: Update) -> Commitment:
     return hash_values("update", update.change_hash, list(map(hash_bytes, update.slices)))[:COMMITMENT_BYTES]
+
+
+def adopt_weights(parent: Tip, read_checkpoint: Callable[[AdoptWeights], Checkpoint]) -> Tip:
+    """Return the tip to which the next block's delta applies."""
+    if (change := parent.state.assignments[0].adoption) is None:
+        return parent
+    return Tip(parent.state, Checkpoint(parent.state.epoch, read_checkpoint(change).tensors))
 
 
 def apply_manifest(learner: Learner, parent: Tip, manifest: Manifest, payloads: Mapping[bytes, bytes]) -> Checkpoint:

@@ -13,6 +13,7 @@ from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.credit import apply_receipt
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import (
+    AdoptWeights,
     Attendance,
     Authority,
     Change,
@@ -118,6 +119,11 @@ class StateEditor:
         match change:
             case ChangeTraining():
                 self._state = replace(self._state, controls=change_controls(self._state.controls, change))
+            case AdoptWeights():
+                epoch = self._state.assignments[-1].epoch + 1
+                self._state = replace(
+                    self._state, controls=replace(self._state.controls, adoption=change, adoption_epoch=epoch)
+                )
             case RemoveKey():
                 self._registry.ban_key(change.key_hash)
             case RevokeInvitation():

@@ -59,6 +59,7 @@ class Profile(Record, frozen=True):
     uplink_bytes_per_second: Index = 0  # 0 stands for the planned rate.
     protocol_version: Index = 1  # The latest that the node implements.
     tokens_per_second: Index = 0  # 0 until the node has measured it, and in a run with a fixed task size.
+    prepared_epoch: Index = 0  # The node has stored the weights of this epoch for an adoption.
 
 
 class Kind(IntEnum):
@@ -266,7 +267,15 @@ class Upgrade(Record, frozen=True, tag=4):
     release: Annotated[str, Meta(pattern=r"^[0-9A-Za-z.+]{1,32}\Z")]  # The first version of loom-mesh that has it.
 
 
-Change: TypeAlias = ChangeTraining | RemoveKey | RevokeInvitation | Authority | Upgrade
+class AdoptWeights(Record, frozen=True, tag=5):
+    """A later block continues from the weights and optimizer state of `source_epoch`. The chain still only grows."""
+
+    source_epoch: Index
+    weights_root: Digest
+    url: Annotated[str, Meta(max_length=200)] = ""  # Of a node's API, for nodes that have no snapshot that old.
+
+
+Change: TypeAlias = ChangeTraining | AdoptWeights | RemoveKey | RevokeInvitation | Authority | Upgrade
 
 
 class Steering(Record, frozen=True, tag=9):

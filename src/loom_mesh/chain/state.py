@@ -10,6 +10,7 @@ from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.planner import ExchangePlan
 from loom_mesh.chain.reachability import PeerEntry, PeerTable, is_public
 from loom_mesh.chain.records import (
+    AdoptWeights,
     Authority,
     Commitment,
     ExpiredAccount,
@@ -77,6 +78,8 @@ class TrainingControls(Record, frozen=True):
     is_paused: bool = False
     task_seconds: float = 0.0  # If positive, `sequence_count` follows the members' speeds.
     data: DataConfig | None = None  # By default that of the genesis.
+    adoption: AdoptWeights | None = None  # The latest.
+    adoption_epoch: int = 0  # The block that performs `adoption`.
 
 
 class Roster(NamedTuple):
@@ -125,8 +128,14 @@ class Assignment(Record, frozen=True, dict=True):
 
     @property
     def has_task(self) -> bool:
-        """False during a pause, and in the blocks after the final epoch, which settle the last credit."""
-        return not self.controls.is_paused and self.epoch <= (self.controls.final_epoch or self.epoch)
+        """False during a pause, on a base that an adoption replaces, and in the blocks that settle the last credit."""
+        controls = self.controls
+        is_suspended = controls.is_paused or self.base_epoch < controls.adoption_epoch
+        return not is_suspended and self.epoch <= (controls.final_epoch or self.epoch)
+
+    @property
+    def adoption(self) -> AdoptWeights | None:
+        return self.controls.adoption if self.epoch == self.controls.adoption_epoch else None
 
     @functools.cached_property
     def task_id(self) -> bytes:
@@ -273,6 +282,7 @@ class ChainState(Record, frozen=True, dict=True):
     upgrade: Upgrade  # The active protocol version.
     steering_count: int = 0
     pending_steering: tuple[Steering, ...] = ()
+    restore_points: tuple[tuple[int, bytes], ...] = ()  # The epochs that can be adopted, each with its weights root.
     is_finished: bool = False  # No further block follows.
 
     @functools.cached_property

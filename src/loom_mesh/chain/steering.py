@@ -1,9 +1,11 @@
 """Signed, numbered changes by the holders of the steering keys. None alters a checkpoint, a threshold or credit."""
 
+import operator
+
 from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.records import ChangeTraining, Steering, Upgrade
+from loom_mesh.chain.records import AdoptWeights, Block, ChangeTraining, Steering, Upgrade
 from loom_mesh.chain.state import ChainState, TrainingControls
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_values
@@ -11,6 +13,7 @@ from loom_mesh.crypto.signatures import SignatureScheme
 
 MAX_PENDING_COUNT = 16
 UPGRADE_READY_PERCENT = 85
+RESTORE_POINT_DENSITY = 16  # A restore point is kept for this many times the largest power of two that divides it.
 MAX_TASK_SIZE_RATIO = 8  # Between a task size that follows the members' speeds and that of the genesis.
 TASK_SIZE_TOLERANCE = 0.15
 
@@ -27,6 +30,11 @@ def explain_refusal(run_id: bytes, scheme: SignatureScheme, state: ChainState, s
     # An immediate change is always accepted, so that a full schedule cannot prevent a pause or a rotation.
     if len(state.pending_steering) >= MAX_PENDING_COUNT and steering.epoch:
         return f"{MAX_PENDING_COUNT} changes are already scheduled"
+    if (
+        isinstance(change := steering.change, AdoptWeights)
+        and (change.source_epoch, change.weights_root) not in state.restore_points
+    ):
+        return f"source_epoch={change.source_epoch} is no longer a restore point"
     if len(signatures) < authority.threshold:
         return f"it has {len(signatures)} signatures, but threshold={authority.threshold}"
     message, keys = build_steering_message(run_id, steering), authority.steering_keys
@@ -37,24 +45,44 @@ def explain_refusal(run_id: bytes, scheme: SignatureScheme, state: ChainState, s
 
 
 def schedule_change(state: ChainState, steering: Steering) -> ChainState:
-    """An upgrade replaces one that is still waiting."""
-    is_upgrade = isinstance(steering.change, Upgrade)
-    pending = [item for item in state.pending_steering if not (is_upgrade and isinstance(item.change, Upgrade))]
+    """An upgrade or an adoption replaces one that is still waiting."""
+    replaced_types = {type(steering.change)} & {Upgrade, AdoptWeights}
+    pending = [item for item in state.pending_steering if type(item.change) not in replaced_types]
     return replace(state, steering_count=steering.number, pending_steering=(*pending, replace(steering, signatures=())))
 
 
-def count_ready_nodes(state: ChainState, upgrade: Upgrade) -> int:
-    return sum(state.accounts[node].profile.protocol_version >= upgrade.protocol_version for node in state.registry)
+def count_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> tuple[int, int]:
+    """Return how many registered nodes are ready for `change`, and how many must be."""
+    profiles = [state.accounts[node_id].profile for node_id in state.registry]
+    if isinstance(change, AdoptWeights):
+        return sum(item.prepared_epoch == change.source_epoch for item in profiles), compute_quorum(len(profiles))
+    ready_count = sum(item.protocol_version >= change.protocol_version for item in profiles)
+    return ready_count, -(-UPGRADE_READY_PERCENT * len(profiles) // 100)
 
 
 def is_due(state: ChainState, steering: Steering) -> bool:
     """Return whether the block after `state` activates `steering`. Training changes only in unassigned epochs."""
     change = steering.change
-    if isinstance(change, Upgrade) and 100 * count_ready_nodes(state, change) < UPGRADE_READY_PERCENT * len(
-        state.registry
-    ):
+    if isinstance(change, Upgrade | AdoptWeights) and operator.lt(*count_ready_nodes(state, change)):
         return False
-    return steering.epoch <= (state.assignments[-1].epoch if isinstance(change, ChangeTraining) else state.epoch) + 1
+    is_training = isinstance(change, ChangeTraining | AdoptWeights)
+    return steering.epoch <= (state.assignments[-1].epoch if is_training else state.epoch) + 1
+
+
+def find_upcoming_adoption(state: ChainState) -> AdoptWeights | None:
+    if state.epoch < state.controls.adoption_epoch:
+        return state.controls.adoption
+    return next((item.change for item in state.pending_steering if isinstance(item.change, AdoptWeights)), None)
+
+
+def compute_retention_end(source_epoch: int) -> int:
+    """Return the first epoch at which `source_epoch` is no restore point. Their number grows logarithmically."""
+    return source_epoch + RESTORE_POINT_DENSITY * (source_epoch & -source_epoch)
+
+
+def add_restore_point(state: ChainState, block: Block) -> tuple[tuple[int, bytes], ...]:
+    kept = (point for point in state.restore_points if block.epoch < compute_retention_end(point[0]))
+    return *kept, (block.epoch, block.weights_root)
 
 
 def change_controls(controls: TrainingControls, change: ChangeTraining) -> TrainingControls:

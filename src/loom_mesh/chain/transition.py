@@ -44,7 +44,7 @@ from loom_mesh.chain.state import (
     Roster,
     TrainingControls,
 )
-from loom_mesh.chain.steering import adapt_task_size
+from loom_mesh.chain.steering import adapt_task_size, add_restore_point
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
@@ -205,6 +205,7 @@ class ChainRules:
             omitting_leaders=record_omissions(parent, merged.assignment.get_leader(block.view), merged_groups),
             merger_miss_counts=count_merger_misses(parent, content.manifest),
             credit_periods=periods,
+            restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + len(merged_groups) * task_token_count,
             is_finished=has_ended and all(is_settled(period, block.epoch) for period in periods),
         )

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Digest, PublicKey, Signature, Steering, Upgrade
+from loom_mesh.chain.records import AdoptWeights, Digest, PublicKey, Signature, Steering, Upgrade
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message, count_ready_nodes, explain_refusal
 from loom_mesh.cli.admit import add_run_directory_option, read_latest_state
@@ -145,6 +145,6 @@ def _print_state(state: ChainState) -> None:
     ]
     for steering in state.pending_steering:
         fields.append(_describe_steering(steering))
-        if isinstance(steering.change, Upgrade):
-            fields.append(("Ready nodes", f"{count_ready_nodes(state, steering.change)} of {len(state.registry)}"))
+        if isinstance(steering.change, Upgrade | AdoptWeights):
+            fields.append(("Ready nodes", "{} of {} needed".format(*count_ready_nodes(state, steering.change))))
     print_fields(fields)

@@ -11,6 +11,7 @@ import msgspec
 from loom_mesh.chain.genesis import Genesis, Member
 from loom_mesh.chain.records import (
     INVITATION_ID_BYTES,
+    AdoptWeights,
     Authority,
     ChangeTraining,
     Record,
@@ -19,6 +20,8 @@ from loom_mesh.chain.records import (
     Upgrade,
     hash_public_key,
 )
+from loom_mesh.chain.steering import compute_retention_end
+from loom_mesh.cli.admit import read_latest_state
 from loom_mesh.cli.files import convert_document, parse_toml, read_json
 from loom_mesh.cli.invitations import parse_line
 from loom_mesh.cli.options import parse_count, parse_index, parse_path
@@ -26,6 +29,9 @@ from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.crypto.signatures import decode_public_key
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import load_tokenizer_definition, open_dataset, pin_data_config
+from loom_mesh.learning.data.urls import is_url, redact_url
+
+SUBMISSION_EPOCHS = 128  # A restore point must outlast the signing and submission of its adoption.
 
 Value = TypeVar("Value", bound=Record)
 
@@ -57,6 +63,13 @@ def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser
         "pause", "stop training; the mesh keeps finalizing empty blocks", lambda *_: ChangeTraining(is_paused=True)
     )
     add_parser("resume", "continue training after a pause", lambda *_: ChangeTraining(is_paused=False))
+    adopt = add_parser("adopt", "continue from the weights of an earlier epoch; needs --source", _adopt_weights)
+    adopt.add_argument(
+        "source_epoch", type=parse_count, metavar="EPOCH", help="the latest restore point up to it is used"
+    )
+    adopt.add_argument(
+        "--url", default="", help="a public node's API, from which nodes without the old deltas download"
+    )
     remove = add_parser("remove", "ban a node, or revoke the ticket of a key; earned credit stays", _remove_key)
     remove.add_argument("node", metavar="KEY", help="a public key as /v1/credits lists it, or a member file")
     revoke = add_parser("revoke", "revoke an unused invitation", _revoke_invitation)
@@ -92,6 +105,8 @@ def describe_change(change: Record) -> str:
     def format_value(value: object) -> str:
         if isinstance(value, tuple):
             return f"[{', '.join(map(format_value, value))}]"
+        if isinstance(value, Record):
+            return describe_change(value)
         return value.hex() if isinstance(value, bytes) else repr(value)
 
     fields = (
@@ -132,6 +147,21 @@ def _change_training(arguments: argparse.Namespace, genesis: Genesis) -> ChangeT
     if (change := _convert_arguments(arguments, ChangeTraining)) == ChangeTraining():
         raise ValueError("no option names a setting to change; see `loom steer train --help`")
     return change
+
+
+def _adopt_weights(arguments: argparse.Namespace, genesis: Genesis) -> AdoptWeights:
+    if not arguments.source:
+        raise ValueError("`loom steer adopt` needs --source, from which it reads the restore points")
+    if arguments.url and not (is_url(arguments.url) and redact_url(arguments.url) == arguments.url):
+        raise ValueError("--url becomes public, so it must be an http:// or https:// URL without credentials")
+    state = read_latest_state(arguments.source, genesis.run_id.hex())
+    lasting = [
+        point for point in state.restore_points if compute_retention_end(point[0]) > state.epoch + SUBMISSION_EPOCHS
+    ]
+    if not (points := [point for point in lasting if point[0] <= arguments.source_epoch]):
+        raise ValueError(f"no restore point precedes epoch {arguments.source_epoch}; they are {list(dict(lasting))}")
+    arguments.source_epoch, arguments.weights_root = points[-1]
+    return _convert_arguments(arguments, AdoptWeights)
 
 
 def _remove_key(arguments: argparse.Namespace, genesis: Genesis) -> RemoveKey:

@@ -47,7 +47,7 @@ from loom_mesh.membership.relay import (
     list_departure_collectors,
 )
 from loom_mesh.network.budget import Quota, TrafficAccount
-from loom_mesh.network.messages import Claim, LeaveRequest, MembershipMessage, Submission
+from loom_mesh.network.messages import AdmissionRefusal, Claim, LeaveRequest, MembershipMessage, Submission
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
@@ -207,6 +207,12 @@ class Membership:
             case LeaveRequest(departure) if sender is not None:
                 self._departures[sender] = departure
                 self._timers.schedule("departures", self._get_collection_seconds(), self._submit_departures)
+            case AdmissionRefusal() if self._local.node_id is None and not self._timers.is_scheduled("refusal"):
+                self._timers.schedule(
+                    "refusal", REFUSAL_INTERVAL_EPOCHS * self._local.timing.epoch_seconds, lambda: None
+                )
+                reason = "a peer says that its ticket or invitation is used, expired or revoked"
+                self._outbox.record_event("admission_refused", reason=reason)
             case Claim() if sender is not None:
                 self._collector.add_claim(self._local, sender, message)
                 self._timers.schedule("receipts", self._get_collection_seconds(), self._send_held_operations)

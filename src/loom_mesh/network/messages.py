@@ -89,6 +89,10 @@ class PollReply(Record, frozen=True, tag=10):
     epoch_milliseconds: Index = 0  # The usual interval between two finalizations.
 
 
+class AdmissionRefusal(Record, frozen=True, tag=92):
+    """Answers an invalid TicketProof."""
+
+
 class TicketProof(Record, frozen=True, tag=32):
     public_key: PublicKey
     admission: OptionalSignature
@@ -133,7 +137,7 @@ class Announcement(Record, frozen=True, tag=20):
 
 ChunkMessage: TypeAlias = ChunkRequest | ChunkLease | ChunkStatus | Chunk
 SyncMessage: TypeAlias = TicketProof | ChunkMessage
-MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim
+MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | AdmissionRefusal
 ConsensusMessage: TypeAlias = (
     Certificate | Contribution | Proposal | Announcement | BroadcastSubscription | BroadcastRequest | ViewStatus
 )

@@ -9,8 +9,9 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import build_beacon_message
-from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root
+from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, compute_weights_root
 from loom_mesh.chain.records import (
+    AdoptWeights,
     Block,
     BlockContent,
     Body,
@@ -23,11 +24,13 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.epoch_exchange import EpochExchange
+from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.overlay.effects import Outbox, StorageFailed
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
+from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
 
@@ -260,9 +263,19 @@ class BlockAssembler:
         if manifest not in self._checkpoints:
             self._checkpoints.clear()
             learner, chunk_bytes = self._environment.learner, self._local.plan.chunk_bytes
-            checkpoint = apply_manifest(learner, self._parent, manifest, self._blobs)
+            checkpoint = apply_manifest(
+                learner, adopt_weights(self._parent, self._read_adopted_checkpoint), manifest, self._blobs
+            )
             self._checkpoints[manifest] = checkpoint, compute_weights_root(learner, checkpoint, chunk_bytes)
         return self._checkpoints[manifest]
+
+    def _read_adopted_checkpoint(self, change: AdoptWeights) -> Checkpoint:
+        try:
+            return Archive(self._local.rules, self._environment.store).read_adopted_checkpoint(
+                self._environment.learner, change
+            )
+        except ChainError as error:
+            raise DataUnavailableError(f"this node lacks the weights that the run adopts: {error}") from None
 
     def _apply_block(
         self, block: Block, body: Body, manifest: Manifest, on_done: Callable[[AssembledBlock | None], None]

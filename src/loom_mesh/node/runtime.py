@@ -12,13 +12,10 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any, cast
 
-import msgspec
-
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.admission import Ticket
-from loom_mesh.chain.records import Steering
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.interface import Learner
@@ -43,6 +40,7 @@ from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.options import NodeOptions
+from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 
@@ -116,6 +114,7 @@ class _NodeProcess:
         self._event_log: EventLog
         self._endpoint: Endpoint
         self._core: NodeCore
+        self._steering: SteeringInputs
 
     def run_until_stopped(self, rules: ChainRules, key: NodeKey, ticket: Ticket | None) -> StopReason:
         options, components = self._options, self._components
@@ -164,6 +163,7 @@ class _NodeProcess:
             clock = SuspendAwareClock(loop)
             environment = Environment(rules, learner, self._store, clock, self._endpoint, jobs, self._record_event)
             self._core = components.create_core(settings, environment)
+            self._steering = SteeringInputs(self._core, self._directory.steering_path)
             runner.run(self._serve_peers(settings, environment, udp_socket))
             runner.close()  # This runs due callbacks once more, so it must precede the closing of what they use.
         if self._failure is not None:
@@ -228,19 +228,8 @@ class _NodeProcess:
         if name == "finalized":
             self._handle_finalization(cast(int, fields["epoch"]))
 
-    def _submit_steering(self) -> None:
-        try:
-            steering = msgspec.json.decode(self._directory.steering_path.read_bytes(), type=Steering)
-        except FileNotFoundError:
-            return
-        except (OSError, ValueError, msgspec.DecodeError) as error:
-            logger.warning("cannot submit %s: %s", self._directory.steering_path, error)
-            return
-        self._core.membership.submit_operations([steering])
-        self._core.apply_effects()
-
     def _handle_finalization(self, epoch: int) -> None:
-        asyncio.get_running_loop().call_soon(self._submit_steering)
+        asyncio.get_running_loop().call_soon(self._steering.handle_finalization)
         self._has_logged_storage_error = False
         # A finished epoch's state machines form reference cycles that hold its checkpoint. The collector's thresholds
         # count objects, not bytes, so by itself it would keep several checkpoints alive.

@@ -8,14 +8,15 @@ from typing import TypeVar
 
 import msgspec
 
-from loom_mesh.chain.checkpoints import Tip, apply_manifest
+from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
 from loom_mesh.chain.light_client import decode_parent_state
-from loom_mesh.chain.records import Block, LedgerEntry, list_part_digests
+from loom_mesh.chain.records import AdoptWeights, Block, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
 from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf
-from loom_mesh.learning.interface import Learner
+from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.layout import StorageLayout
 
@@ -142,12 +143,26 @@ class Archive:
             raise ChainError(state.epoch + 1, "the block or its certificate is missing or corrupt")
         return state
 
-    def advance_tip(self, learner: Learner, tip: Tip) -> Tip:
+    def advance_tip(self, learner: Learner, tip: Tip, adopted: Checkpoint | None = None) -> Tip:
+        """`adopted` is the older checkpoint that the next block adopts, if the caller has it."""
         epoch = tip.state.epoch + 1
         entry = self.read_entry(epoch)
         payloads = {digest: self.read_blob(epoch, digest) for digest in list_part_digests(entry.manifest)}
-        checkpoint = apply_manifest(learner, tip, entry.manifest, payloads)
+        parent = adopt_weights(tip, lambda change: adopted or self.read_adopted_checkpoint(learner, change))
+        checkpoint = apply_manifest(learner, parent, entry.manifest, payloads)
         return Tip(self.rules.apply_entry(tip.state, entry), checkpoint)
+
+    def read_adopted_checkpoint(self, learner: Learner, change: AdoptWeights) -> Checkpoint:
+        """Recompute it from the deltas if its snapshot is not stored."""
+        epoch = change.source_epoch
+        with contextlib.suppress(ChainError):
+            return learner.deserialize_checkpoint(
+                read_chunks(change.weights_root, functools.partial(self.read_blob, epoch))
+            )
+        tip = self.read_nearest_snapshot(learner, epoch)
+        while tip.state.epoch < epoch:
+            tip = self.advance_tip(learner, tip)
+        return tip.checkpoint
 
     def read_snapshot(self, learner: Learner, epoch: int) -> Tip:
         chunks = read_chunks(self.read_weights_root(epoch), lambda digest: self.read_blob(epoch, digest))
@@ -184,6 +199,9 @@ class Archive:
         depth = self.rules.genesis.config.mesh.pipeline_depth
         for base_epoch in sorted(case.residual_start_epoch - depth for case in tip.state.audits.pending)[:1]:
             retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])
+        # The oldest retained snapshot may precede the latest adoption.
+        adoptions = filter(None, (find_upcoming_adoption(tip.state), tip.state.controls.adoption))
+        retained.update(change.source_epoch for change in adoptions)
         requested = [epoch for epoch in requested_epochs if epoch in stored and epoch not in retained]
         for epoch in set(stored) - {*retained, *requested[:MAX_REQUESTED_SNAPSHOT_COUNT]}:
             self.store.delete_snapshot(epoch)

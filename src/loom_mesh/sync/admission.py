@@ -5,8 +5,10 @@ import msgspec
 from loom_mesh.chain.admission import Ticket, build_admission_message, verify_admission
 from loom_mesh.chain.records import Identity, hash_public_key
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
-from loom_mesh.network.interface import Clock, Peer, Transport
-from loom_mesh.network.messages import TicketProof, decode_message
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Peer, Transport
+from loom_mesh.network.messages import AdmissionRefusal, TicketProof, decode_message
+from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.peers import insert_bounded
 
@@ -15,10 +17,10 @@ MAX_VERIFICATIONS_PER_SECOND = 50  # Each takes about 2 ms of the event loop.
 
 
 class TicketExchange:
-    def __init__(self, clock: Clock, transport: Transport, local: LocalState, ticket: Ticket | None) -> None:
-        self._clock, self.local = clock, local  # The owner replaces `local` at each finalization.
+    def __init__(self, outbox: Outbox, transport: Transport, local: LocalState, ticket: Ticket | None) -> None:
+        self._outbox, self.local = outbox, local  # The owner replaces `local` at each finalization.
         self._holders: dict[bytes, bytes] = {}  # Transport keys by prefix.
-        self._verification_second = self._verification_count = 0
+        self._verification_second = self._verification_count = self._refusal_epoch = 0
         key, credential = local.key, (ticket.admission, ticket.invitation) if ticket else (b"", None)
         signature = key.sign_message(
             build_admission_message(local.run_id, Identity(key.public_key, key.transport_key, ""))
@@ -37,7 +39,7 @@ class TicketExchange:
         return self.is_holder(transport_key) or self.local.state.find_node_id(transport_key) is not None
 
     def handle_proof(self, peer: Peer, proof: TicketProof) -> None:
-        local, key, second = self.local, peer.transport_key, int(self._clock.time())
+        local, key, second = self.local, peer.transport_key, int(self._outbox.time())
         if self.is_admitted(key):
             return
         if second != self._verification_second:
@@ -57,6 +59,9 @@ class TicketExchange:
             )
         if is_valid:
             insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], key, MAX_PEER_COUNT)
+        elif local.state.epoch > self._refusal_epoch:
+            self._refusal_epoch = local.state.epoch
+            self._outbox.send_to_peer(peer, AdmissionRefusal(), TrafficAccount.SYNC)
 
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:
         if isinstance(message := decode_message(payload), TicketProof):

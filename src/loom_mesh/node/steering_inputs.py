@@ -1,0 +1,66 @@
+"""The I/O that steering needs on a node: the file of `loom steer submit`, and the weights that the run will adopt."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.api.client import RemoteArchive
+from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.records import AdoptWeights, Steering
+from loom_mesh.chain.steering import find_upcoming_adoption
+from loom_mesh.node.core import NodeCore
+from loom_mesh.overlay.effects import JobQueue
+from loom_mesh.storage.interface import StorageError
+
+logger = logging.getLogger(__name__)
+
+RETRY_SECONDS = 30
+
+
+class SteeringInputs:
+    def __init__(self, core: NodeCore, path: Path) -> None:
+        self._core, self._path = core, path
+        self._prepared_epoch, self._retry_time = 0, core.outbox.time()
+
+    def handle_finalization(self) -> None:
+        self._submit_file()
+        core, change = self._core, find_upcoming_adoption(self._core.tip.state)
+        if change and change.source_epoch != self._prepared_epoch and core.outbox.time() >= self._retry_time:
+            self._prepared_epoch = change.source_epoch
+            core.outbox.submit_job(JobQueue.AUDIT, lambda: self._store_weights(change), self._declare_readiness)
+        core.apply_effects()
+
+    def _submit_file(self) -> None:
+        try:
+            steering = msgspec.json.decode(self._path.read_bytes(), type=Steering)
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            logger.warning("cannot submit %s: %s", self._path, error)
+        else:
+            self._core.membership.submit_operations([steering])
+
+    def _store_weights(self, change: AdoptWeights) -> int:
+        """Return the epoch of the stored snapshot, or 0 after a failure."""
+        archive, learner, epoch = self._core.archive, self._core.environment.learner, change.source_epoch
+        try:
+            if change.url and not any(0 < stored <= epoch for stored in archive.store.list_snapshots()):
+                checkpoint = RemoteArchive(change.url, archive.rules).read_checkpoint(
+                    learner, epoch, change.weights_root
+                )
+            else:
+                checkpoint = archive.read_adopted_checkpoint(learner, change)
+            archive.write_snapshot(learner, Tip(replace(self._core.tip.state, epoch=epoch), checkpoint))
+        except (OSError, ValueError, StorageError) as error:
+            logger.warning("cannot get the weights of epoch %d, which the run will adopt: %s", epoch, error)
+            return 0
+        return epoch
+
+    def _declare_readiness(self, epoch: int) -> None:
+        self._prepared_epoch = epoch
+        self._core.membership.update_profile(prepared_epoch=epoch)
+        if not epoch:
+            self._retry_time = self._core.outbox.time() + RETRY_SECONDS
+            self._core.outbox.call_later(RETRY_SECONDS + 1, self.handle_finalization)
