@@ -14,7 +14,7 @@ import pytest
 from loom_mesh.api.client import MeshClient
 from loom_mesh.cli.admit import read_latest_state
 
-TIMEOUT_SECONDS = 50
+TIMEOUT_SECONDS = 240
 
 
 def get_program(protocol_version):

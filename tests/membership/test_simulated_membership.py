@@ -4,6 +4,7 @@ import pytest
 
 from loom_mesh.chain import registry
 from loom_mesh.chain.records import Attendance, Departure, Join
+from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
 from loom_mesh.network.messages import Submission
@@ -165,7 +166,7 @@ def test_newcomer_earns_credit_in_the_era_in_which_it_joins():
     simulation = start_mesh({"era_epochs": 256}, training_seconds=0.5)
     newcomer = simulation.admit_host()
     assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 11)
-    state = get_state(simulation, simulation.monitor.latest_state.epoch + 8)
+    state = get_state(simulation, simulation.monitor.latest_state.epoch + OFFSET_WINDOW_EPOCHS + 8)
     assert simulation.get_credit(newcomer) > 0 and state.assignments[-1].era.start_epoch == 1
 
 

@@ -1,4 +1,4 @@
-"""Credit periods and their receipts. A block needs about two receipts, whatever the group count.
+"""Credit periods and their receipts. A block needs at most about two receipts, whatever the group count.
 
 The secret of a period hashes all of its results, and is never sent. The group attests the secret's public key, and
 whoever signs under that key has therefore run every task of the period. See journal/credit-receipts.md.
@@ -33,8 +33,9 @@ def locate_attempt(period: CreditPeriod, epoch: int) -> tuple[int, int]:
 
 
 def count_period_epochs(assignment: Assignment) -> int:
+    """Long periods save bytes in every block. A small mesh can afford prompt credit instead."""
     era = assignment.era
-    epoch_count = max(math.ceil(era.group_count / RECEIPTS_PER_BLOCK), count_claim_epochs(max(map(len, era.groups))))
+    epoch_count = math.ceil(max(era.group_count / RECEIPTS_PER_BLOCK, era.candidate_count / CLAIMS_PER_EPOCH))
     return min(epoch_count, MAX_PERIOD_EPOCHS - MAX_OMITTED_EPOCHS)
 
 

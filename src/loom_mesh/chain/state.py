@@ -32,6 +32,7 @@ from loom_mesh.learning.epoch_settings import EpochSettings
 DEGRADED_ABSENT_FRACTION = 0.2
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
 STATE_CHUNK_BYTES = 4096
+MAX_UNMATCHED_FOUNDER_COUNT = 8
 
 Offence = Literal["equivocation", "false_result", "forgery", "removal"]
 
@@ -130,6 +131,8 @@ class Assignment(Record, frozen=True, dict=True):
     def has_task(self) -> bool:
         """False during a pause, on a base that an adoption replaces, and in the blocks that settle the last credit."""
         controls = self.controls
+        if self.base_epoch == 0 and len(self.registry) > 2 * len(self.public_nodes) + MAX_UNMATCHED_FOUNDER_COUNT:
+            return False  # Connecting the founders behind NAT fills the first traffic windows of the public ones.
         is_suspended = controls.is_paused or self.base_epoch < controls.adoption_epoch
         return not is_suspended and self.epoch <= (controls.final_epoch or self.epoch)
 

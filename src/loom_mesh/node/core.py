@@ -301,7 +301,8 @@ class NodeCore:
         if transport.received_bytes != self._latest_reception[1]:
             self._latest_reception = now, transport.received_bytes
         is_far_behind = self.ledger.reported_epoch > epoch + 2 * self.local.config.era_epochs
-        if is_far_behind or now - self._latest_reception[0] > 2 * epoch_seconds:
+        silent_epoch_limit = self.local.config.era_epochs if transport.received_bytes else 2
+        if is_far_behind or now - self._latest_reception[0] > silent_epoch_limit * epoch_seconds:
             transport.set_account_in_doubt(True)
 
     def _route_message(self, peer: Peer, payload: bytes) -> None:

@@ -20,7 +20,7 @@ class TicketExchange:
     def __init__(self, outbox: Outbox, transport: Transport, local: LocalState, ticket: Ticket | None) -> None:
         self._outbox, self.local = outbox, local  # The owner replaces `local` at each finalization.
         self._holders: dict[bytes, bytes] = {}  # Transport keys by prefix.
-        self._verification_second = self._verification_count = self._refusal_epoch = 0
+        self._verification_second = self._verification_count = 0
         key, credential = local.key, (ticket.admission, ticket.invitation) if ticket else (b"", None)
         signature = key.sign_message(
             build_admission_message(local.run_id, Identity(key.public_key, key.transport_key, ""))
@@ -59,8 +59,7 @@ class TicketExchange:
             )
         if is_valid:
             insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], key, MAX_PEER_COUNT)
-        elif local.state.epoch > self._refusal_epoch:
-            self._refusal_epoch = local.state.epoch
+        else:
             self._outbox.send_to_peer(peer, AdmissionRefusal(), TrafficAccount.SYNC)
 
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:
