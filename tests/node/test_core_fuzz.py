@@ -113,7 +113,8 @@ def test_memory_of_the_core_levels_off():
     cores, object_counts = [host.process.core for host in simulation.hosts], []
     for epoch in range(24, 121, 8):
         assert simulation.run_to_epoch(epoch)
-        boundary = [*(value for core in cores for value in vars(core.environment).values()), simulation.rules.scheme]
+        boundary = [value for core in cores for value in vars(core._runner._environment).values()]
+        boundary += vars(simulation.rules).values()
         # A node's count depends on its current roles, so the largest one is compared.
         object_counts.append(max(count_reachable_objects(core, boundary) for core in cores))
     assert min(object_counts[-4:]) < 1.1 * max(object_counts[:4])

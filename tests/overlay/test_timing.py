@@ -6,12 +6,12 @@ from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import PhaseSeconds, TimingEstimator
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
 
-NODE_COUNT = 64
+REGISTRY_SIZE = 64
 
 
 @pytest.fixture
 def estimator():
-    return TimingEstimator(create_plan(RunConfig(), NODE_COUNT))
+    return TimingEstimator(create_plan(RunConfig(), REGISTRY_SIZE))
 
 
 def test_samples_that_consist_of_timeouts_do_not_lengthen_the_timeouts_without_bound(estimator):
@@ -19,7 +19,7 @@ def test_samples_that_consist_of_timeouts_do_not_lengthen_the_timeouts_without_b
     for _ in range(100):
         seconds = 3 * timings[-1].epoch_seconds
         estimator.record_epoch(seconds)
-        estimator.record_phase(PhaseSeconds(2 * seconds, seconds), NODE_COUNT)
+        estimator.record_phase(PhaseSeconds(2 * seconds, seconds), REGISTRY_SIZE)
         timings.append(estimator.estimate_timing())
     assert timings[0] != timings[50] == timings[100]
 

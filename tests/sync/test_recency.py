@@ -1,5 +1,7 @@
 """A node trains only with evidence that its base is current, and gets that evidence again after an outage."""
 
+from collections import Counter
+
 import pytest
 
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -47,3 +49,32 @@ def test_false_replies_of_f_peers_do_not_confirm_an_old_tip_after_an_outage(acti
     simulation.faults.schedule_fault(Fault(16, action, honest_nodes[:4], 25))
     simulation.advance_time(60)
     assert simulation.monitor.latest_state.epoch > 4 and simulation.monitor.records.violations == []
+
+
+def test_founder_that_is_suspended_during_its_first_task_does_not_start_the_second_on_checkpoint_zero():
+    simulation = Simulation(create_small_config(node_count=8))
+    assert simulation.run_until(lambda: list_task_times(simulation, simulation.hosts[0]))
+    simulation.faults.schedule_fault(Fault(simulation.scheduler.now, "pause", (0,), 55))
+    simulation.advance_time(100)
+    assert simulation.monitor.latest_state.epoch > 5
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize("training_seconds", [0.2, 6])
+@pytest.mark.parametrize("uplink_bits_per_second", [3e5, 5e6])
+def test_run_planned_for_fast_links_trains_from_its_start_and_after_a_restart_of_all_nodes(
+    uplink_bits_per_second, training_seconds
+):
+    mesh_settings = {"uplink_bits_per_second": uplink_bits_per_second}
+    config = create_small_config(
+        mesh_settings, training_seconds=training_seconds, latency_seconds=0.07, uplink_sigma=0.5
+    )
+    simulation = Simulation(config)
+    assert simulation.run_to_epoch(4)
+    for nodes, downtime_seconds in [(range(8), 2), (range(8, 16), 10)]:
+        simulation.faults.schedule_fault(Fault(simulation.scheduler.now, "crash", tuple(nodes), downtime_seconds))
+    assert simulation.run_to_epoch(14)
+    events = simulation.monitor.records.events
+    task_counts = Counter(event.fields["epoch"] for event in events if event.name == "task_started")
+    assert min(task_counts[epoch] for epoch in (1, 2, 3, *range(9, 14))) >= 14
+    assert simulation.monitor.records.violations == []

@@ -15,13 +15,14 @@ Timers decide only which vote a node tries next; the log decides whether it may.
 """
 
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.records import Block, Certificate, Equivocation, Kind, Topic, hash_block
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import (
     AddBlock,
     ApplyHeldDelta,
@@ -33,7 +34,6 @@ from loom_mesh.consensus.effects import (
     WriteVoteLog,
 )
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND, VoteLog
-from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.messages import Contribution, Proposal, ViewStatus
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.broadcast import Broadcast
@@ -71,20 +71,26 @@ class Consensus:
         local: LocalState,
         log: VoteLog,
         broadcast: Broadcast,
-        relays: Sequence[int],
+        aggregators: AggregatorChoice,
         on_certificate: Callable[[Certificate], None],
     ) -> None:
         """`on_certificate` receives each new certificate. The owner may replace `local` when its timing changes."""
-        self._outbox, self._broadcast, self._relays, self._on_certificate = outbox, broadcast, relays, on_certificate
+        self._outbox, self._broadcast, self._aggregators, self._on_certificate = (
+            outbox,
+            broadcast,
+            aggregators,
+            on_certificate,
+        )
         self._registry, self._assignment = local.state.registry, local.state.assignments[0]
         self._timers = Timers(outbox)
         self._aggregations: dict[Topic, Aggregation] = {}
         self._proposals: dict[int, _HeldProposal] = {}
         self._prepared_views: set[int] = set()
         self._view_start_time = outbox.time()
-        self.may_sign = False
+        self.may_sign = self._is_delta_empty = False
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
+        self.is_late = False  # Others began this round long ago, so a proposal in any of its views is followed at once.
         self.quorum = compute_quorum(len(self._registry))
         self.commit_certificate: Certificate | None = None
 
@@ -104,10 +110,10 @@ class Consensus:
             self.may_sign = True
             self._enter_view(self.view)
 
-    def handle_delta_due(self) -> None:
+    def handle_delta_due(self, is_empty: bool) -> None:
         """The delta is complete or overdue: the leader proposes, and the others start their view timers."""
         if not self.is_ready:
-            self.is_ready = True
+            self.is_ready, self._is_delta_empty = True, is_empty
             self._outbox.emit(ApplyHeldDelta(self._restart_view_timer))
             self._propose_block()
 
@@ -126,7 +132,7 @@ class Consensus:
         is_behind = log.timeout_certificate and status.view <= log.timeout_certificate.topic.index
         messages = [
             log.timeout_certificate if is_behind else None,
-            self._find_proposal(self.view) if status.proposal_view < self.view else None,
+            next(filter(None, map(self._find_proposal, range(self.view, status.proposal_view, -1))), None),
             log.lock if status.lock_view < log.lock_view else None,
         ]
         return [message for message in messages if message]
@@ -170,7 +176,8 @@ class Consensus:
         if is_valid:
             self._outbox.emit(AddBlock(block))
             self._broadcast.publish_message(proposal, sender)
-        if view == self.view or (is_valid and is_latest and self.log.view <= view < self.view):
+        last_open_view = self.log.last_view if self.is_late else self.view
+        if view == self.view or (is_valid and is_latest and self.log.view <= view <= last_open_view):
             self._enter_view(view)
         elif self._timers.is_scheduled("view"):
             self._schedule_view_timeout()
@@ -202,16 +209,8 @@ class Consensus:
     def _get_aggregation(self, kind: Kind, view: int) -> Aggregation:
         topic = Topic(kind, self.log.epoch, view)
         if topic not in self._aggregations:
-            self._aggregations[topic] = Aggregation(
-                self._outbox,
-                self.local,
-                topic,
-                self._registry,
-                self._relays,
-                TrafficAccount.CONSENSUS,
-                spread_seconds=self.local.timing.spread_seconds if kind != Kind.COMMIT else 0,
-                threshold=self.quorum,
-                on_certificate=self._accept_certificate,
+            self._aggregations[topic] = self._aggregators.create_aggregation(
+                self.local, topic, self._accept_certificate
             )
         return self._aggregations[topic]
 
@@ -260,13 +259,13 @@ class Consensus:
         timing, view = self.local.timing, self.view
         phase_seconds = timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds
         if self.log.lock_view == view:
-            seconds = 4 * phase_seconds  # Leaves time for a second set of aggregators.
+            seconds = 5 * phase_seconds  # Leaves time for a second set of aggregators.
         elif view in self._proposals and not self.has_proposal():
             seconds = 0
         elif self.has_proposal() and not any(map(self._find_proposal, range(view + 1, self.log.last_view + 1))):
-            seconds = 2 * timing.spread_seconds + 2 * phase_seconds  # It ends as the votes would be repeated.
+            seconds = 1.5 * timing.spread_seconds + 4 * phase_seconds
         else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
-            seconds = timing.spread_seconds + phase_seconds
+            seconds = timing.spread_seconds / (4 if self._is_delta_empty else 1) + phase_seconds
         return seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
 
     def _restart_view_timer(self) -> None:

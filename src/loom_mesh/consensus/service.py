@@ -3,9 +3,9 @@
 import functools
 import itertools
 from collections import Counter
-from collections.abc import Sequence
 
 from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Topic
+from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
 from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
 from loom_mesh.consensus.vote_log import VoteLog
@@ -16,13 +16,12 @@ from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, AggregationTr
 from loom_mesh.overlay.broadcast import Broadcast
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
-from loom_mesh.overlay.ranking import rank_nodes, remove_slow_relays
+from loom_mesh.overlay.ranking import rank_nodes
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import PhaseSeconds
 
 MAX_EARLY_EPOCH_COUNT = 2
 MAX_EARLY_MESSAGES_PER_PEER = 16
-MAX_ATTENDANCE_AGE_EPOCHS = 6
 STATUS_RECEIVER_COUNT = 2
 OVERDUE_EPOCH_COUNT = 1.25
 RESERVED_VIEW_COUNT = 2  # The quota covers the current view and the next.
@@ -39,10 +38,15 @@ class ConsensusService:
         self._successor: Proposal | None = None  # View 0 of the epoch after the current one.
         self._latest_certificate: Certificate | None = None
         self._reply_counts: Counter[tuple[int, object]] = Counter()
-        self._relays: Sequence[int] = ()
+        self._aggregators = AggregatorChoice(outbox)
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
+        self._sender: int | None = None  # Of the certificate or proposal that is being handled.
+        self._asked_node: int | None = None  # The receiver of the latest status, after a long silence.
+        self._leading_node: int | None = (
+            None  # It supplied the certificate that began this round, long after the others.
+        )
         self._is_replaying = False
         self.broadcast = Broadcast(outbox, local, rank_nodes(local))
         self.instance: Consensus | None = None
@@ -70,20 +74,20 @@ class ConsensusService:
 
     def open_epoch(self, log: VoteLog) -> None:
         """No later epoch than that of the local state is known to be finalized."""
-        local, assignment = self._local, self._local.state.assignments[0]
+        local = self._local
         self.broadcast.handle_finalization(local, rank_nodes(local))
-        (relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
-        self._relays = remove_slow_relays(local, relays)
-        self.instance = Consensus(self._outbox, local, log, self.broadcast, self._relays, self._handle_certificate)
+        self._aggregators.draw_relays(local)
+        self.instance = Consensus(self._outbox, local, log, self.broadcast, self._aggregators, self._handle_certificate)
         self._ready_time = self._lock_time = None
-        self._open_heartbeats()
+        self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
         self._schedule_status(0)
+        self._follow_leading_node()
         self._timers.schedule("early", 0, self._replay_early_messages)
 
-    def handle_delta_due(self) -> None:
+    def handle_delta_due(self, is_empty: bool) -> None:
         if self.instance and not self.instance.is_ready:
             self._ready_time = self._outbox.time()
-            self.instance.handle_delta_due()
+            self.instance.handle_delta_due(is_empty)
             self._schedule_status(0)
 
     def propose_successor(self, block: Block) -> None:
@@ -96,7 +100,7 @@ class ConsensusService:
         view_count = min(MAX_RESERVED_VIEW_COUNT, RESERVED_VIEW_COUNT + (self.instance.view if self.instance else 0))
         topics = [Topic(Kind.HEARTBEAT, epoch), Topic(Kind.COMMIT, epoch)]
         topics += [Topic(Kind.PREPARE, epoch, view) for view in range(view_count)]
-        trees = (AggregationTree(len(registry), self._relays, topic) for topic in topics)
+        trees = (AggregationTree(len(registry), self._aggregators.relays, topic) for topic in topics)
         inbound_bytes = sum(tree.estimate_inbound_bytes(self._local.node_id) for tree in trees)
         outbound_bytes = len(topics) * CONTRIBUTIONS_PER_PHASE * CONTRIBUTION_BYTES
         for message_bytes in [PROPOSAL_BYTES, CONTRIBUTION_BYTES + len(registry) // 8] * view_count:
@@ -110,7 +114,9 @@ class ConsensusService:
                 self._route_message(sender, message)
             case Certificate() | Proposal():
                 self.broadcast.record_delivery(sender, message)
+                self._sender = sender
                 self._route_message(sender, message)
+                self._sender = None
             case ViewStatus():
                 self._answer_status(sender, message)
             case _:
@@ -160,6 +166,12 @@ class ConsensusService:
 
     def _handle_certificate(self, certificate: Certificate) -> None:
         topic, now = certificate.topic, self._outbox.time()
+        self._aggregators.record_certificate(self._local, certificate)
+        if topic.kind != Kind.PREPARE:
+            self._leading_node = self._sender if self._sender == self._asked_node else None
+        if topic.kind == Kind.TIMEOUT:
+            self._follow_leading_node()
+        self._asked_node = None
         if topic.kind != Kind.COMMIT:
             self._lock_time = now if topic.kind == Kind.PREPARE and not self._is_replaying else None
             self._schedule_status(0)
@@ -170,33 +182,19 @@ class ConsensusService:
         if self._lock_time is not None and topic.index == 0:
             wait_seconds = 0 if self._ready_time is None else self._lock_time - self._ready_time
             phase_seconds = PhaseSeconds(wait_seconds, now - self._lock_time)
+            self._aggregators.record_commit_phase(self._local, phase_seconds.commit)
         self._outbox.emit(BlockCommitted(certificate, not self._is_replaying, phase_seconds))
         self._send_heartbeat(topic.epoch)
 
     # Heartbeats
 
-    def _estimate_heartbeat_spread(self) -> float:
-        return self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
-
-    def _open_heartbeats(self) -> None:
-        local, state, assignment = self._local, self._local.state, self._local.state.assignments[0]
-        # Near a bare quorum, heartbeats that are lost at silent aggregators would prevent every eviction.
-        is_degraded = state.has_many_absent_nodes or state.epoch - state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS
-        self._heartbeats[assignment.epoch] = Aggregation(
-            self._outbox,
-            local,
-            Topic(Kind.HEARTBEAT, assignment.epoch),
-            assignment.registry,
-            self._relays,
-            TrafficAccount.CONSENSUS,
-            spread_seconds=self._estimate_heartbeat_spread(),
-            is_redundant=is_degraded,
-        )
-
     def _send_heartbeat(self, epoch: int) -> None:
         if aggregation := self._heartbeats.get(epoch):
             aggregation.cast_vote(b"")
-            level_seconds = self._estimate_heartbeat_spread() + 4 * self._local.timing.hop_seconds
+            level_seconds = (
+                self._local.timing.estimate_overdue_seconds(len(self._local.state.registry))
+                + 2 * self._local.timing.hop_seconds
+            )
             submit = functools.partial(self._submit_heartbeats, epoch)
             self._timers.schedule(epoch, aggregation.tree.root_level * level_seconds, submit)
 
@@ -224,12 +222,21 @@ class ConsensusService:
     def _send_status(self, attempt: int) -> None:
         """No certificate has arrived for too long. Ask other relays than the sources, which may all be silent."""
         if self.instance and (node_id := self._local.node_id) is not None:
-            offsets = itertools.islice(self._status_count, STATUS_RECEIVER_COUNT)
-            receivers = [self._relays[(node_id + offset) % len(self._relays)] for offset in offsets]
+            offsets = itertools.islice(self._status_count, 1 if attempt else STATUS_RECEIVER_COUNT)
+            receivers = [
+                self._aggregators.relays[(node_id + offset) % len(self._aggregators.relays)] for offset in offsets
+            ]
             self._outbox.send_message(receivers, self.instance.create_status(), TrafficAccount.POLLING)
-            if attempt % 2:
-                self.broadcast.renew_subscriptions()
+            if attempt:
+                self._asked_node = receivers[0]
+                self.broadcast.renew_subscription(attempt)
             self._schedule_status(attempt + 1)
+
+    def _follow_leading_node(self) -> None:
+        if self.instance:
+            self.instance.is_late = self._leading_node is not None
+            if self._leading_node is not None:
+                self._outbox.send_message([self._leading_node], self.instance.create_status(), TrafficAccount.POLLING)
 
     def _answer_status(self, sender: int, status: ViewStatus) -> None:
         latest = self._latest_certificate

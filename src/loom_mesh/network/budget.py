@@ -42,6 +42,7 @@ _DEFAULT_SHARES = {
     TrafficAccount.POLLING: (0.02, 0.02),
     TrafficAccount.TRANSPORT: (0.02, 0.02),
 }
+MAX_DEFAULT_QUOTA_BYTES = 20_000  # Control messages do not grow with the model.
 # Peers can make a node spend from these accounts, so each has a ceiling, as a share of the limit.
 _MAX_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.1, TrafficAccount.MEMBERSHIP: 0.15}
 
@@ -50,8 +51,8 @@ class TrafficBudget:
     def __init__(self, limit_bytes: int, counters: TrafficCounters) -> None:
         self._limit_bytes, self._counters = limit_bytes, counters
         self._quotas = {
-            account: Quota(int(outbound * limit_bytes), int(inbound * limit_bytes))
-            for account, (outbound, inbound) in _DEFAULT_SHARES.items()
+            account: Quota(*(min(MAX_DEFAULT_QUOTA_BYTES, int(share * limit_bytes)) for share in shares))
+            for account, shares in _DEFAULT_SHARES.items()
         }
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
         self._reserved_bytes = self._lag_epoch_count = 0

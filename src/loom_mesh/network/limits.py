@@ -31,6 +31,10 @@ class TransportLimits:
             )
 
     @property
+    def unregistered_quota_bytes(self) -> float:
+        return max(self.unregistered_share * self.window_limit_bytes, self.datagram_bytes)
+
+    @property
     def retention_seconds(self) -> float:
         """How long an unused grant, an idle partial message or a message kept for repairs lives."""
         return max(4 * self.window_seconds, 10.0)

@@ -60,9 +60,7 @@ class Meter:
     def try_spend_unregistered_quota(self, byte_count: int) -> bool:
         """All unregistered peers share this quota, for both directions."""
         self._renew_quotas()
-        limits = self._limits
-        quota_bytes = max(limits.unregistered_share * limits.window_limit_bytes, limits.datagram_bytes)
-        is_spent = self._unregistered_bytes + byte_count <= quota_bytes
+        is_spent = self._unregistered_bytes + byte_count <= self._limits.unregistered_quota_bytes
         self._unregistered_bytes += is_spent * byte_count
         return is_spent
 

@@ -240,8 +240,8 @@ class NodeCore:
             case IgnoreSender(node_id):
                 self._ignored_keys.add(self.local.get_peer(node_id).transport_key)
                 self.consensus.broadcast.remove_source(node_id)
-            case TipConfirmed():
-                self._handle_confirmation()
+            case TipConfirmed(is_paused):
+                self._handle_confirmation(is_paused)
             case PeerEstimatesReceived(epoch_seconds):
                 self._estimator.record_peer_estimates(epoch_seconds)
                 self._update_timing()
@@ -349,7 +349,7 @@ class NodeCore:
         if self._assembler:
             self._assembler.continue_assembly()
         if exchange and exchange.is_delta_ready:
-            self.consensus.handle_delta_due()
+            self.consensus.handle_delta_due(is_empty=not exchange.get_held_versions())
 
     def _write_vote_log(self, effect: WriteVoteLog) -> None:
         log, stored = effect.log, self._votes.get_log(effect.log.epoch)
@@ -394,10 +394,13 @@ class NodeCore:
         self._poller.record_commit_certificate(effect.certificate)
         self._await_block(effect.certificate, effect.is_live)
 
-    def _handle_confirmation(self) -> None:
+    def _handle_confirmation(self, is_paused: bool) -> None:
         self._submit_registration(self.ledger.state)
         self._enable_signing()
         self._trainer.start_next_task()
+        epoch = self.tip.state.epoch + 1
+        if is_paused and not self.is_training(epoch) and (exchange := self.exchange.epochs.get(epoch)):
+            exchange.end_wait()
 
     def apply_stored_entries(self) -> None:
         if self._sync.continue_download() and self._assembler:

@@ -1,5 +1,7 @@
 """Decides when the traffic budget gets a new allowance: with each finalized epoch, and slowly during a pause."""
 
+import math
+
 from loom_mesh.chain.planner import Plan
 from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.interface import Clock
@@ -27,7 +29,7 @@ class TrafficWindow:
         first_time = self._start_time + max(MIN_PAUSE_EPOCHS * epoch_seconds, MIN_PAUSE_PERIODS * period_seconds)
         now = self._clock.time()
         missed_epoch_count = min(certified_epoch - self._epoch, (now - self._start_time) / epoch_seconds)
-        count = max(missed_epoch_count, min(self._granted_count + 1, (now - first_time) / period_seconds))
+        count = max(missed_epoch_count, min(self._granted_count + 1, math.ceil((now - first_time) / period_seconds)))
         if count > self._granted_count:
             self._budget.extend_window(RENEWAL_SHARE * (count - self._granted_count))
             self._granted_count = count

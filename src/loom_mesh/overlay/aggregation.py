@@ -6,7 +6,7 @@ that sees no certificate repeats its contribution, with exponential backoff, to 
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
@@ -24,7 +24,7 @@ MAX_REPORT_COUNT = 4  # Per range and attempt. Later signatures wait for the nex
 MAX_VERIFICATION_COUNT = 3 * MAX_REPORT_COUNT  # Per sender, range and attempt.
 RECURRING_SET_COUNT = 3
 # A range reports soon after it holds its share of the threshold, and at once with these fractions of its other members.
-# They make up for ranges that fall short. Below its share, and in a retry, a range waits for the last votes.
+# They make up for ranges that fall short. Below its share, a range waits for the last votes.
 LOWEST_MARGIN = 0.45
 UPPER_MARGIN = 0.2
 DEBOUNCE_HOPS = 2.0
@@ -51,6 +51,7 @@ class Aggregation:
 
     `spread_seconds` is how far apart honest members cast their votes. `secret` is signed along with the digest but
     never sent, so only nodes that know it can contribute. With `is_redundant`, every copy of a vote leaves at once.
+    Otherwise the first copies go to `active_nodes`, if possible.
     """
 
     def __init__(
@@ -67,11 +68,12 @@ class Aggregation:
         on_certificate: Callable[[Certificate], None] | None = None,
         secret: bytes = b"",
         is_redundant: bool = False,
+        active_nodes: Container[int] = (),
     ) -> None:
         self._outbox, self._local, self._topic, self._committee = outbox, local, topic, committee
         self._account, self._spread_seconds, self._secret = account, spread_seconds, secret
         self._threshold, self._on_certificate = threshold, on_certificate
-        self._timers = Timers(outbox)
+        self._timers, self._active_nodes = Timers(outbox), active_nodes
         self._pools: dict[tuple[int, int], dict[bytes, _Pool]] = {}
         self._digest_counts: Counter[tuple[int, int, int]] = Counter()
         self._own_vote: Contribution | None = None
@@ -171,8 +173,8 @@ class Aggregation:
 
     def _compute_report_delay(self, level: int, index: int, pool: _Pool) -> float:
         size, hop_seconds = len(self.tree.get_range(level, index)), self._local.timing.hop_seconds
-        is_first_attempt = not self._attempt and self._local.node_id in self.tree.list_aggregators(level, index, 0)
-        share = self._threshold * size / len(self._committee) if self._on_certificate and is_first_attempt else size
+        is_timely = self._on_certificate and self._attempt <= 1  # Later attempts usually fall into a pause.
+        share = self._threshold * size / len(self._committee) if is_timely else size
         target = share + (LOWEST_MARGIN if level == 1 else UPPER_MARGIN) * (size - share)
         if pool.reported_signer_count < share <= target <= pool.signer_count:
             return 0
@@ -213,21 +215,26 @@ class Aggregation:
 
     def _send_vote(self, vote: Contribution) -> None:
         """The certificate usually arrives before the other copies are due."""
-        aggregators = self._list_parents(vote)
+        aggregators = sorted(self._list_parents(vote), key=lambda node: node not in self._active_nodes)
+        first_set = self.tree.list_aggregators(1, self.tree.get_parent_index(0, vote.index), 0)
+        if self._attempt == 1 and (fresh := [node for node in aggregators if node not in first_set]):
+            aggregators = fresh  # With few relays the sets overlap.
         count = len(aggregators) if self._is_redundant else FIRST_COPY_COUNT
         if self._has_retries:
             send_copies = functools.partial(self._send_contribution, vote, aggregators[count:])
-            self._timers.schedule("copies", self._estimate_attempt_seconds() / 2, send_copies)
+            self._timers.schedule("copies", self._estimate_delay(1), send_copies)
         self._send_contribution(vote, aggregators[:count])
 
-    def _estimate_attempt_seconds(self) -> float:
+    def _estimate_delay(self, send_count: int) -> float:
+        """Return the time by which `send_count` sendings of this attempt should have produced the certificate."""
         timing = self._local.timing
-        usual_seconds = self._spread_seconds + timing.estimate_phase_seconds(len(self._committee)) + timing.hop_seconds
-        return timing.compute_backoff_seconds(2 * usual_seconds, self._attempt)
+        overdue_seconds = timing.estimate_overdue_seconds(len(self._committee))
+        attempt_seconds = timing.compute_backoff_seconds(2 * overdue_seconds, max(0, self._attempt - 1))
+        return (0 if self._attempt else self._spread_seconds) + send_count * attempt_seconds / 2
 
     def _schedule_retry(self) -> None:
         if self._has_retries:
-            self._timers.schedule("retry", self._estimate_attempt_seconds(), self._retry_contributions)
+            self._timers.schedule("retry", self._estimate_delay(2), self._retry_contributions)
 
     def _retry_contributions(self) -> None:
         self._attempt += 1

@@ -7,6 +7,7 @@ Level 0 has one range per member, and the last level is the whole committee.
 import math
 from collections.abc import Sequence
 
+from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import BLOCK_BITS
 from loom_mesh.chain.records import Kind, Topic
 
@@ -23,6 +24,8 @@ _PHASES = {Kind.HEARTBEAT: 0, Kind.PREPARE: 1, Kind.COMMIT: 2}
 class AggregationTree:
     def __init__(self, committee_size: int, relays: Sequence[int], topic: Topic) -> None:
         """The topics of an epoch take consecutive runs of `relays`, so that all relays get about the same load."""
+        if topic.index:  # Adjacent silent relays must not fail several views.
+            relays = shuffle_nodes(relays, topic.index, relays[:SET_COUNT])
         self._size, self._relays = committee_size, relays
         lowest_count = 1 if committee_size <= MAX_FLAT_SIZE else math.ceil(committee_size / LOWEST_FAN_IN)
         is_aligned = lowest_count >= MIN_EXPENDABLE_RANGE_COUNT
@@ -45,7 +48,7 @@ class AggregationTree:
         for level in range(self.root_level, 0, -1):
             self._first_slots[level] = slot_count
             slot_count += self._strides[level] * self.count_ranges(level)
-        self._first_position = slot_count * (_PHASES.get(topic.kind, 3) + 2 * topic.index + topic.group)
+        self._first_position = slot_count * (_PHASES.get(topic.kind, 3))
 
     def count_ranges(self, level: int) -> int:
         return math.ceil(self._size / self._spans[level])

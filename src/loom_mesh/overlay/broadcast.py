@@ -30,13 +30,14 @@ from loom_mesh.overlay.ranking import MIN_FAN_OUT, Ranking
 from loom_mesh.overlay.timers import Timers
 
 ANNOUNCEMENT_BYTES = 60  # At IP level.
+WIDE_CORE_VIEW = 6
 MAX_ORIGIN_COUNT = 4  # Each root of an aggregation can create the certificate.
 SOURCE_COUNT = 3
 CANDIDATE_COUNT = 8  # A source stays while it is among this many nearest relays, so ranks may drift with churn.
 MAX_FAILED_SOURCE_COUNT = 8
 # Limits of a relay, in multiples of the fan-out.
-PUSH_FACTOR = 1.5
-COPY_FACTOR = 2
+PUSH_FACTOR = 2
+COPY_FACTOR = 2.5
 SUBSCRIBER_FACTOR = 8
 PROMOTION_COUNT = 3  # Consecutive messages that a source must announce before the parent delivers them.
 REQUEST_DELAY_HOPS = 1.5
@@ -96,9 +97,9 @@ class Broadcast:
         self._overtaken_sources.intersection_update(sources)
         self._set_sources(sources, parent)
 
-    def renew_subscriptions(self) -> None:
-        """A source that has restarted has forgotten this node."""
-        self._send_subscriptions(self.sources)
+    def renew_subscription(self, attempt: int) -> None:
+        """Subscribe again to one source, which may have restarted and forgotten this node."""
+        self._send_subscriptions(self.sources[attempt % SOURCE_COUNT :][:1])
 
     def estimate_quota(self, message_bytes: int) -> Quota:
         """Return the most that this node sends for one message, and that honest peers send to it."""
@@ -115,7 +116,7 @@ class Broadcast:
         announcers = self._announcers.pop(announcement, [])
         self._timers.cancel(announcement)
         # After failed views, the whole core may be silent.
-        core_size = len(ranking.core) * (1 if announcement.topic.index < 3 else 2)
+        core_size = len(ranking.core) * (1 if announcement.topic.index < WIDE_CORE_VIEW else 2)
         core: Sequence[int] = ranking.public_nodes[:core_size] if sender is None else ()
         core = shuffle_nodes(core, self._local.node_id)  # The origins of a certificate start with different relays.
         holders = {sender, *announcers}

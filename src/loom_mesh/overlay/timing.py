@@ -19,7 +19,7 @@ HOP_RANGE = 3  # A measured hop stays within this factor of the planned transmis
 ROOFLINE_FACTOR = 2  # Until epochs are measured, they are assumed to take this multiple of the least possible time.
 CEILING_FACTOR = 4
 MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
-MAX_RETRY_EPOCHS = 1.5
+MAX_RETRY_EPOCHS = 2
 
 
 def count_phase_hops(node_count: int) -> float:
@@ -47,6 +47,10 @@ class Timing:
     def estimate_phase_seconds(self, node_count: int) -> float:
         """Return the time from simultaneous votes of `node_count` nodes until they hold the certificate."""
         return self.hop_seconds * count_phase_hops(node_count)
+
+    def estimate_overdue_seconds(self, node_count: int) -> float:
+        """Return the time after which the certificate of simultaneous votes is overdue."""
+        return self.estimate_phase_seconds(node_count) + 2 * self.hop_seconds
 
     def compute_backoff_seconds(self, first_seconds: float, attempt: int) -> float:
         """Retries slow down to less than one per epoch, so a pause costs fewer bytes than the epochs that it lasts."""
@@ -103,7 +107,8 @@ class TimingEstimator:
             spread_seconds = ROOFLINE_FACTOR * self._plan.roofline_epoch_seconds
         else:
             spread_seconds = max(
-                self._plan.roofline_epoch_seconds / 2, min(sorted(self._spread_samples)[-2], epoch_seconds)
+                self._plan.roofline_epoch_seconds / 2,
+                min(sorted(self._spread_samples)[2 * (len(self._spread_samples) - 1) // 3], epoch_seconds),
             )
         return Timing(
             epoch_seconds=epoch_seconds,
@@ -117,7 +122,10 @@ class TimingEstimator:
     def _estimate_hop_seconds(self) -> float:
         if len(self._hop_samples) < MIN_SAMPLE_COUNT:
             return self._transmission_seconds + PROPAGATION_SECONDS
-        return max(statistics.median(self._hop_samples), self._transmission_seconds / HOP_RANGE + MIN_HOP_SECONDS)
+        return max(
+            sorted(self._hop_samples)[len(self._hop_samples) // 3],
+            self._transmission_seconds / HOP_RANGE + MIN_HOP_SECONDS,
+        )
 
     def _estimate_network_seconds(self) -> float:
         """Return the least duration of an epoch without tasks."""

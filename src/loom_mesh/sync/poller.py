@@ -34,7 +34,7 @@ CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many 
 MAX_OPEN_POLLS = 32
 PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful reply releases as many more.
 ROUND_HOPS = 6
-MAX_ROUND_COUNT = 3  # Per epoch, for an observation. Those of the peers expire at the same time.
+MAX_ROUND_COUNT = 6  # Per epoch, for an observation. Those of the peers expire at the same time.
 # Per epoch duration.
 MAX_REPLIES_PER_PEER = 8
 MAX_UNKNOWN_PEER_REPLIES = 48
@@ -47,6 +47,8 @@ PARTITION_DELAY = 2.5
 @dataclass(frozen=True)
 class TipConfirmed(Effect):
     """Enough peers have just confirmed the ledger."""
+
+    is_paused: bool  # This ends a catch-up, and none of them has evidence for the tip, so they start no task.
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,7 @@ class Poller:
         self._is_first_start = self._has_vote_log = False
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self.neighbors: list[Peer] = []  # Their paths are open, so the first round spares the public nodes.
+        self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
         self._finalization_time = outbox.time()
 
@@ -94,7 +97,9 @@ class Poller:
         self._finalization_time, self._round_count, self._refused_base_epoch = self._outbox.time(), 0, None
         self._timers.cancel("behind")
         if local.state.epoch >= max(self._ledger.reported_epoch, self._ledger.state.epoch):
-            self._timers.schedule("tick", 0, self._handle_tick)  # By the next tick, a fast mesh would be ahead again.
+            # Peers confirm only what they have finalized. By the usual tick, a fast mesh would be ahead again.
+            self._timers.cancel("tick")
+            self._timers.schedule("tick", 2 * self._was_partitioned * local.timing.hop_seconds, self._handle_tick)
 
     def confirm_base(self, base_epoch: int) -> bool:
         """Return whether a task may start on `base_epoch` now. If only evidence is lacking, ask peers for it."""
@@ -102,7 +107,7 @@ class Poller:
             return False
         if not self._is_current(base_epoch) and self._refused_base_epoch is None:
             self._refused_base_epoch = base_epoch
-            if not self._round_count:
+            if not (self._round_count or self._was_partitioned):
                 self._timers.schedule("tick", 0, self._handle_tick)
         return self._is_current(base_epoch)
 
@@ -114,6 +119,7 @@ class Poller:
         is_signer = has_member(certificate.aggregate.signers, self._local.state.registry, self._local.node_id)
         if is_signer and self._commit_vote and self._commit_vote[0] == certificate.topic:
             self._recency.add_own_vote(Observation(certificate.topic.epoch, self._commit_vote[1]))
+            self._record_observed_epoch(certificate.topic.epoch)
 
     def has_majority_claim(self) -> bool:
         """Return whether enough peers have replied that no single one decides the ledger's `reported_epoch`."""
@@ -165,6 +171,10 @@ class Poller:
             self._count_confirmations()
             if self._has_confirmed(key) and (not ledger.is_caught_up or self._needs_observation()):
                 self._continue_round(PROBE_COUNT)
+
+    def _record_observed_epoch(self, epoch: int) -> None:
+        if self._is_current(epoch - 1) and not self._was_partitioned:
+            self._observed_epoch = epoch
 
     def _record_estimate(self, transport_key: bytes, seconds: float) -> None:
         self._estimates.pop(transport_key, None)
@@ -224,11 +234,13 @@ class Poller:
             oldest = recent[trusted_count - 1][1] if needed else Observation(state.epoch, self._outbox.time())
             self._recency.add_observation(oldest)
             self._was_partitioned &= not self._is_current(state.epoch)
+            self._record_observed_epoch(oldest.epoch)
+        is_paused = not ledger.is_caught_up and bool(recent) and not self._is_current(state.epoch, recent[0][1])
         if not ledger.is_caught_up:
             ledger.is_caught_up = True
             self._outbox.record_event("caught_up", epoch=state.epoch)
             self._timers.schedule("tick", 0, self._handle_tick)
-        self._outbox.emit(TipConfirmed())
+        self._outbox.emit(TipConfirmed(is_paused))
 
     def _needs_observation(self) -> bool:
         state = self._local.state
@@ -237,6 +249,7 @@ class Poller:
             bool(is_needed)
             and not (state.is_finished or self._is_current(self._get_needed_base_epoch()))
             and self._ledger.state.epoch == state.epoch
+            and not 0 < state.epoch <= self._observed_epoch  # Peers have no later observation of the same tip.
         )
 
     def _handle_tick(self) -> None:

@@ -1,0 +1,75 @@
+"""What a node has learned about the aggregators of votes. Nodes need not agree on it."""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from loom_mesh.chain.bitmaps import has_member
+from loom_mesh.chain.records import Certificate, Kind, Topic
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.overlay.aggregation import Aggregation
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.ranking import remove_slow_relays
+
+CERTIFICATE_COUNT = 4
+REDUNDANT_EPOCH_COUNT = 8  # After a commit phase that needed the later copies of its votes.
+MAX_ATTENDANCE_AGE_EPOCHS = 6
+
+
+class AggregatorChoice:
+    """It contains the nodes that signed a recent certificate. The others are down, behind, slow or hostile."""
+
+    def __init__(self, outbox: Outbox) -> None:
+        self._outbox, self._late_epoch = outbox, -REDUNDANT_EPOCH_COUNT
+        self._signers: deque[tuple[bytes, Sequence[int]]] = deque(maxlen=CERTIFICATE_COUNT)
+        self.relays: Sequence[int] = ()
+
+    def __contains__(self, node_id: object) -> bool:
+        return any(has_member(bitmap, registry, node_id) for bitmap, registry in self._signers)
+
+    def draw_relays(self, local: LocalState) -> None:
+        assignment = local.state.assignments[0]
+        (relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
+        self.relays = remove_slow_relays(local, relays)
+
+    def record_certificate(self, local: LocalState, certificate: Certificate) -> None:
+        self._signers.append((certificate.aggregate.signers, local.state.registry))
+
+    def record_commit_phase(self, local: LocalState, seconds: float) -> None:
+        if seconds > local.timing.estimate_overdue_seconds(len(local.state.registry)) + 2 * local.timing.hop_seconds:
+            self._late_epoch = local.state.epoch
+
+    def create_aggregation(
+        self, local: LocalState, topic: Topic, on_certificate: Callable[[Certificate], None]
+    ) -> Aggregation:
+        registry = local.state.registry
+        return Aggregation(
+            self._outbox,
+            local,
+            topic,
+            registry,
+            self.relays,
+            TrafficAccount.CONSENSUS,
+            spread_seconds=0 if topic.kind == Kind.COMMIT else local.timing.spread_seconds,
+            threshold=compute_quorum(len(registry)),
+            on_certificate=on_certificate,
+            is_redundant=local.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT and topic.index <= 1,
+            active_nodes=self,
+        )
+
+    def create_heartbeat_aggregation(self, local: LocalState) -> Aggregation:
+        state, assignment = local.state, local.state.assignments[0]
+        return Aggregation(
+            self._outbox,
+            local,
+            Topic(Kind.HEARTBEAT, assignment.epoch),
+            assignment.registry,
+            self.relays,
+            TrafficAccount.CONSENSUS,
+            spread_seconds=local.timing.estimate_phase_seconds(len(state.registry)),
+            # Near a bare quorum, heartbeats that are lost at silent aggregators would prevent every eviction.
+            is_redundant=state.has_many_absent_nodes
+            or state.epoch - state.attendance_epoch > MAX_ATTENDANCE_AGE_EPOCHS,
+            active_nodes=self,
+        )

@@ -1,0 +1,78 @@
+"""P5 through slow epochs, failed views and pauses."""
+
+import ast
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+import loom_mesh
+from loom_mesh.chain.records import Kind
+from loom_mesh.consensus.hotstuff import Consensus
+from loom_mesh.node.traffic_window import TrafficWindow
+from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "window_limit_bytes"}
+PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
+
+
+@pytest.fixture
+def simulation():
+    simulation = Simulation(SimulationConfig(node_count=30, **HOME_LINK_SETTINGS))
+    assert simulation.run_to_epoch(6)
+    simulation.monitor.records.window_bytes.clear()
+    return simulation
+
+
+def test_only_the_budget_and_the_planner_act_on_the_cap():
+    root = Path(loom_mesh.__file__).parent
+    readers = {
+        path.relative_to(root).as_posix()
+        for package in PROTOCOL_PACKAGES
+        for path in (root / package).rglob("*.py")
+        if any(
+            isinstance(node, ast.Attribute) and node.attr in CAP_NAMES
+            for node in ast.walk(ast.parse(path.read_bytes()))
+        )
+    }
+    budget_modules = {"node/environment.py", "network/endpoint.py", "network/limits.py"}  # They only construct it.
+    assert readers == {"chain/planner.py", "node/status_reporter.py", *budget_modules}
+
+
+@pytest.mark.parametrize("action", ["partition", "crash"])
+def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action):
+    chain = simulation.monitor.chain
+    duration_seconds = 10 * (chain[6].time - chain[2].time) / 4
+    simulation.faults.schedule_fault(Fault(simulation.scheduler.now, action, tuple(range(15)), duration_seconds))
+    assert simulation.run_to_epoch(10)
+    assert chain[9].time - chain[6].time > duration_seconds
+    assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
+
+
+def test_six_views_that_fail_after_their_votes_need_no_more_than_one_allowance(simulation, monkeypatch):
+    accept_certificate = Consensus._accept_certificate
+
+    def drop_early_locks(consensus, certificate, sender=None):
+        topic = certificate.topic
+        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= 6:
+            accept_certificate(consensus, certificate, sender)
+
+    monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
+    assert simulation.run_to_epoch(9)
+    assert simulation.monitor.chain[8].entry.certificate.topic.index >= 6
+    assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
+
+
+@pytest.mark.parametrize(("epoch_seconds", "nominal_epoch_seconds"), [(0.3, 1), (12, 42), (60, 1.6), (240, 42)])
+def test_allowance_renews_only_after_twelve_usual_epochs_and_at_half_the_permitted_rate(
+    epoch_seconds, nominal_epoch_seconds
+):
+    clock, shares = SimpleNamespace(time=lambda: 0), []
+    plan = SimpleNamespace(nominal_epoch_seconds=nominal_epoch_seconds)
+    window = TrafficWindow(clock, SimpleNamespace(extend_window=shares.append), plan, epoch=5)
+    for count in range(1, 101):
+        clock.time = (count * epoch_seconds).__float__
+        window.renew_allowance(epoch_seconds, certified_epoch=5)
+        assert bool(shares) == (count > 12)
+        assert sum(shares) <= clock.time() / nominal_epoch_seconds / 2
