@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections import Counter
+from collections import Counter, deque
 
 from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Topic
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
@@ -18,9 +18,10 @@ from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.ranking import rank_nodes
 from loom_mesh.overlay.timers import Timers
-from loom_mesh.overlay.timing import PhaseSeconds
+from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, PhaseSeconds
 
 MAX_EARLY_EPOCH_COUNT = 2
+PACED_EPOCH_COUNT = 3
 MAX_EARLY_MESSAGES_PER_PEER = 16
 STATUS_RECEIVER_COUNT = 2
 OVERDUE_EPOCH_COUNT = 1.25
@@ -39,6 +40,7 @@ class ConsensusService:
         self._latest_certificate: Certificate | None = None
         self._reply_counts: Counter[tuple[int, object]] = Counter()
         self._aggregators = AggregatorChoice(outbox)
+        self._commit_times: deque[tuple[int, float, float]] = deque(maxlen=PACED_EPOCH_COUNT)  # Epoch, time and pace.
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
@@ -62,6 +64,7 @@ class ConsensusService:
             self.instance.close()
             self._send_heartbeat(self.instance.log.epoch)
             self._timers.cancel("status")
+            self._timers.cancel("pace")
             self.instance = None
 
     def handle_finalization(self, local: LocalState, certificate: Certificate | None) -> None:
@@ -83,6 +86,21 @@ class ConsensusService:
         self._schedule_status(0)
         self._follow_leading_node()
         self._timers.schedule("early", 0, self._replay_early_messages)
+
+    def enable_signing(self) -> None:
+        """Nodes that are cut off rely on a least epoch duration to keep P4, so a mesh speeds up only gradually."""
+        if self.instance:
+            epoch, now = self.instance.log.epoch, self._outbox.time()
+            commit_time = max(
+                (
+                    time + (epoch - other) * seconds
+                    for other, time, seconds in self._commit_times
+                    if epoch - other <= PACED_EPOCH_COUNT
+                ),
+                default=now,
+            )
+            delay = commit_time - now - 2 * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
+            self._timers.schedule("pace", max(0, delay), self.instance.enable_signing)
 
     def handle_delta_due(self, is_empty: bool) -> None:
         if self.instance and not self.instance.is_ready:
@@ -182,6 +200,7 @@ class ConsensusService:
         if self._lock_time is not None and topic.index == 0:
             wait_seconds = 0 if self._ready_time is None else self._lock_time - self._ready_time
             phase_seconds = PhaseSeconds(wait_seconds, now - self._lock_time)
+            self._commit_times.append((topic.epoch, now, MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds))
             self._aggregators.record_commit_phase(self._local, phase_seconds.commit)
         self._outbox.emit(BlockCommitted(certificate, not self._is_replaying, phase_seconds))
         self._send_heartbeat(topic.epoch)

@@ -428,7 +428,7 @@ class NodeCore:
     def _enable_signing(self) -> None:
         self._votes.enable_signing(self._is_voter() and not self.ledger.certified_epoch)
         if (instance := self.consensus.instance) and self._votes.may_sign(instance.log.epoch):
-            instance.enable_signing()
+            self.consensus.enable_signing()
 
     # Finalization
 

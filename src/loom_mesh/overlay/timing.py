@@ -19,6 +19,7 @@ HOP_RANGE = 3  # A measured hop stays within this factor of the planned transmis
 ROOFLINE_FACTOR = 2  # Until epochs are measured, they are assumed to take this multiple of the least possible time.
 CEILING_FACTOR = 4
 MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
+MIN_EPOCH_SHARE = 0.6  # Of `min_epoch_seconds`: the fastest pace at which the next few epochs may be finalized.
 MAX_RETRY_EPOCHS = 2
 
 

@@ -270,7 +270,9 @@ class Poller:
                 or max(self._claims, default=0) > ledger.certified_epoch
                 or self._local.node_id not in state.registry  # Nothing is broadcast to it.
             )
-        self._timers.schedule("tick", timing.compute_backoff_seconds(delay, self._round_count // 2), self._handle_tick)
+        max_delay = math.inf if ledger.is_caught_up else max(delay, timing.epoch_seconds)
+        delay = min(max_delay, timing.compute_backoff_seconds(delay, self._round_count // 2))
+        self._timers.schedule("tick", delay, self._handle_tick)
         if poll_count:
             self._poll_peers(poll_count)
 

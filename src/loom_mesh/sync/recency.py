@@ -2,16 +2,15 @@
 
 The arrival of a certificate proves nothing about its age. Two things do: a certificate that holds this node's own vote
 was formed after that vote, and a poll was answered after it was sent. From such an observation of one epoch, later
-epochs are assumed to take at least `MIN_EPOCH_SHARE` of their usual time.
+epochs take at least `MIN_EPOCH_SHARE` of their usual time, because voters wait that long (`consensus.service`).
 """
 
 import math
 from typing import NamedTuple
 
-from loom_mesh.overlay.timing import Timing
+from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, Timing
 
 MAX_BASE_LAG_EPOCHS = 2
-MIN_EPOCH_SHARE = 0.6
 MIN_STREAK_EPOCHS = 2
 
 
