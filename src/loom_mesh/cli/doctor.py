@@ -6,7 +6,7 @@ import functools
 import platform
 import shutil
 import sys
-import time
+import timeit
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -187,17 +187,16 @@ class Doctor:
 
         def measure_task(sequence_count: int) -> float:
             task = Task(1, 0, b"speed test", msgspec.structs.replace(settings, sequence_count=sequence_count))
-            start_time = time.perf_counter()
-            learner.compute_update(base, task, None)
-            return time.perf_counter() - start_time
+            # The first run of a size may also compile kernels.
+            return min(timeit.repeat(lambda: learner.compute_update(base, task, None), number=1, repeat=2))
 
         sequence_count = 1
-        measure_task(sequence_count)  # The first task also compiles kernels and derives the bases.
-        while (seconds := measure_task(sequence_count)) < SPEED_TEST_SECONDS / 2:
-            if sequence_count == settings.sequence_count:
-                break
+        seconds = fixed_seconds = measure_task(sequence_count)  # Sketching costs the same for every size.
+        while sequence_count < settings.sequence_count and seconds < 2 * fixed_seconds + SPEED_TEST_SECONDS / 4:
             sequence_count = min(4 * sequence_count, settings.sequence_count)
-        task_seconds = seconds * settings.sequence_count / sequence_count
+            seconds = measure_task(sequence_count)
+        sequence_seconds = (seconds - fixed_seconds) / max(1, sequence_count - 1)
+        task_seconds = seconds + sequence_seconds * (settings.sequence_count - sequence_count)
         text = (
             f"{config.training.get_task_token_count(config.model) / task_seconds:,.0f} tokens/s: "
             f"an update takes {format_duration(task_seconds)}, an epoch at least {format_duration(epoch_seconds)}"
