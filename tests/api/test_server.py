@@ -153,6 +153,7 @@ def test_blocked_rebuild_bounds_its_queue_and_leaves_other_routes_working(stored
         responses = as_completed([executor.submit(send_request, url, "/v1/checkpoints/1/weights") for _ in range(4)])
         assert next(responses).result()[0] == 429
         assert get_json(url, "/v1/status")["finalized_epoch"] == get_json(url, "/v1/credits")["epoch"] == 6
+        assert send_request(url, "/v1/checkpoints/latest/weights")[0] == 200
         can_continue.set()
         assert [response.result()[0] for response in responses] == [200] * 3
 

@@ -109,7 +109,7 @@ def test_old_deltas_are_deleted_only_after_their_replicas_show_custody(monkeypat
     replicas = [simulation.hosts[node_id] for node_id in rank_replicas(simulation.monitor.latest_state, 0)[:3]]
     if not replicas_answer:
         replicas[0].process.core._sync.server.handle_request = lambda peer, request: True
-    simulation.run_to_epoch(36)
+    simulation.run_to_epoch(44)
     holders = [host for host in simulation.hosts if has_delta(simulation, host, 10)]
     assert set(holders) == set(replicas if replicas_answer else simulation.hosts)
 
