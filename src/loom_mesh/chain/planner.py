@@ -269,7 +269,7 @@ def plan_exchange(config: RunConfig, body_bytes: int, node_count: int, relay_fac
     group_count = min(_count_groups(node_count, mesh), max(mesh.max_fan_in**2, mesh.max_direct_group_count))
     while group_count:
         if plan := _fit_exchange(config, group_count, free_bytes, relay_factor):
-            spare_bytes = (free_bytes - plan.max_traffic_bytes) // 2 + estimate_aggregator_bytes(node_count)
+            spare_bytes = (free_bytes - plan.max_traffic_bytes + estimate_aggregator_bytes(node_count)) // 3
             return replace(plan, spare_bytes=min(spare_bytes, plan.max_upload_bytes))
         group_count //= 2
     return ExchangePlan(Topology(1, 1, 0), MIN_SLICE_BYTES, relay_factor)

@@ -17,11 +17,13 @@ from loom_mesh.exchange.channel import Channel, decode_chunk, get_attestation_st
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.network.messages import ResultVote
+from loom_mesh.overlay.effects import IgnoreSender
 from loom_mesh.overlay.resolver import MAX_BACKOFF_EXPONENT
 from loom_mesh.overlay.timers import Timers
 
 ATTESTATION_BYTES = 150  # At IP level.
 MAX_VOTES_PER_MEMBER = 3  # A merger votes again when more inputs arrive.
+ROTATION_EPOCHS = 3
 VOTE_TIMEOUT_HOPS = 6
 VOTE_TIMEOUT_FACTOR = 1.25  # On the previous wait for the attestation.
 
@@ -49,20 +51,19 @@ class VoteCollector:
         self._tree = schedule.get_attestation_tree(self._topic.group)
         self._rank = schedule.list_collectors(role).index(channel.node_id)
         self._votes: dict[bytes, dict[int, bytes]] = {}  # By digest and voter.
-        self._invalid_voters: set[int] = set()
         self._answered_voters: set[int] = set()
         self._attestation: Attestation | None = None
 
     def handle_vote(self, sender: int, vote: ResultVote) -> bytes | None:
         """Return the encoded attestation if `vote` completes it."""
         vote_count = sum(sender in voters for digest, voters in self._votes.items() if digest != vote.digest)
-        if sender not in self._attesters or sender in self._invalid_voters or vote_count >= MAX_VOTES_PER_MEMBER:
+        if sender not in self._attesters or vote_count >= MAX_VOTES_PER_MEMBER:
             return None
         is_attested = self._attestation is not None and self._attestation.digest == vote.digest
         if not is_attested and sender not in self._votes.get(vote.digest, ()):
             signed_digest = vote.digest + self._assignment.task_id
             if not self._channel.local.verifier.verify_vote([sender], self._topic, signed_digest, vote.signature):
-                self._invalid_voters.add(sender)
+                self._channel.outbox.emit(IgnoreSender(sender))
                 return None
             self._votes.setdefault(vote.digest, {})[sender] = vote.signature
         if self._attestation is None:
@@ -143,6 +144,7 @@ class RoleVoter:
         if attestation is None or not channel.local.verifier.verify_attestation(
             self._assignment, Certificate(self._topic, attestation.digest, attestation.aggregate)
         ):
+            channel.outbox.emit(IgnoreSender(sender))
             return False
         self.attestation = attestation
         self._timers.close()
@@ -156,6 +158,8 @@ class RoleVoter:
         channel, epoch, count = self._channel, vote.epoch, len(self._collectors)
         preferred_rank = channel.collector_ranks.get(self._role, 0)
         ranks = {0: (preferred_rank, epoch), 1: (epoch + 1, epoch + 2)}.get(attempt, (epoch + attempt + 1,))
+        if not (attempt or self._topic.index or epoch % ROTATION_EPOCHS == 0) and self._role in channel.collector_ranks:
+            ranks = (preferred_rank,)  # Training is attested ahead of its transfers, so a timeout costs little.
         collectors = [self._collectors[rank % count] for rank in ranks]
 
         def retry_vote() -> None:

@@ -11,6 +11,7 @@ from loom_mesh.chain.state import Assignment
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.channel import BODY_STREAM, Channel, decode_chunk
 from loom_mesh.network.chunks import ChunkKey
+from loom_mesh.overlay.effects import IgnoreSender
 from loom_mesh.overlay.timers import Timers
 
 HEADER_BYTES = 64
@@ -107,10 +108,12 @@ class BodyTransfer:
             expected_digest not in (None, digest)
             or len(signed.operations) > self._channel.local.plan.body_bytes
             or (signed.view > MAX_UNNAMED_VIEW and digest != self._named_digest)
-            or not self._channel.local.verifier.verify_vote([leader], topic, digest, signed.signature)
-            or (body := decode_chunk(signed.operations, Body)) is None
-            or msgspec.msgpack.encode(body) != signed.operations
         ):
+            return False
+        if not self._channel.local.verifier.verify_vote([leader], topic, digest, signed.signature):
+            self._channel.outbox.emit(IgnoreSender(sender))
+            return False
+        if (body := decode_chunk(signed.operations, Body)) is None or msgspec.msgpack.encode(body) != signed.operations:
             return False
         if digest not in self._bodies:
             self._bodies[digest] = body

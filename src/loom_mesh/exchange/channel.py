@@ -24,6 +24,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 
 BODY_STREAM = FIRST_EXCHANGE_STREAM
+MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
 BACKUP_COUNT = 4
 BACKUP_SAMPLE_SIZE = 48
 PARENT_GRACE = 0.6  # Share of the roofline epoch time by which a parent that has been delivering may be late.
@@ -77,7 +78,7 @@ class Channel:
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
-        self.server.get_account = _get_account
+        self.server.get_push_account = _get_account
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
@@ -88,6 +89,7 @@ class Channel:
         self.received_payload_bytes = 0
         self.delta_time = -math.inf  # When the latest delta became ready.
         self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
+        self.late_streams: set[int] = set()  # Those whose latest chunk was behind the other chunks of its stage.
         self.collector_ranks: dict[int, int] = {}  # By role: the collector of its latest attestation.
         self.attestation_seconds: dict[int, float] = {}  # By role: from this node's vote to that attestation.
 
@@ -119,7 +121,9 @@ class Channel:
 
     def estimate_overdue_seconds(self, route: Route) -> float:
         has_grace = (
-            self.resolver.is_parent_working(route.key.stream) and self._find_leader(route.key.index) != self.node_id
+            route.key.stream not in self.late_streams
+            and self.resolver.is_parent_working(route.key.stream)
+            and self._find_leader(route.key.index) != self.node_id
         )
         grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds * has_grace
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
@@ -160,11 +164,16 @@ class Channel:
         stream, state = lease.key.stream, self.local.state
         if (route := self._routes.get(stream)) is None:
             return
+        subscribers = self.server.list_subscribers(stream, state.epoch + 1)
+        relay_factor = state.assignments[-1].era.exchange.relay_factor
         if (
             route.tree.parents.get(sender) == self.node_id
             or (lease.length == 1 and sender == self._find_leader(lease.key.index))
-            or sender in self.server.list_subscribers(stream, state.epoch + 1)
-            or self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
+            or sender in subscribers
+            or (
+                self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
+                and len(subscribers) < MAX_SUBSCRIBER_COUNT * relay_factor
+            )
         ):
             self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
 

@@ -33,7 +33,7 @@ from loom_mesh.exchange.parts import (
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.network.messages import ResultVote
-from loom_mesh.overlay.effects import Effect, JobQueue
+from loom_mesh.overlay.effects import Effect, IgnoreSender, JobQueue
 from loom_mesh.overlay.timers import Timers
 
 ABSENT = bytes(VERSION_BYTES)
@@ -360,6 +360,7 @@ class EpochExchange:
         topic = create_topic(self.assignment, self.schedule, topology.get_role(output))
         attestation = Certificate(topic, hash_statement(statement), part.attestation)
         if not self._channel.local.verifier.verify_attestation(self.assignment, attestation):
+            self._channel.outbox.emit(IgnoreSender(sender))
             return False
         if topic.index == 0:
             self._training_attestations[topic.group] = Forgery(statement, attestation)

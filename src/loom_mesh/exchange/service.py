@@ -13,7 +13,7 @@ from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.network.budget import Quota
-from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, ChunkLease, ChunkRequest
+from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkLease, ChunkRequest
 from loom_mesh.network.interface import Transport
 from loom_mesh.network.messages import ChunkMessage, Message, ResultVote
 from loom_mesh.overlay.effects import Outbox
@@ -143,8 +143,7 @@ class Exchange:
         channel, last_epoch = self._channel, max(self.epochs, default=-1)
         epoch = message.epoch if isinstance(message, ResultVote) else message.key.index
         if epoch > last_epoch:  # The sender has finalized the epoch's base first.
-            if sum(other == sender for other, _ in self._early_messages) < MAX_EARLY_MESSAGES_PER_PEER:
-                self._early_messages.append((sender, message))
+            self._keep_early_message(sender, message)
             return
         match message:
             case ResultVote():
@@ -158,6 +157,13 @@ class Exchange:
                 channel.handle_lease(sender, message, min(link_bytes, self._count_max_upload_bytes()))
             case _:
                 channel.resolver.handle_message(sender, message)
+
+    def _keep_early_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
+        messages = [*self._early_messages, (sender, message)]
+        data_bytes = sum(len(item.data) for _, item in messages if isinstance(item, Chunk))
+        has_room = data_bytes <= self._channel.local.plan.exchange.max_traffic_bytes
+        if has_room and sum(other == sender for other, _ in messages) <= MAX_EARLY_MESSAGES_PER_PEER:
+            self._early_messages.append((sender, message))
 
     def _count_max_upload_bytes(self) -> int:
         state = self._channel.local.state
@@ -175,6 +181,9 @@ class Exchange:
         inbound_bytes = sum(exchange.count_missing_bytes() for exchange in epochs if exchange.is_released)
         channel.set_quota(Quota(outbound_bytes + channel.repair_bytes, inbound_bytes))
         channel.max_sent_bytes = channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes
+        channel.server.max_data_bytes = (
+            channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * self._count_max_upload_bytes()
+        )
         channel.server.max_peer_bytes = plan.delta_inbound_bytes
 
     def _check_activity(self) -> None:

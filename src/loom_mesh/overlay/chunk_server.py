@@ -39,8 +39,8 @@ class ChunkServer(Generic[PeerId]):
 
         `count_reserved_bytes` tells how much of the account a chunk must leave for more urgent transfers.
         """
-        self._outbox, self._transport = outbox, transport
-        self.get_account: Callable[[ChunkKey], TrafficAccount] = lambda key: account
+        self._outbox, self._transport, self._account = outbox, transport, account
+        self.get_push_account: Callable[[ChunkKey], TrafficAccount] = lambda key: account
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
         self._count_reserved_bytes = count_reserved_bytes
         self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
@@ -49,6 +49,7 @@ class ChunkServer(Generic[PeerId]):
         self._served_bytes: Counter[PeerId] = Counter()
         self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
         self.sent_data_bytes = 0
+        self.max_data_bytes = float("inf")  # Replies end once `sent_data_bytes` reaches this.
 
     def start_window(self) -> None:
         """Call when the traffic budget has been renewed."""
@@ -123,10 +124,12 @@ class ChunkServer(Generic[PeerId]):
         self._send_reply(peer, ChunkStatus(key, True), self._get_priority(key))
 
     def _can_reply(self, peer: PeerId, key: ChunkKey, byte_count: int) -> bool:
-        available_bytes = self._transport.budget.get_available_bytes(
-            self.get_account(key)
-        ) - self._count_reserved_bytes(key)
-        return byte_count <= available_bytes and self._served_bytes[peer] < self.max_peer_bytes
+        available_bytes = self._transport.budget.get_available_bytes(self._account) - self._count_reserved_bytes(key)
+        return (
+            byte_count <= available_bytes
+            and self.sent_data_bytes < self.max_data_bytes
+            and self._served_bytes[peer] < self.max_peer_bytes
+        )
 
     def _send_reply(self, peer: PeerId, reply: Chunk | ChunkStatus, priority: Priority) -> bool:
         data_bytes = len(reply.data) if isinstance(reply, Chunk) else 0
@@ -135,7 +138,7 @@ class ChunkServer(Generic[PeerId]):
             return False
         self._served_bytes[peer] += byte_count
         self.sent_data_bytes += data_bytes
-        self._outbox.send_to_peer(self._get_peer(peer), reply, self.get_account(reply.key), priority, (peer, reply.key))
+        self._outbox.send_to_peer(self._get_peer(peer), reply, self._account, priority, (peer, reply.key))
         return True
 
     def _push_chunks(self, pushes: list[tuple[PeerId, ChunkKey]]) -> None:
@@ -144,7 +147,7 @@ class ChunkServer(Generic[PeerId]):
             if (data := self._read_chunk(peer, key)) is None:
                 continue
             byte_count = estimate_wire_bytes(len(data))
-            account = self.get_account(key)
+            account = self.get_push_account(key)
             available_bytes = self._transport.budget.get_available_bytes(account) - queued_bytes
             if byte_count + self._count_reserved_bytes(key) > available_bytes:
                 self._deferred_pushes.append((peer, key))

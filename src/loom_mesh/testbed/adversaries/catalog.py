@@ -46,6 +46,8 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "oversized": traffic.SendOversized,
     "flood": traffic.Flood,
     "drain_servers": traffic.DrainServers,
+    "drain_leases": traffic.DrainLeases,
+    "delay_data": consensus.DelayData,
     "fill_block_bodies": traffic.FillBlockBodies,
 }
 BEHAVIOR_NAMES = tuple(BEHAVIORS)

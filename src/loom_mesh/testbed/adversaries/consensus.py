@@ -9,6 +9,8 @@ from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.checkpoints import apply_manifest, compute_weights_root
 from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Presence, Topic, hash_block
 from loom_mesh.chain.transition import hash_manifest
+from loom_mesh.exchange.channel import PARENT_GRACE
+from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Contribution, Message, Proposal, Submission
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -94,19 +96,30 @@ class DelayCertificates(Behavior):
 
     _is_releasing = False
 
-    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        if self._is_releasing or not isinstance(message, Certificate):
-            return [message]
-        delay = (
-            self.draw_shared_integer(4, peer.transport_key, message.topic) * self.context.plan.roofline_epoch_seconds
+    def select_delay(self, peer: Peer, message: Message) -> float | None:
+        """Return the delay in roofline epochs, or None to send `message` as usual."""
+        return (
+            self.draw_shared_integer(4, peer.transport_key, message.topic) if isinstance(message, Certificate) else None
         )
-        self.context.clock.call_later(delay, functools.partial(self._release_certificate, peer, message))
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        if self._is_releasing or (delay := self.select_delay(peer, message)) is None:
+            return [message]
+        release = functools.partial(self._release_message, peer, message)
+        self.context.clock.call_later(delay * self.context.plan.roofline_epoch_seconds, release)
         return []
 
-    def _release_certificate(self, peer: Peer, certificate: Certificate) -> None:
+    def _release_message(self, peer: Peer, message: Message) -> None:
         self._is_releasing = True
-        self.context.send_to_peer(peer, certificate)
+        self.context.send_to_peer(peer, message)
         self._is_releasing = False
+
+
+class DelayData(DelayCertificates):
+    """Delivers every chunk, but as late as a parent can without being replaced at once."""
+
+    def select_delay(self, peer: Peer, message: Message) -> float | None:
+        return PARENT_GRACE if isinstance(message, Chunk) else None
 
 
 class Censor(Behavior):

@@ -132,6 +132,16 @@ class DrainServers(Behavior):
         return tuple(list_part_digests(self.core.archive.read_entry(epoch).manifest)[:1]) if epoch else ()
 
 
+class DrainLeases(Behavior):
+    """Leases parts of the delta from random nodes, to use up the uploads that they could spare for repairs."""
+
+    def handle_tick(self) -> None:
+        context, assignment = self.context, self.context.state.assignments[-1]
+        output = context.random.choice(assignment.era.exchange.topology.delta_outputs)
+        lease = ChunkLease(ChunkKey(get_output_stream(output), assignment.epoch), MAX_LEASE_LENGTH)
+        context.send_message([context.random.choice(assignment.registry)], lease)
+
+
 class FillBlockBodies(OperationSender):
     """Submits a valid but needless operation in every epoch, to displace those of honest nodes."""
 
