@@ -7,11 +7,11 @@ operations in a fixed order, without fused multiply-add, and release the GIL.
 
 import functools
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from loom_mesh.exact.interface import FloatArray
+from loom_mesh.exact.kernel_cache import compile_cached
 from loom_mesh.exact.random_numbers import generate_uniform, generate_words
 
 MAX_CODEWORD = 3.5  # Bounds the magnitude of every codebook entry.
@@ -32,7 +32,7 @@ def get_codebook(state_bit_count: int, variant: int) -> FloatArray:
     return np.concatenate([half, -half], 1)
 
 
-@numba.njit(nogil=True, cache=True)
+@compile_cached
 def encode_block(values: FloatArray, codebook: FloatArray, bits: NDArray[np.uint8]) -> None:
     """Fill `bits` with the path whose codebook entries are closest to `values`."""
     state_count = codebook.shape[1]
@@ -62,7 +62,7 @@ def encode_block(values: FloatArray, codebook: FloatArray, bits: NDArray[np.uint
         state = state // 2 + half_count * oldest_bits[bit_index, state // 2]
 
 
-@numba.njit(nogil=True, cache=True)
+@compile_cached
 def decode_block(bits: NDArray[np.uint8], codebook: FloatArray, scale: np.float32, levels: NDArray[np.int8]) -> None:
     """Fill `levels` with the rounded products of `scale` and the codebook entries on the path `bits`."""
     state = bit_index = 0
