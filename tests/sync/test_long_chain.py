@@ -103,6 +103,7 @@ def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download()
 @pytest.mark.parametrize("replicas_answer", [True, False])
 def test_old_deltas_are_deleted_only_after_their_replicas_show_custody(monkeypatch, replicas_answer):
     monkeypatch.setattr(layout.StorageLayout, "count_delta_replicas", lambda *arguments: 3)
+    monkeypatch.setattr("loom_mesh.sync.replicas.MIN_REPLICA_COUNT", 3)
     monkeypatch.setattr(layout, "MIN_PRUNED_REPLICA_COUNT", 3)
     monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0.004)
     simulation = start_mesh(16, node_count=5)
