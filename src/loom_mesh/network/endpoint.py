@@ -97,7 +97,14 @@ class Endpoint:
         if introduction := self._create_introduction(session):
             self._paths.submit_message(introduction)
         self._paths.submit_message(
-            OutboundMessage(session, Kind.MESSAGE, payload, priority, tag, introduce or self._is_account_in_doubt)
+            OutboundMessage(
+                session,
+                Kind.MESSAGE,
+                payload,
+                priority,
+                tag,
+                introduce or (self._is_account_in_doubt and self._needs_introduction(session)),
+            )
         )
 
     def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
@@ -112,8 +119,10 @@ class Endpoint:
     def set_account_in_doubt(self, is_in_doubt: bool) -> None:
         self._is_account_in_doubt = is_in_doubt
 
-    def _has_account(self) -> bool:
-        return not self._is_account_in_doubt and self._sessions.is_registered(self.transport_key)
+    def _needs_introduction(self, session: Session) -> bool:
+        """A peer that has recently sent knows this node's key, even if the account has expired."""
+        is_silent = self._clock.time() - session.path.receive_time > 2 * _INTRODUCTION_INTERVAL_SECONDS
+        return (self._is_account_in_doubt and is_silent) or not self._sessions.is_registered(self.transport_key)
 
     def set_introduction(self, payload: bytes) -> None:
         self._introduction = payload
@@ -350,7 +359,7 @@ class Endpoint:
         max_bytes: float = math.inf,
     ) -> int:
         """Return the IP bytes that were queued."""
-        introduce = kind is Kind.PATH and not self._has_account()
+        introduce = kind is Kind.PATH and self._needs_introduction(session)
         message = OutboundMessage(session, kind, body, Priority.CONTROL, None, introduce)
         message.set_route(address, self._limits.datagram_bytes)
         if message.get_wire_bytes() > max_bytes:
@@ -363,9 +372,10 @@ class Endpoint:
 
     def _create_introduction(self, session: Session) -> OutboundMessage | None:
         now = self._clock.time()
-        if not self._introduction or now < session.next_introduction_time or self._has_account():
+        if not self._introduction or now < session.next_introduction_time or not self._needs_introduction(session):
             return None
-        session.next_introduction_time = now + _INTRODUCTION_INTERVAL_SECONDS
+        is_probably_known = self._sessions.is_registered(self.transport_key)
+        session.next_introduction_time = now + _INTRODUCTION_INTERVAL_SECONDS * (10 if is_probably_known else 1)
         return OutboundMessage(session, Kind.MESSAGE, self._introduction, Priority.CONTROL, None, introduce=True)
 
     def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
