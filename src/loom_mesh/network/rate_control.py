@@ -16,6 +16,7 @@ _DELIVERY_SECONDS = 0.2  # The delivery rate is measured over at least this long
 _MAX_RANDOM_LOSS = 0.15
 _CHANCE_LOSS_COUNT = 4  # So many more losses can be chance.
 _OVERLOAD_SHARE = 0.85  # Of the bytes sent, delivered in the same time.
+_ISOLATED_OVERLOAD_SECONDS = 6.0  # A single overload may be a stall of the link, so the rate returns after it.
 _MAX_DRAIN_SECONDS = 2.0
 _CAPACITY_SHARE = 0.42
 _MAX_LOSS_AT_SHARE = 0.08  # More means that too many flows claim that share.
@@ -131,7 +132,9 @@ class RateControl:
             samples.clear()
         if delivery.is_overloaded:
             # Base delays that were measured during the overload hide the queue, so drain it until delays stop falling.
-            self.busy_rate, self.rate, self._empty_seconds = delivery.max_rate, delivery.max_rate / 2, 0.0
+            self.rate, self._empty_seconds = delivery.max_rate / 2, 0.0
+            if not self.busy_rate or now < self.overload_time + _ISOLATED_OVERLOAD_SECONDS:
+                self.busy_rate = delivery.max_rate
             self._capacities.clear()
             self.overload_time = now
             self.capacity, self.is_capacity_stable = 0.0, False
