@@ -64,7 +64,7 @@ class Connectivity:
 
     def handle_plain_datagram(self, data: bytes, source: Address) -> bool:
         """Return whether a datagram without authentication is an expected dial-back or keepalive."""
-        return self.tester.handle_dial(data, source) if data else source in self._directory.publisher_addresses
+        return self.tester.handle_dial(data, source) if data else self._paths.handle_keepalive(source)
 
     def handle_message(self, session: Session, is_registered: bool, source: Address, message: PathMessage) -> None:
         paths = self._paths

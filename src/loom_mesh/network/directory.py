@@ -13,7 +13,7 @@ from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, Pat
 from loom_mesh.network.sessions import Session
 
 REPUBLISH_SECONDS = 900.0  # A directory node that restarts loses the records of nodes that are not public.
-_MAX_PUBLISHER_COUNT = 128
+_MAX_EARLY_LOOKUPS = 128
 
 
 @dataclass(slots=True)
@@ -21,7 +21,6 @@ class _Publication:
     number: int
     next_time: float = -math.inf
     unanswered_count: int = 0
-    keepalive_time: float = -math.inf
     keepalive_window_index: int = -1
 
 
@@ -29,8 +28,7 @@ class Directory:
     def __init__(self, paths: PathManager) -> None:
         self._paths, self._book = paths, paths.book
         self._publications: dict[bytes, _Publication] = {}  # By the key of the directory node.
-        self.publisher_addresses: deque[Address] = deque(maxlen=_MAX_PUBLISHER_COUNT)  # Sources of keepalives.
-        self._early_lookups: deque[tuple[Session, Address, Lookup]] = deque(maxlen=_MAX_PUBLISHER_COUNT)
+        self._early_lookups: deque[tuple[Session, Address, Lookup]] = deque(maxlen=_MAX_EARLY_LOOKUPS)
 
     def publish_record(self) -> None:
         """Send this node's record where it is missing, and keep the NAT open for the directory nodes that hold it."""
@@ -55,7 +53,6 @@ class Directory:
             if not (record.signature and self._book.records.get(key, record).signature):
                 self._book.records.pop(key, None)  # Numbers order only the records that peers store.
             self._book.add_record(key, record)
-            self.publisher_addresses.append(address)
             if stored := self._book.records.get(key):
                 self._paths.send_reply(
                     session, address, RecordStored(stored.number, None if stored == record else stored)
@@ -128,7 +125,7 @@ class Directory:
             # One keepalive per epoch reopens a rebooted router within an epoch.
             window_index = paths.sender.budget.window_index
             is_new_epoch = window_index != publication.keepalive_window_index
-            idle_seconds = now - max(publication.keepalive_time, session.path.send_time)
+            idle_seconds = now - session.path.send_time
             if idle_seconds >= (paths.timeout_seconds if is_new_epoch else KEEPALIVE_SECONDS):
-                publication.keepalive_time, publication.keepalive_window_index = now, window_index
-                paths.sender.send_datagram(b"", session.path.address)
+                publication.keepalive_window_index = window_index
+                paths.send_keepalive(session, session.path.address)

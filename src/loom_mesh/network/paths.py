@@ -9,11 +9,11 @@ import functools
 import hmac
 import itertools
 import math
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Hashable, Iterable
 from typing import Protocol
 
-from loom_mesh.chain.reachability import PUNCHABLE, is_public, split_levels
+from loom_mesh.chain.reachability import PUNCHABLE, can_connect, is_public, split_levels
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.addresses import pack_address
@@ -32,7 +32,7 @@ from loom_mesh.network.path_messages import (
     Response,
 )
 from loom_mesh.network.path_mtu import PathMtu
-from loom_mesh.network.sessions import Session, SessionTable
+from loom_mesh.network.sessions import MAX_KNOWN_SESSIONS, Session, SessionTable
 from loom_mesh.network.wire import IPV6_UDP_HEADER_BYTES, get_ip_header_bytes
 
 AMPLIFICATION_FACTOR = 3  # Bytes sent to an unvalidated address per byte received from it, as in QUIC.
@@ -83,6 +83,7 @@ class PathManager:
         self._token_key = hmac.digest(book.key.transport_secret, b"token %f" % sender.get_sequence_time(), "sha256")
         self._waiting: dict[Session, deque[tuple[float, OutboundMessage]]] = {}  # With expiry times.
         self._neighbors: dict[Hashable, tuple[float, list[bytes]]] = {}  # By tag, an expiry time and transport keys.
+        self._sessions_by_source: OrderedDict[Address, Session] = OrderedDict()
         self._tested_sessions: dict[Session, None] = {}
         self._blocked_session: Session | None = None  # The latest peer whose large datagrams did not arrive.
 
@@ -131,12 +132,27 @@ class PathManager:
         keys = dict.fromkeys(key for _, keys in self._neighbors.values() for key in keys)
         for session in filter(None, map(self.sessions.open_session, keys)):
             path, idle_time = session.path, now - KEEPALIVE_SECONDS
-            if min(path.send_time, path.receive_time) <= idle_time and (
-                (address := self.find_address(session)) is None
-                or (path.send_time <= idle_time and not self.book.get_peer_table().is_public_node(own_key))
-                or (path.receive_time <= idle_time and not self.book.is_public_address(session.transport_key, address))
-            ):
-                self.attempt_connection(session)
+            if min(path.send_time, path.receive_time) > idle_time:
+                continue
+            address = self.find_address(session)
+            is_known = address and path.receive_time > -math.inf  # The peer knows this node's address.
+            if not (address and is_known and self.book.is_public_address(session.transport_key, address)):
+                if not address or max(path.send_time, path.receive_time) <= idle_time or is_known:
+                    self.attempt_connection(session)
+            elif path.send_time <= idle_time and not self.book.get_peer_table().is_public_node(own_key):
+                self.send_keepalive(session, address)
+
+    def send_keepalive(self, session: Session, address: Address) -> None:
+        session.path.send_time = self.clock.time()
+        self.sender.send_datagram(b"", address)
+
+    def handle_keepalive(self, source: Address) -> bool:
+        """Return whether a peer has sent from `source`. A forged keepalive only delays a new connection."""
+        session = self._sessions_by_source.get(source)
+        if session is None or session.path.address != source:
+            return False
+        session.path.receive_time = self.clock.time()
+        return True
 
     def continue_tests(self) -> None:
         """Finish the attempts that unanswered messages have started, even if no more messages follow."""
@@ -239,6 +255,9 @@ class PathManager:
             if not is_newest:
                 return
             path.address, path.credit_bytes, path.challenge_time = address, 0, -math.inf
+        self._sessions_by_source[address] = session
+        if len(self._sessions_by_source) > MAX_KNOWN_SESSIONS:
+            self._sessions_by_source.popitem(last=False)
         byte_count = udp_bytes + get_ip_header_bytes(address)
         path.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
         self.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
@@ -403,6 +422,10 @@ class PathManager:
         key, path, own_record = session.transport_key, session.path, self.book.own_record
         entry = self.book.get_peer_table().entries.get(key)
         if entry is None or directory_key is None or (directory := self.sessions.open_session(directory_key)) is None:
+            return
+        if own_record and not (
+            is_public(entry.reachability) or can_connect(own_record.reachability, entry.reachability)
+        ):
             return
         path.asked_keys = (*path.asked_keys, directory_key)[-2 * DIRECTORY_NODE_COUNT :]
         needs_record = is_public(entry.reachability) or not (own_record and is_public(own_record.reachability))
