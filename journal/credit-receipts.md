@@ -29,3 +29,23 @@ rest was in blocks that left an attested update out, mostly empty ones after an 
   unchanged. Only receipts for omitted updates are longer.
 
 In the simulated quorum scenario, credit rose from 91.4% (42 seeds) to 98.6% (28 seeds) by this change alone.
+
+## One receipt for many epochs
+
+With 64 groups, one receipt per group and epoch takes 5.4 kB of every block, and the update keys another 2 kB.
+
+| Option | Outcome |
+|---|---|
+| Sign a period under the key of its last update | A hostile member runs one task and credits itself with 32 |
+| Let the beacon draw the update afterwards | The same, because any task can be replayed after the draw |
+| Reveal the secret, and credit the signers of an aggregate over it | Every relay can then sign too |
+| **A key from all results of the period, attested by the group** | Chosen. A signer has run every task, and credit needs no commitment on the chain |
+
+The attesters must agree on the period's epochs, so the chain defines them: a period ends with a merged update, and
+reaches back over omitted ones of the same residual. That replaces the receipts with a training attestation above. An
+update that is omitted just before a reset now earns nothing.
+
+On the state transition with 4,000 nodes and 64 groups, with one receipt per period, receipts take 361 B a block. Late
+members add receipts: simulated meshes of 128 to 256 nodes had bodies of 800 to 1,000 B, 6% of all bytes, while a period
+was half the group count. It is now at least a sixteenth of the registry, up to 32 epochs. The cost is that a node
+that leaves forfeits its open period.

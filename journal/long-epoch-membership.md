@@ -1,5 +1,7 @@
 # Membership when epochs take minutes
 
+> The mode for long epochs described here was removed; [long-run-membership.md](long-run-membership.md) has its replacement.
+
 Churn is a rate per hour, but an eviction took about a dozen epochs. With tasks of four minutes, crashed nodes stayed
 registered for over an hour, and small meshes lost their quorum. All figures are simulated, except where marked as
 calculated. They use `CAP_BYTES_PER_GROUP = 40_000`.

@@ -74,6 +74,7 @@ def test_receipt_needs_the_secret_that_its_group_attested(chain):
     invalid_receipts = [
         create_receipt(chain, period, 1, missing_signer_count=1),
         create_receipt(chain, period, 1 << 16),
+        create_receipt(chain, period, 1 << 120 | 1),
         replace(receipt, attestation=None),
         replace(receipt, attestation=create_receipt(chain, other_period, 1).attestation),
         replace(receipt, tally=other.tally),

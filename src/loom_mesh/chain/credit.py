@@ -13,12 +13,13 @@ from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.records import MAX_PERIOD_EPOCHS, Certificate, Kind, Receipt, Topic
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key, verify_update_signature
 
 RECEIPTS_PER_BLOCK = 2
 CLAIMS_PER_EPOCH = 16  # A larger group spreads its claims over several epochs.
-RECEIPT_DELAY_EPOCHS = 2  # From the last claim to the block with the receipt.
+RECEIPT_DELAY_EPOCHS = 3  # From the last claim to the block with the receipt.
 MAX_ATTEMPT_COUNT = 5  # Each attempt has other collectors.
 MAX_OMITTED_EPOCHS = 8  # A period reaches back over this many epochs whose updates their blocks omitted.
 
@@ -99,11 +100,26 @@ def add_tally(period: CreditPeriod, receipt: Receipt) -> tuple[int, ...]:
     return tuple(credited)
 
 
+def _is_padded(period: CreditPeriod, receipt: Receipt) -> bool:
+    """Any member that ran the tasks can sign a receipt, and must not be able to fill a body with it."""
+    listed_mask = 0
+    for _, members in receipt.tally:
+        if not (mask := decode_mask(members)) or mask & listed_mask:
+            return True
+        listed_mask |= mask
+    signers = receipt.attestation.signers if receipt.attestation else b""
+    return bool(listed_mask >> len(period.members)) or len(signers) > MAX_ATTESTER_COUNT // 8
+
+
 def apply_receipt(verifier: Verifier, period: CreditPeriod, receipt: Receipt) -> CreditPeriod | None:
     """Return None if `receipt` is invalid or credits nothing new."""
     key, credited = period.key or receipt.key, add_tally(period, receipt)
     message = build_receipt_message(verifier.run_id, receipt)
-    if credited == period.credited or not verify_update_signature(key, message, receipt.signature):
+    if (
+        credited == period.credited
+        or _is_padded(period, receipt)
+        or not verify_update_signature(key, message, receipt.signature)
+    ):
         return None
     is_attested = period.key or (
         receipt.attestation

@@ -89,7 +89,8 @@ def _get_order(state: ChainState, operation: Operation) -> int:
 
 def sort_by_priority(state: ChainState, operations: Iterable[Operation]) -> list[Operation]:
     """The fullest version of each subject precedes all further versions, and redundant presences come last."""
-    version_counts: Counter[object] = Counter()
+    # A receipt for a period that the chain has already credited counts as a further version.
+    version_counts = Counter[object]((item.last_epoch, item.group) for item in state.credit_periods if item.key)
     ranks: dict[Operation, tuple[bool, int, int, int]] = {}
     for operation in sorted(operations, key=_count_covered_nodes, reverse=True):
         version_counts[subject := get_subject(operation)] += 1

@@ -1,0 +1,45 @@
+# Departures, expiry and steering
+
+**Problem.** Four of ten nodes leaving cleanly halted a run, accounts never expired, and no setting could change.
+
+## Departures
+
+A leaver used to exit after 3 s, while a block removed a sixteenth of the registry. It now votes until it is removed, and
+one aggregate removes any number. What failed on the way, in simulation:
+
+- Leavers that stopped training left the epochs in flight waiting for their deadlines. With a timeout of three epochs
+  they then exited while still registered, and 21 of 30 leaving halted the mesh. They now train until their removal, and
+  wait five epochs plus 128 message delays.
+- Operations sent to a view's leader when that view began arrived after its proposal, so such blocks were empty.
+  Heartbeats and departures now go to each leader one view ahead.
+
+## Expiry
+
+| Option | Outcome |
+|---|---|
+| A tombstone under the old node id | Ids, the credit table and each shuffle grow with every identity that ever joined |
+| **A newcomer reuses the id** | Chosen. Only about 22 B remain per identity, and no block has to expire anything |
+
+A returning node believes that it has an account, and so did not introduce itself; peers ignored it. Introducing itself
+after any silence of two epochs cost each public node 33 kB in a stall of 512 simulated nodes. It now does so only if it
+has never been answered, has been silent for an era, or is two eras behind.
+
+On the state transition with modelled signatures, 10 founders grow to 4,000 nodes in 594 blocks, limited by the body of
+2,760 B, and 2,500 known nodes return in 87. At that size, a block takes 10 ms of CPU and its state root 5 ms. The state has
+1.5 MB, of which 0.6 MB repeats the registry in recent assignments. Hashing accounts in cached pages was built first, and
+dropped for a blob tree over the encoded state, whose chunks a newcomer verifies as they arrive.
+
+## Adopting older weights
+
+| Option | Outcome |
+|---|---|
+| An exported model at the data mirror | Key holders could install any weights, and old epochs would depend on that mirror |
+| A proof from the history root | About 1.3 kB, more than a small body, and it goes stale when peaks merge |
+| **Restore points in the state** | Chosen. About 110 roots after 100,000 epochs |
+
+The adopted checkpoint remains a function of the chain, so a node without its snapshot recomputes it.
+
+## Submitting a change
+
+A POST route would have ended the read-only API. `loom steer submit` writes a file into a node's data directory instead,
+which also survives a restart.
