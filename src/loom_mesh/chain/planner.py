@@ -101,7 +101,7 @@ class ExchangePlan(Record, frozen=True, dict=True):
         if stage < topology.round_count:
             mean_count = 1 if stage else topology.slice_count
         else:
-            mean_count = topology.slice_count * (1 if stage else topology.group_count - 1)
+            mean_count = topology.slice_count * (1 if stage else max(1, topology.group_count - 1))
         return math.ceil(MAX_LOAD_FACTOR * self.relay_factor * mean_count)
 
     @property
@@ -109,7 +109,7 @@ class ExchangePlan(Record, frozen=True, dict=True):
         topology = self.topology
         sizes = [self.count_max_uploads(stage) * size for stage, size in enumerate(self.part_bytes)]
         extra_merge_count = (topology.merge_count - 1) // topology.group_count
-        return max(self.delta_inbound_bytes, sum(sizes) + extra_merge_count * sum(sizes[1:-1]))
+        return sum(sizes) + extra_merge_count * sum(sizes[1:-1])
 
     @property
     def max_traffic_bytes(self) -> int:
@@ -252,6 +252,8 @@ def _fit_exchange(config: RunConfig, group_count: int, free_bytes: int, relay_fa
     """Return the plan with the configured payload, or with the largest smaller one that fits `free_bytes`."""
     mesh = config.mesh
     payload_bytes = mesh.payload_bytes or int(PAYLOAD_BASE_BYTES + PAYLOAD_SECONDS * _compute_uplink_rate(config))
+    if group_count == 1 and not mesh.payload_bytes:
+        payload_bytes //= 2  # Late members download the whole sketch, as all do with two groups.
     share = 1 if mesh.payload_bytes else mesh.payload_share
     payload_bytes = min(payload_bytes, free_bytes)
     while payload_bytes >= MIN_SLICE_BYTES:
@@ -310,6 +312,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
     threshold = compute_threshold(node_count, group_size, mesh)
     hostile_count = count_hostile_nodes(node_count, mesh)
     framing = exchange.delta_inbound_bytes / exchange.delta_bytes
+    transfer_bytes = max(exchange.exchanged_payload_bytes, exchange.delta_bytes // group_count)
     typical_control_bytes = 2000 + node_count // 4 + body_bytes // 2
     return Plan(
         node_count=node_count,
@@ -325,7 +328,7 @@ def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
         traffic_cap_bytes=cap_bytes,
         budget_bytes=budget,
         uplink_bytes_per_second=uplink,
-        roofline_epoch_seconds=(framing * exchange.exchanged_payload_bytes + typical_control_bytes) / uplink,
+        roofline_epoch_seconds=(framing * transfer_bytes + typical_control_bytes) / uplink,
         min_epoch_seconds=SECONDS_PER_DAY
         * (sum(budget.values()) + exchange.spare_bytes)
         / (mesh.daily_traffic_bytes or math.inf),

@@ -84,12 +84,12 @@ class Channel:
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
         self.deadline_factor = 1.0
         self.repair_bytes, self._quota = 0, Quota(0, 0)
-        self.max_sent_bytes = 0.0  # Beyond this total, parts of a later epoch wait for the next window.
-        self._repaired_keys: set[ChunkKey] = set()
+        # Totals of sent bytes. Beyond the first, a later epoch waits. Beyond the second, failed views get more room.
+        self.max_early_bytes = self.max_usual_bytes = 0.0
+        self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_time = -math.inf  # When the latest delta became ready.
         self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
-        self.late_streams: set[int] = set()  # Those whose latest chunk was behind the other chunks of its stage.
         self.collector_ranks: dict[int, int] = {}  # By role: the collector of its latest attestation.
         self.attestation_seconds: dict[int, float] = {}  # By role: from this node's vote to that attestation.
 
@@ -109,7 +109,7 @@ class Channel:
         """Keep only what concerns `first_epoch` and later ones."""
         self._chunks = {key: data for key, data in self._chunks.items() if key.index >= first_epoch}
         self._routes = {stream: route for stream, route in self._routes.items() if route.key.index >= first_epoch}
-        self._repaired_keys.clear()
+        self._repaired_bytes.clear()
         self.server.expire_leases(first_epoch)
         self.resolver.expire_subscriptions(first_epoch)
 
@@ -121,9 +121,7 @@ class Channel:
 
     def estimate_overdue_seconds(self, route: Route) -> float:
         has_grace = (
-            route.key.stream not in self.late_streams
-            and self.resolver.is_parent_working(route.key.stream)
-            and self._find_leader(route.key.index) != self.node_id
+            self.resolver.is_parent_working(route.key.stream) and self._find_leader(route.key.index) != self.node_id
         )
         grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds * has_grace
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
@@ -132,17 +130,29 @@ class Channel:
         self.resolver.expect_chunk(route.key, route.max_bytes, route.tree.parents.get(self.node_id), accept)
 
     def fetch_chunk(
-        self, route: Route, accept: Callable[[int, bytes], bool], version: bytes = b"", origin: int | None = None
+        self,
+        route: Route,
+        accept: Callable[[int, bytes], bool],
+        version: bytes = b"",
+        origin: int | None = None,
+        is_named: bool = False,
     ) -> None:
-        """Nodes near the roots also ask the chunk's `origin`, since the roots may be silent."""
-        if route.key.index == self.local.state.epoch + 1 and route.key not in self._repaired_keys:
-            self._repaired_keys.add(route.key)  # The bytes that were set aside for its push now pay for its request.
-            byte_count = min(estimate_wire_bytes(route.max_bytes), self._quota.inbound_bytes)
+        """`is_named` means that a block names the chunk. Nodes near the roots of its tree ask `origin` too."""
+        if route.key.index == self.local.state.epoch + 1 and route.key not in self._repaired_bytes:
+            # The bytes that were set aside for its push now pay for its request.
+            self._repaired_bytes[route.key] = estimate_wire_bytes(route.max_bytes)
+            byte_count = min(self._repaired_bytes[route.key], self._quota.inbound_bytes)
             self.set_quota(Quota(self._quota.outbound_bytes + byte_count, self._quota.inbound_bytes - byte_count))
         holders = self._list_holders(route)
         if origin is not None and self.node_id in itertools.islice(route.tree.arrival_times, ORIGIN_CLIENT_COUNT):
             holders.insert(0, origin)
-        self.resolver.fetch_chunk(msgspec.structs.replace(route.key, digest=version), route.max_bytes, holders, accept)
+        self.resolver.fetch_chunk(
+            msgspec.structs.replace(route.key, digest=version),
+            route.max_bytes,
+            holders,
+            accept,
+            not (is_named or version),
+        )
 
     def publish_chunk(self, route: Route, data: bytes, sender: int, version: bytes = b"") -> None:
         """Serve and push `data`. A later `version` of the chunk is pushed under that name."""
@@ -251,12 +261,18 @@ class Channel:
         next_epoch = self.local.state.epoch + 1
         if _get_account(key) is not TrafficAccount.EXCHANGE:
             return 0
+        own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= next_epoch:
-            return self.repair_bytes // 2
-        if self.server.sent_data_bytes > self.max_sent_bytes:
+            is_usual = self.server.sent_data_bytes < self.max_usual_bytes
+            return own_bytes + (self.repair_bytes // 2 if is_usual else 2 * self.repair_bytes)
+        if self.server.sent_data_bytes > self.max_early_bytes:
             return sys.maxsize
-        return self.repair_bytes + sum(
-            route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
-            for stream, route in self._routes.items()
-            if ChunkKey(stream, next_epoch) not in self._chunks
+        return (
+            own_bytes
+            + self.repair_bytes
+            + sum(
+                route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
+                for stream, route in self._routes.items()
+                if ChunkKey(stream, next_epoch) not in self._chunks
+            )
         )

@@ -70,6 +70,7 @@ class EpochExchange:
         self.start_time = math.inf  # Of the transfers, as far as this node knows.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
         self.is_delta_ready = self.is_released = False
+        self._task_spread = TASK_SPREAD
         self._routes: dict[int, Route] = {}  # By output.
         self._slices: dict[int, dict[bytes, Slice]] = {}  # By output and version.
         self._requested_versions: set[ChunkKey] = set()
@@ -77,6 +78,7 @@ class EpochExchange:
         self._results: dict[tuple[int, bytes], RoleResult] = {}  # By role and digest.
         self._merged_input_counts: Counter[int] = Counter()
         self._collectors: dict[int, VoteCollector] = {}
+        self._valid_attestations: set[Certificate] = set()
         self._training_attestations: dict[int, Forgery] = {}
         group = assignment.find_group(channel.node_id)
         is_member = group is not None and channel.node_id in assignment.era.groups[group]
@@ -112,8 +114,14 @@ class EpochExchange:
     def estimate_wait_seconds(self, stage: int) -> float:
         """Return by how much an output of `stage` may follow the others. It may have waited for its own inputs."""
         channel, era = self._channel, self.assignment.era
-        spread_seconds = TASK_SPREAD * channel.local.timing.task_seconds / math.sqrt(len(era.links) / era.group_count)
+        spread_seconds = (
+            self._task_spread * channel.local.timing.task_seconds / math.sqrt(len(era.links) / era.group_count)
+        )
         return channel.deadline_factor * (spread_seconds + (stage + 1) * self.estimate_transfer_seconds())
+
+    def estimate_attestation_seconds(self) -> float | None:
+        """Return the time from this node's training result to its group's attestation, if it has such a result."""
+        return next((self._voters[role].get_timeout_seconds() for role, _ in self._results), None)
 
     def end_wait(self) -> None:
         self._delta_inputs.end_wait()
@@ -182,6 +190,10 @@ class EpochExchange:
 
     def request_slices(self, named: dict[int, bytes], is_overdue: bool) -> None:
         """A block names these parts, so they exist unless its leader is hostile."""
+        is_complete = len(named) == len(self._topology.delta_outputs)
+        if is_complete and self._task_spread == TASK_SPREAD and self.start_time < math.inf:
+            self._task_spread /= 2  # Not zero, or a hostile leader could cut off every slower group.
+            self._delta_inputs.start_deadline()
         for output, version in named.items():
             if output not in self._slices:
                 if (output, is_overdue) not in self._named_outputs:
@@ -227,7 +239,8 @@ class EpochExchange:
         channel, routes = self._channel, {output: self._get_route(output) for output in outputs}
 
         def request_output(output: int) -> None:
-            channel.fetch_chunk(routes[output], functools.partial(self._accept_part, output, None))
+            is_named = any(other == output for other, _ in self._named_outputs)
+            channel.fetch_chunk(routes[output], functools.partial(self._accept_part, output, None), is_named=is_named)
 
         stage = self._topology.get_stage(self._topology.get_role(outputs[0]))
         unlikely_outputs = {output for output in outputs if self._is_failing(self._topology.get_role(output))}
@@ -359,9 +372,11 @@ class EpochExchange:
             return False
         topic = create_topic(self.assignment, self.schedule, topology.get_role(output))
         attestation = Certificate(topic, hash_statement(statement), part.attestation)
-        if not self._channel.local.verifier.verify_attestation(self.assignment, attestation):
+        is_known = attestation in self._valid_attestations
+        if not (is_known or self._channel.local.verifier.verify_attestation(self.assignment, attestation)):
             self._channel.outbox.emit(IgnoreSender(sender))
             return False
+        self._valid_attestations.add(attestation)
         if topic.index == 0:
             self._training_attestations[topic.group] = Forgery(statement, attestation)
         item = extract_slice(topology, output, part)

@@ -12,7 +12,6 @@ from loom_mesh.exchange.channel import Channel, Route
 from loom_mesh.overlay.timers import Timers
 
 UNLIKELY_WAIT_SHARE = 0.4
-MAX_LATENESS_HOPS = 6
 
 
 class InputSet:
@@ -52,10 +51,6 @@ class InputSet:
         self._timers.cancel(output)
         channel.arrivals[route.key.stream] = max(channel.arrivals.get(route.key.stream, (0, 0)), (route.key.index, now))
         self._source_times.append(now - channel.estimate_arrival_seconds(route))
-        lateness = self._source_times[-1] - statistics.median_low(self._source_times)
-        channel.late_streams.discard(route.key.stream)
-        if lateness > MAX_LATENESS_HOPS * channel.local.timing.hop_seconds:
-            channel.late_streams.add(route.key.stream)
         if 2 * len(self._source_times) >= self._input_count:
             self._half_time = min(self._half_time, now)
             for other in self._missing.keys() - self._unlikely_outputs:

@@ -179,12 +179,12 @@ class Exchange:
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
         epochs = (self.epochs[assignment.epoch] for assignment in channel.local.state.assignments)
         inbound_bytes = sum(exchange.count_missing_bytes() for exchange in epochs if exchange.is_released)
-        channel.set_quota(Quota(outbound_bytes + channel.repair_bytes, inbound_bytes))
-        channel.max_sent_bytes = channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes
-        channel.server.max_data_bytes = (
-            channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * self._count_max_upload_bytes()
+        channel.set_quota(Quota(int(EPOCHS_PER_WINDOW * outbound_bytes) + channel.repair_bytes, inbound_bytes))
+        channel.max_early_bytes = (
+            channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes + plan.part_bytes[-1]
         )
-        channel.server.max_peer_bytes = plan.delta_inbound_bytes
+        channel.max_usual_bytes = channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * self._count_max_upload_bytes()
+        channel.server.max_peer_bytes = DELTAS_PER_WINDOW * plan.delta_inbound_bytes
 
     def _check_activity(self) -> None:
         """End the wait for the next delta if no group seems to work on it."""
@@ -194,7 +194,7 @@ class Exchange:
         if self._is_training(epoch):
             exchange.activity_time = now
         if exchange.assignment.has_task:
-            timeout += 2 * max(channel.period_seconds, timing.task_seconds)
+            timeout += exchange.estimate_attestation_seconds() or 2 * max(channel.period_seconds, timing.task_seconds)
         if now >= exchange.activity_time + timeout:
             exchange.end_wait()
         elif not exchange.is_delta_ready:

@@ -49,7 +49,6 @@ class ChunkServer(Generic[PeerId]):
         self._served_bytes: Counter[PeerId] = Counter()
         self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
         self.sent_data_bytes = 0
-        self.max_data_bytes = float("inf")  # Replies end once `sent_data_bytes` reaches this.
 
     def start_window(self) -> None:
         """Call when the traffic budget has been renewed."""
@@ -125,11 +124,7 @@ class ChunkServer(Generic[PeerId]):
 
     def _can_reply(self, peer: PeerId, key: ChunkKey, byte_count: int) -> bool:
         available_bytes = self._transport.budget.get_available_bytes(self._account) - self._count_reserved_bytes(key)
-        return (
-            byte_count <= available_bytes
-            and self.sent_data_bytes < self.max_data_bytes
-            and self._served_bytes[peer] < self.max_peer_bytes
-        )
+        return byte_count <= available_bytes and self._served_bytes[peer] < self.max_peer_bytes
 
     def _send_reply(self, peer: PeerId, reply: Chunk | ChunkStatus, priority: Priority) -> bool:
         data_bytes = len(reply.data) if isinstance(reply, Chunk) else 0

@@ -47,6 +47,7 @@ class _Fetch(Generic[PeerId]):
     query_counts: Counter[PeerId] = field(default_factory=Counter)
     requested_source: PeerId | None = None
     timeout_count: int = 0
+    is_speculative: bool = False
     is_accepting: bool = False  # `accept` may start other fetches, which must not request this chunk again.
 
     def try_accept(self, sender: PeerId, data: bytes) -> bool:
@@ -95,15 +96,22 @@ class Resolver(Generic[PeerId]):
         self._penalties: Counter[PeerId] = Counter()
 
     def fetch_chunk(
-        self, key: ChunkKey, max_bytes: int, sources: Sequence[PeerId], accept: Callable[[PeerId, bytes], bool]
+        self,
+        key: ChunkKey,
+        max_bytes: int,
+        sources: Sequence[PeerId],
+        accept: Callable[[PeerId, bytes], bool],
+        is_speculative: bool = False,
     ) -> None:
         """Download `key` until `accept(sender, data)`, which verifies and consumes it, returns True.
 
-        Earlier `sources` are preferred. A second call replaces them.
+        Earlier `sources` are preferred. A second call replaces them. `is_speculative` means that the chunk may not
+        exist, and makes later rounds of queries smaller.
         """
         stream = self._streams.setdefault(key.stream, _Stream())
         fetch = stream.fetches.setdefault(key, _Fetch(max_bytes, accept))
         is_new, fetch.sources = not fetch.sources, sources
+        fetch.is_speculative = is_speculative
         if is_new and not stream.ready_sources:
             stream.backoff_exponent = 0
             self._timers.schedule(key.stream, 0, functools.partial(self._send_queries, key.stream))
@@ -259,8 +267,9 @@ class Resolver(Generic[PeerId]):
         skipped = stream.ready_sources.keys() | stream.query_times.keys()
         sources = [source for source in dict.fromkeys(fetch.sources) if source not in skipped]
         sources.sort(key=lambda source: (fetch.query_counts[source], source != parent, self._penalties[source]))
-        # Later rounds are smaller, since the chunk has then probably reached nobody.
-        count = max(1, QUERIES_PER_ROUND - stream.backoff_exponent) * self._can_afford(key, fetch)
+        count = max(1, QUERIES_PER_ROUND - stream.backoff_exponent * fetch.is_speculative) * self._can_afford(
+            key, fetch
+        )
         for source in sources[:count]:
             fetch.query_counts[source] += 1
             self._add_penalty(source, 1)
