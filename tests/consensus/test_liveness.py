@@ -30,9 +30,15 @@ def test_outage_without_a_quorum_costs_only_time(action, node_count):
     simulation.advance_time(22)
     epoch = simulation.monitor.latest_state.epoch
     allowed_epochs = {epoch}
-    if action == "drop_outbound":  # One side still receives a quorum's commit votes for a block that is already locked.
+    if action == "drop_outbound":  # One side still receives a quorum's commit votes for a block that it has voted for.
         events = simulation.monitor.records.events
-        allowed_epochs.add(max(event.fields["epoch"] for event in events if event.name == "locked"))
+        allowed_epochs.add(
+            max(
+                event.fields["epoch"]
+                for event in events
+                if event.name == "proposed" and event.time < 20 and event.fields["epoch"] <= epoch + 1
+            )
+        )
     simulation.advance_time(57)
     epoch = simulation.monitor.latest_state.epoch
     assert epoch > 0 and epoch in allowed_epochs

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 import loom_mesh
+from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.records import Kind
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.node.traffic_window import TrafficWindow
@@ -17,11 +18,14 @@ CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "window_limit_bytes"}
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
-@pytest.fixture
-def simulation():
-    simulation = Simulation(SimulationConfig(node_count=30, **HOME_LINK_SETTINGS))
+@pytest.fixture(params=[(0, 0.02), (0.8, 0.05)], ids=["public links", "home links and a larger cap"])
+def simulation(request):
+    """On home links, the stand-in's cap leaves a public node room for only two failed views."""
+    outbound_only_fraction, traffic_fraction = request.param
+    settings = HOME_LINK_SETTINGS | {"outbound_only_fraction": outbound_only_fraction}
+    run = RunConfig(mesh=MeshConfig(traffic_fraction=traffic_fraction, payload_bytes=8000))
+    simulation = Simulation(SimulationConfig(node_count=24, run=run, **settings))
     assert simulation.run_to_epoch(6)
-    simulation.monitor.records.window_bytes.clear()
     return simulation
 
 

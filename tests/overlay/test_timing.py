@@ -41,7 +41,7 @@ def test_own_slow_task_lengthens_deadlines_but_not_the_evidence_for_a_base(estim
 def test_one_peer_cannot_lengthen_any_estimate(estimator):
     estimator.record_peer_estimates([60, 60, 1000])
     timing = estimator.estimate_timing()
-    assert timing.epoch_seconds == timing.min_epoch_seconds == 60
+    assert timing.min_epoch_seconds <= timing.epoch_seconds == 60
 
 
 def test_timer_keeps_its_earliest_deadline_and_ends_with_its_set():

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.effects import Outbox
@@ -44,6 +45,8 @@ class AggregatorChoice:
         self, local: LocalState, topic: Topic, on_certificate: Callable[[Certificate], None]
     ) -> Aggregation:
         registry = local.state.registry
+        # A hostile leader can leave its votes short of a quorum, and the next view repeats them anyway.
+        is_repeated = topic.kind == Kind.PREPARE and (topic.index + 1) % VIEWS_PER_ROUND > 0
         return Aggregation(
             self._outbox,
             local,
@@ -52,6 +55,7 @@ class AggregatorChoice:
             self.relays,
             TrafficAccount.CONSENSUS,
             spread_seconds=0 if topic.kind == Kind.COMMIT else local.timing.spread_seconds,
+            has_retries=local.state.has_many_absent_nodes or not is_repeated,
             threshold=compute_quorum(len(registry)),
             on_certificate=on_certificate,
             is_redundant=local.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT and topic.index <= 1,

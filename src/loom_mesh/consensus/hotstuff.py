@@ -15,6 +15,7 @@ Timers decide only which vote a node tries next; the log decides whether it may.
 """
 
 import functools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -43,6 +44,7 @@ from loom_mesh.overlay.timers import Timers
 
 VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 TIMEOUT_GROWTH = 1.15  # Per view.
+MIN_DELAY_SECONDS = 0.001
 MAX_TIMEOUT_EXPONENT = 32
 MAX_FAILED_DELTA_COUNT = 2  # After this many valid blocks have failed, or after the first round, new blocks are empty.
 
@@ -91,6 +93,7 @@ class Consensus:
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
         self.is_late = False  # Others began this round long ago, so a proposal in any of its views is followed at once.
+        self.min_commit_time = -math.inf  # No commit vote is cast earlier.
         self.quorum = compute_quorum(len(self._registry))
         self.commit_certificate: Certificate | None = None
 
@@ -179,8 +182,15 @@ class Consensus:
         last_open_view = self.log.last_view if self.is_late else self.view
         if view == self.view or (is_valid and is_latest and self.log.view <= view <= last_open_view):
             self._enter_view(view)
-        elif self._timers.is_scheduled("view"):
+            return
+        if self._timers.is_scheduled("view"):
             self._schedule_view_timeout()
+        if (
+            is_valid
+            and view > self.view
+            and not (self.log.lock or any(map(self._find_proposal, range(self.view, view))))
+        ):
+            self._outbox.emit(CheckBlock(block, lambda _: None))  # Its data can arrive before its view opens.
 
     def _handle_equivocation(self, known: _HeldProposal, second: Proposal, sender: int | None) -> None:
         first, view = known.proposal, second.view
@@ -259,11 +269,11 @@ class Consensus:
         timing, view = self.local.timing, self.view
         phase_seconds = timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds
         if self.log.lock_view == view:
-            seconds = 5 * phase_seconds  # Leaves time for a second set of aggregators.
+            seconds = max(0, self.min_commit_time - self._view_start_time) + 5 * phase_seconds
         elif view in self._proposals and not self.has_proposal():
             seconds = 0
         elif self.has_proposal() and not any(map(self._find_proposal, range(view + 1, self.log.last_view + 1))):
-            seconds = 1.5 * timing.spread_seconds + 4 * phase_seconds
+            seconds = 1.5 * timing.spread_seconds + 3.5 * phase_seconds
         else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
             seconds = timing.spread_seconds / (4 if self._is_delta_empty else 1) + phase_seconds
         return seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
@@ -346,6 +356,8 @@ class Consensus:
             self._write_log(replace(log, prepared_view=view, prepared_digest=digest), cast_vote)
 
     def _vote_commit(self, view: int, block: Block | None) -> None:
-        if block and self._is_current(view) and self.log.view == self.log.lock_view == view:
+        if (delay := self.min_commit_time - self._outbox.time()) > MIN_DELAY_SECONDS:
+            self._timers.schedule(("commit", view), delay, functools.partial(self._vote_commit, view, block))
+        elif block and self._is_current(view) and self.log.view == self.log.lock_view == view:
             cast_vote = functools.partial(self._get_aggregation(Kind.COMMIT, view).cast_vote, hash_block(block))
             self._write_log(self.log, cast_vote)

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections import Counter, deque
 
 from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Topic
@@ -26,9 +27,12 @@ MAX_EARLY_MESSAGES_PER_PEER = 16
 STATUS_RECEIVER_COUNT = 2
 OVERDUE_EPOCH_COUNT = 1.25
 RESERVED_VIEW_COUNT = 2  # The quota covers the current view and the next.
-MAX_RESERVED_VIEW_COUNT = 4  # Later views take what the other accounts have left.
+MAX_RESERVED_VIEW_COUNT = 4  # The votes of later views arrive in what the other accounts have left.
 PROPOSAL_BYTES = 420
 CONTRIBUTIONS_PER_PHASE = 4
+HEADROOM_VIEW_COUNT = 2
+REQUEST_HEADROOM_BYTES = 6000  # For the queries and new paths of a slow epoch.
+FAILED_VIEW_BYTES = 900  # The votes, polls and keepalives that one node sends to the public ones.
 
 
 class ConsensusService:
@@ -64,7 +68,6 @@ class ConsensusService:
             self.instance.close()
             self._send_heartbeat(self.instance.log.epoch)
             self._timers.cancel("status")
-            self._timers.cancel("pace")
             self.instance = None
 
     def handle_finalization(self, local: LocalState, certificate: Certificate | None) -> None:
@@ -81,6 +84,13 @@ class ConsensusService:
         self.broadcast.handle_finalization(local, rank_nodes(local))
         self._aggregators.draw_relays(local)
         self.instance = Consensus(self._outbox, local, log, self.broadcast, self._aggregators, self._handle_certificate)
+        # Nodes that are cut off rely on a least epoch duration to keep P4, so a mesh speeds up only gradually.
+        times = [
+            time + (log.epoch - epoch) * seconds
+            for epoch, time, seconds in self._commit_times
+            if log.epoch - epoch <= PACED_EPOCH_COUNT
+        ]
+        self.instance.min_commit_time = max(times, default=-math.inf)
         self._ready_time = self._lock_time = None
         self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
         self._schedule_status(0)
@@ -88,19 +98,8 @@ class ConsensusService:
         self._timers.schedule("early", 0, self._replay_early_messages)
 
     def enable_signing(self) -> None:
-        """Nodes that are cut off rely on a least epoch duration to keep P4, so a mesh speeds up only gradually."""
         if self.instance:
-            epoch, now = self.instance.log.epoch, self._outbox.time()
-            commit_time = max(
-                (
-                    time + (epoch - other) * seconds
-                    for other, time, seconds in self._commit_times
-                    if epoch - other <= PACED_EPOCH_COUNT
-                ),
-                default=now,
-            )
-            delay = commit_time - now - 2 * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
-            self._timers.schedule("pace", max(0, delay), self.instance.enable_signing)
+            self.instance.enable_signing()
 
     def handle_delta_due(self, is_empty: bool) -> None:
         if self.instance and not self.instance.is_ready:
@@ -115,16 +114,22 @@ class ConsensusService:
     def estimate_quota(self) -> Quota:
         """Return the bytes that this node's roles need in the current epoch."""
         epoch, registry = self._local.state.epoch + 1, self._local.state.registry
-        view_count = min(MAX_RESERVED_VIEW_COUNT, RESERVED_VIEW_COUNT + (self.instance.view if self.instance else 0))
+        view_count = RESERVED_VIEW_COUNT + (self.instance.view if self.instance else 0)
         topics = [Topic(Kind.HEARTBEAT, epoch), Topic(Kind.COMMIT, epoch)]
-        topics += [Topic(Kind.PREPARE, epoch, view) for view in range(view_count)]
+        topics += [Topic(Kind.PREPARE, epoch, view) for view in range(min(view_count, MAX_RESERVED_VIEW_COUNT))]
         trees = (AggregationTree(len(registry), self._aggregators.relays, topic) for topic in topics)
         inbound_bytes = sum(tree.estimate_inbound_bytes(self._local.node_id) for tree in trees)
-        outbound_bytes = len(topics) * CONTRIBUTIONS_PER_PHASE * CONTRIBUTION_BYTES
+        outbound_bytes = (2 + view_count) * CONTRIBUTIONS_PER_PHASE * CONTRIBUTION_BYTES + inbound_bytes // 4
         for message_bytes in [PROPOSAL_BYTES, CONTRIBUTION_BYTES + len(registry) // 8] * view_count:
             quota = self.broadcast.estimate_quota(message_bytes)
             outbound_bytes, inbound_bytes = outbound_bytes + quota.outbound_bytes, inbound_bytes + quota.inbound_bytes
         return Quota(outbound_bytes, inbound_bytes)
+
+    def estimate_headroom(self) -> int:
+        """Return the bytes of the failed views that the quota does not cover."""
+        relays, view_bytes = self._aggregators.relays, sum(self.broadcast.estimate_quota(PROPOSAL_BYTES))
+        client_count = len(self._local.state.registry) / len(relays) if self._local.node_id in relays else 0
+        return REQUEST_HEADROOM_BYTES + int(HEADROOM_VIEW_COUNT * (view_bytes + (1 + client_count) * FAILED_VIEW_BYTES))
 
     def handle_message(self, sender: int, message: ConsensusMessage) -> None:
         match message:
@@ -196,11 +201,13 @@ class ConsensusService:
             return
         self._latest_certificate = certificate
         self._timers.cancel("status")
+        if self.instance and self._lock_time is not None:
+            vote_time = min(now, max(self._lock_time, self.instance.min_commit_time))
+            self._commit_times.append((topic.epoch, vote_time, MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds))
         phase_seconds = None
-        if self._lock_time is not None and topic.index == 0:
+        if self.instance and self._lock_time is not None and topic.index == 0:
             wait_seconds = 0 if self._ready_time is None else self._lock_time - self._ready_time
-            phase_seconds = PhaseSeconds(wait_seconds, now - self._lock_time)
-            self._commit_times.append((topic.epoch, now, MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds))
+            phase_seconds = PhaseSeconds(wait_seconds, now - vote_time)
             self._aggregators.record_commit_phase(self._local, phase_seconds.commit)
         self._outbox.emit(BlockCommitted(certificate, not self._is_replaying, phase_seconds))
         self._send_heartbeat(topic.epoch)

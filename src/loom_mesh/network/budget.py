@@ -55,7 +55,7 @@ class TrafficBudget:
             for account, shares in _DEFAULT_SHARES.items()
         }
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
-        self._reserved_bytes = self._lag_epoch_count = 0
+        self._reserved_bytes = self._headroom_bytes = self._lag_epoch_count = 0
         self.window_index = -1
         self.start_window()
 
@@ -80,6 +80,10 @@ class TrafficBudget:
         """Set what `account` is guaranteed in this window and in later ones."""
         self._quotas[account] = Quota(outbound_bytes, inbound_bytes)
 
+    def set_headroom(self, byte_count: int) -> None:
+        """Keep `byte_count` of the remainder free for views that may fail. It reduces no quota."""
+        self._headroom_bytes = byte_count
+
     def set_lag(self, epoch_count: int) -> None:
         """This window lasts until the node has caught up on `epoch_count` more epochs, each of which funds RESYNC."""
         self._lag_epoch_count = epoch_count
@@ -103,8 +107,9 @@ class TrafficBudget:
             lag_bytes = min(lag_bytes, spent[TrafficAccount.RESYNC])
         planned_bytes = limit_bytes + lag_bytes - sent_bytes - inbound_bytes - self._reserved_bytes
         if account is TrafficAccount.CONSENSUS:  # Only a certificate stops the votes for which the quotas leave room.
-            return max(0, planned_bytes + max(0, inbound_bytes - received_bytes))
-        own_bytes = lower_bytes = 0
+            unused_bytes = int(self._scale * self._quotas[account].outbound_bytes) - spent[account]
+            return max(0, unused_bytes, planned_bytes + max(0, inbound_bytes - received_bytes))
+        own_bytes, lower_bytes = 0, self._headroom_bytes * (account > TrafficAccount.POLLING)
         for other, quota in self._quotas.items():
             unused_bytes = max(0, int(self._scale * quota.outbound_bytes) - spent[other])
             if other < account:
@@ -114,6 +119,8 @@ class TrafficBudget:
             elif account > TrafficAccount.POLLING:  # Nothing else works without the first accounts, so they borrow.
                 lower_bytes += unused_bytes
         free_bytes = planned_bytes - lower_bytes - max(0, received_bytes - inbound_bytes)
+        if account is TrafficAccount.TRANSPORT:  # Peers retry what a node does not answer, which costs it more.
+            free_bytes = planned_bytes + max(0, inbound_bytes - received_bytes)
         if account in _MAX_SHARES:
             free_bytes = min(free_bytes, int(_MAX_SHARES[account] * limit_bytes) - spent[account])
         return max(0, min(own_bytes, planned_bytes), free_bytes)

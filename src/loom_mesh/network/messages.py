@@ -86,7 +86,7 @@ class PollReply(Record, frozen=True, tag=10):
     nonce: Index
     latest_epoch: Index
     age_milliseconds: Index | None  # Upper bound on the time since `latest_epoch` was finalized, if one is known.
-    epoch_milliseconds: Index = 0  # The usual interval between two finalizations.
+    epoch_milliseconds: Index = 0  # The usual interval between two finalizations, or a longer task.
 
 
 class AdmissionRefusal(Record, frozen=True, tag=92):

@@ -526,6 +526,7 @@ class NodeCore:
             self.apply_stored_entries()
             return
         self.consensus.open_epoch(self._votes.get_log(state.epoch + 1))
+        self.transport.budget.set_headroom(self.consensus.estimate_headroom())
         self.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
         self.transport.budget.set_quota(TrafficAccount.MEMBERSHIP, *self.membership.estimate_quota())
         if self.ledger.is_caught_up:

@@ -67,6 +67,7 @@ class Aggregation:
         threshold: int = 0,
         on_certificate: Callable[[Certificate], None] | None = None,
         secret: bytes = b"",
+        has_retries: bool = True,
         is_redundant: bool = False,
         active_nodes: Container[int] = (),
     ) -> None:
@@ -77,7 +78,7 @@ class Aggregation:
         self._pools: dict[tuple[int, int], dict[bytes, _Pool]] = {}
         self._digest_counts: Counter[tuple[int, int, int]] = Counter()
         self._own_vote: Contribution | None = None
-        self._has_retries, self._attempt, self._is_redundant = on_certificate is not None, 0, is_redundant
+        self._has_retries, self._attempt, self._is_redundant = has_retries and bool(on_certificate), 0, is_redundant
         # Both concern the current attempt.
         self._report_counts: Counter[tuple[int, int]] = Counter()
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
@@ -220,7 +221,7 @@ class Aggregation:
         if self._attempt == 1 and (fresh := [node for node in aggregators if node not in first_set]):
             aggregators = fresh  # With few relays the sets overlap.
         count = len(aggregators) if self._is_redundant else FIRST_COPY_COUNT
-        if self._has_retries:
+        if self._on_certificate:
             send_copies = functools.partial(self._send_contribution, vote, aggregators[count:])
             self._timers.schedule("copies", self._estimate_delay(1), send_copies)
         self._send_contribution(vote, aggregators[:count])

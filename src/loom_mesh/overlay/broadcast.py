@@ -10,7 +10,7 @@ import functools
 import math
 from collections import deque
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
@@ -57,6 +57,7 @@ def create_announcement(message: Certificate | Proposal) -> Announcement:
 class _HeldMessage:
     message: Certificate | Proposal
     receivers: set[int]
+    late_subscribers: set[int] = field(default_factory=set)
 
 
 class Broadcast:
@@ -175,7 +176,8 @@ class Broadcast:
             self._subscribers[sender] = subscription.mode
             self._sort_subscribers()
         for announcement, held in self._messages.items() if is_new and sender in self._subscribers else ():
-            if announcement.topic.epoch >= subscription.epoch and sender not in held.receivers:
+            if announcement.topic.epoch >= subscription.epoch and sender not in held.receivers | held.late_subscribers:
+                held.late_subscribers.add(sender)
                 self._send_message([sender], announcement)
 
     def _handle_request(self, sender: int, topic: Topic) -> None:

@@ -18,8 +18,9 @@ HOP_BYTES = 800  # A short message and the rest of a datagram ahead of it, besid
 HOP_RANGE = 3  # A measured hop stays within this factor of the planned transmission time.
 ROOFLINE_FACTOR = 2  # Until epochs are measured, they are assumed to take this multiple of the least possible time.
 CEILING_FACTOR = 4
+FLOOR_FACTOR = 1.4
 MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
-MIN_EPOCH_SHARE = 0.6  # Of `min_epoch_seconds`: the fastest pace at which the next few epochs may be finalized.
+MIN_EPOCH_SHARE = 0.65  # Of `min_epoch_seconds`: the fastest pace at which the next few epochs may be finalized.
 MAX_RETRY_EPOCHS = 2
 
 
@@ -111,13 +112,16 @@ class TimingEstimator:
                 self._plan.roofline_epoch_seconds / 2,
                 min(sorted(self._spread_samples)[2 * (len(self._spread_samples) - 1) // 3], epoch_seconds),
             )
+        # After a few empty blocks, the evidence for a base would otherwise expire before the running task has ended.
+        task_seconds = min(self._task_seconds, statistics.median_low(self._peer_epoch_seconds))
+        floor_seconds = max(task_seconds, FLOOR_FACTOR * network_seconds)
         return Timing(
-            epoch_seconds=epoch_seconds,
+            epoch_seconds=max(epoch_seconds, task_seconds),
             task_seconds=self._task_seconds,
             hop_seconds=self._estimate_hop_seconds(),
             uplink_bytes_per_second=self._plan.uplink_bytes_per_second,
             spread_seconds=spread_seconds + statistics.median(self._apply_samples or [0]),
-            min_epoch_seconds=min(min_seconds, epoch_seconds),
+            min_epoch_seconds=max(min(min_seconds, epoch_seconds), floor_seconds),
         )
 
     def _estimate_hop_seconds(self) -> float:

@@ -145,7 +145,7 @@ class Poller:
         if not is_unknown and poll.latest_epoch > self._ledger.certified_epoch + 1:
             self.schedule_poll(peer)
         age = 1000 * max(0, self._outbox.time() - self._recency.get_reported_time(state.epoch))
-        epoch_milliseconds = int(min(1000 * timing.epoch_seconds, 2**30))
+        epoch_milliseconds = int(min(1000 * max(timing.epoch_seconds, timing.task_seconds), 2**30))
         reply = PollReply(poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds)
         self._outbox.send_to_peer(peer, reply, TrafficAccount.POLLING)
 
