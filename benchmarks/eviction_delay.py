@@ -29,6 +29,7 @@ DEFAULTS = {
     "churn_per_hour": 0.3,
     "hostile_fraction": 0.1,
     "adversary": {"behaviors": ["withhold"]},
+    "run": {"mesh": {"eviction_miss_count": 4}},
     "stall_seconds": 7200,
 }
 
@@ -54,9 +55,7 @@ def measure_delays(simulation):
         removal = chain[registered[-1] + 1]
         later = [item for item in chain if item.time > stop_times[index]]
         miss = next((item for item in later if node_id in item.state.missed_heartbeats), None)
-        if any(getattr(item, "is_leaving", False) and item.node_id == node_id for item in removal.entry.body):
-            samples["leave to removal"].append(removal.time - stop_times[index])
-        elif miss:
+        if miss and removal.time > stop_times[index]:
             samples["crash to first miss"].append(miss.time - stop_times[index])
             samples["first miss to eviction"].append(removal.time - miss.time)
             samples["crash to eviction"].append(removal.time - stop_times[index])

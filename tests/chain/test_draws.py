@@ -6,6 +6,7 @@ import random
 import pytest
 
 from loom_mesh.chain.assignment import LAG_EPOCHS, MAX_OMISSION_COUNT
+from loom_mesh.chain.reachability import OUTBOUND_ONLY
 from loom_mesh.chain.thresholds import compute_quorum, compute_tail_probability, count_hostile_nodes
 
 
@@ -113,3 +114,11 @@ def test_group_count_follows_a_registry_that_grows_from_one_founder(create_chain
     for _ in range(LAG_EPOCHS):
         chain.append_block()
     assert chain.state.assignments[-1].era.group_count >= 3
+
+
+def test_corrected_reachability_of_one_node_ends_an_era_only_at_the_start_of_a_run(create_chain):
+    chain, start_epochs = create_chain(30, pipeline_depth=2), set()
+    for epoch in range(40):
+        presences = [chain.create_presence(epoch, reachability=OUTBOUND_ONLY)] if epoch in (1, 20) else []
+        start_epochs.add(chain.append_block(*presences).assignments[-1].era.start_epoch)
+    assert start_epochs == {1, 6}

@@ -22,6 +22,7 @@ from loom_mesh.learning.epoch_settings import EpochSettings
 
 LAG_EPOCHS = 16
 ERA_CHANGE_DIVISOR = 5  # An era ends once this fraction of its attesters has left, or of the candidates is new.
+FOUNDER_RELINK_EPOCHS = (4, 8, 16)  # The genesis only guesses the founders' reachability, and they correct it early.
 MAX_OMISSION_COUNT = 3  # Distinct leaders that omit a group's updates consecutively before its residual is reset.
 
 
@@ -70,6 +71,7 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
     )
     return (
         ERA_CHANGE_DIVISOR * relinked_count >= len(era.links)
+        or (relinked_count > 0 and state.epoch in FOUNDER_RELINK_EPOCHS)
         or epoch - era.start_epoch >= genesis.config.mesh.era_epochs
         or ERA_CHANGE_DIVISOR * len(attesters.difference(state.registry)) >= len(attesters)
         or ERA_CHANGE_DIVISOR * abs((count := len(select_candidates(state).nodes)) - era.candidate_count) >= count

@@ -338,11 +338,6 @@ class ChainState(Record, frozen=True, dict=True):
     def find_node_ids(self, key_prefix: bytes) -> tuple[int, ...]:
         return self._account_index.get(key_prefix, ())
 
-    @functools.cached_property
-    def reachable_presence_epochs(self) -> list[int]:
-        """Those of the registered public nodes, ascending."""
-        return sorted(self.accounts[node].presence_epoch for node in self.roster.public_nodes)
-
     def find_node_id(self, transport_key: bytes) -> int | None:
         for node_id in self.find_node_ids(transport_key[:KEY_PREFIX_BYTES]):
             if self.accounts[node_id].identity.transport_key == transport_key:
