@@ -74,7 +74,9 @@ def test_allowance_renews_only_after_twelve_usual_epochs_and_at_half_the_permitt
 ):
     clock, shares = SimpleNamespace(time=lambda: 0), []
     plan = SimpleNamespace(nominal_epoch_seconds=nominal_epoch_seconds)
-    window = TrafficWindow(clock, SimpleNamespace(extend_window=shares.append), plan, epoch=5)
+    window = TrafficWindow(
+        clock, SimpleNamespace(extend_window=shares.append, refill_upkeep=lambda share: None), plan, epoch=5
+    )
     for count in range(1, 101):
         clock.time = (count * epoch_seconds).__float__
         window.renew_allowance(epoch_seconds, certified_epoch=5)

@@ -43,15 +43,16 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 
 VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
-TIMEOUT_GROWTH = 1.15  # Per view.
+TIMEOUT_GROWTH = 1.5  # Per round.
 MIN_DELAY_SECONDS = 0.001
-MAX_TIMEOUT_EXPONENT = 32
+MAX_TIMEOUT_EXPONENT = 12
 MAX_FAILED_DELTA_COUNT = 2  # After this many valid blocks have failed, or after the first round, new blocks are empty.
 
 
 @dataclass
 class _HeldProposal:
     proposal: Proposal
+    arrival_time: float
     is_rejected: bool
     has_sibling: bool = False
 
@@ -175,7 +176,7 @@ class Consensus:
         is_valid = (lock or block.view == view) and self.local.rules.is_valid_header(self.local.state, block)
         proposal = replace(proposal, lock=lock)
         is_latest = not any(map(self._find_proposal, range(view, self.view + 1)))
-        self._proposals[view] = _HeldProposal(proposal, not is_valid)
+        self._proposals[view] = _HeldProposal(proposal, self._outbox.time(), not is_valid)
         if is_valid:
             self._outbox.emit(AddBlock(block))
             self._broadcast.publish_message(proposal, sender)
@@ -276,13 +277,16 @@ class Consensus:
             seconds = 1.5 * timing.spread_seconds + 3.5 * phase_seconds
         else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
             seconds = timing.spread_seconds / (4 if self._is_delta_empty else 1) + phase_seconds
-        return seconds * TIMEOUT_GROWTH ** min(view, MAX_TIMEOUT_EXPONENT)
+        return seconds * TIMEOUT_GROWTH ** min(view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
 
     def _restart_view_timer(self) -> None:
         # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         if self.is_ready and self.may_sign:
             self._timers.cancel("view")
-            self._view_start_time = self._outbox.time()
+            self._view_start_time = now = self._outbox.time()
+            if self.view > max(0, self.log.lock_view) and (held := self._proposals.get(self.view)):
+                # Others have been in this view since its proposal, so a node whose timers lag catches up.
+                self._view_start_time = max(held.arrival_time, now - self.local.timing.spread_seconds)
             self._schedule_view_timeout()
 
     def _schedule_view_timeout(self) -> None:
@@ -344,7 +348,15 @@ class Consensus:
         if block is None:
             self._reject_view(view)
             return
-        log, digest = self.log, hash_block(block)
+        log, digest, held = self.log, hash_block(block), self._proposals[view]
+        if (
+            held.is_rejected
+            and not (held.has_sibling or log.lock)
+            and log.view <= view
+            and max(self._proposals) == view
+        ):
+            held.is_rejected = False  # Too few nodes have refused what the block omits.
+            self._enter_view(view)
         if (
             self._is_current(view)
             and log.view <= view

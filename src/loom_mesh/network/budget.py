@@ -65,6 +65,7 @@ class TrafficBudget:
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._requested_bytes = self._lag_epoch_count = 0
         self._scale = 1.0
+        self._upkeep_bytes: Counter[TrafficAccount] = Counter()
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
             self._spent_bytes[account] += byte_count
@@ -75,6 +76,12 @@ class TrafficBudget:
 
     def is_extended(self) -> bool:
         return self._scale > 1
+
+    def refill_upkeep(self, share: float) -> None:
+        """Let the accounts that keep a quorum connected spend `share` of their ceiling, even in a full window."""
+        for account in (TrafficAccount.TRANSPORT, TrafficAccount.POLLING):
+            max_bytes = _MAX_SHARES[account] * self._limit_bytes
+            self._upkeep_bytes[account] = int(min(max_bytes / 2, self._upkeep_bytes[account] + share * max_bytes))
 
     def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
         """Set what `account` is guaranteed in this window and in later ones."""
@@ -123,13 +130,14 @@ class TrafficBudget:
             free_bytes = planned_bytes + max(0, inbound_bytes - received_bytes)
         if account in _MAX_SHARES:
             free_bytes = min(free_bytes, int(_MAX_SHARES[account] * limit_bytes) - spent[account])
-        return max(0, min(own_bytes, planned_bytes), free_bytes)
+        return max(0, min(own_bytes, planned_bytes), free_bytes, self._upkeep_bytes[account])
 
     def try_spend(self, account: TrafficAccount, byte_count: int) -> bool:
         """Charge a message that is about to be queued, if `account` can pay for it."""
         if byte_count > self.get_available_bytes(account):
             return False
         self._spent_bytes[account] += byte_count
+        self._upkeep_bytes[account] = max(0, self._upkeep_bytes[account] - byte_count)
         return True
 
     def try_reserve(self, account: TrafficAccount, key: Hashable, byte_count: int) -> bool:

@@ -15,6 +15,7 @@ RENEWAL_SHARE = 0.5  # Of the cap, per period or missed epoch. P5 allows the who
 class TrafficWindow:
     def __init__(self, clock: Clock, budget: TrafficBudget, plan: Plan, epoch: int) -> None:
         self._clock, self._budget, self._plan = clock, budget, plan
+        self._refill_time = clock.time()
         self._epoch, self._start_time, self._granted_count = epoch, clock.time(), 0.0
 
     def start_window(self, epoch: int) -> None:
@@ -28,6 +29,9 @@ class TrafficWindow:
         period_seconds = max(self._plan.nominal_epoch_seconds, EPOCHS_PER_PERIOD * epoch_seconds)
         first_time = self._start_time + max(MIN_PAUSE_EPOCHS * epoch_seconds, MIN_PAUSE_PERIODS * period_seconds)
         now = self._clock.time()
+        if now - self._start_time > MIN_PAUSE_PERIODS * self._plan.nominal_epoch_seconds:
+            self._budget.refill_upkeep(RENEWAL_SHARE * (now - self._refill_time) / self._plan.nominal_epoch_seconds)
+        self._refill_time = now
         missed_epoch_count = min(certified_epoch - self._epoch, (now - self._start_time) / epoch_seconds)
         count = max(missed_epoch_count, min(self._granted_count + 1, math.ceil((now - first_time) / period_seconds)))
         if count > self._granted_count:
