@@ -1,7 +1,7 @@
 import pytest
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.planner import PlanError, create_plan, plan_exchange
+from loom_mesh.chain.planner import PlanError, create_plan, list_control_bytes, plan_exchange
 from loom_mesh.chain.topology import Topology
 
 
@@ -63,4 +63,6 @@ def test_registry_too_small_for_the_configured_group_count_gets_fewer_groups():
 def test_payload_shrinks_if_few_nodes_must_supply_all_others():
     usual, scarce = (plan_exchange(RunConfig(), 1000, 30, relay_factor) for relay_factor in (1, 4))
     assert scarce.payload_bytes < 0.6 * usual.payload_bytes
-    assert scarce.max_traffic_bytes <= 0.6 * create_plan(RunConfig(), 30).traffic_cap_bytes
+    assert scarce.max_traffic_bytes <= create_plan(RunConfig(), 30).traffic_cap_bytes - sum(
+        list_control_bytes(30, 1000).values()
+    )

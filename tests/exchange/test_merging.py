@@ -1,12 +1,14 @@
 """Scripted schedules for gossip rounds. Each withholds chosen messages from chosen nodes."""
 
+from collections import Counter
+
 import pytest
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.exchange.channel import get_output_stream
 from loom_mesh.exchange.service import Exchange
-from loom_mesh.network.chunks import Chunk
+from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -106,6 +108,19 @@ def test_group_count_and_rounds_follow_a_growing_registry(start_mesh):
     assert (topologies[0].round_count, topologies[-1].round_count) == (0, 1)
     merged_counts = [len(list_merged_groups(item.entry.manifest)) for item in items]
     assert merged_counts == [topology.group_count for topology in topologies]
+
+
+@pytest.mark.parametrize("pipeline_depth", [2, 3])
+def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, pipeline_depth):
+    request_counts = Counter()
+
+    def count_requests(assignment, receiver, message):
+        if isinstance(message, ChunkRequest) and message.action == ChunkAction.SEND:
+            request_counts[message.key.index] += 1
+
+    simulation = start_mesh(count_requests, era_epochs=4, pipeline_depth=pipeline_depth)
+    assert list_contributor_masks(simulation, 10) == [0b1111] * 2
+    assert max(request_counts.values(), default=0) < 12  # Of about 130 chunks an epoch.
 
 
 def test_daily_traffic_limit_slows_the_epochs(start_mesh):

@@ -127,7 +127,12 @@ class Channel:
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
 
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
-        self.resolver.expect_chunk(route.key, route.max_bytes, route.tree.parents.get(self.node_id), accept)
+        """A receiver that the schedule lacks, such as a newcomer, starts with one of its backups."""
+        parent, tree = route.tree.parents.get(self.node_id), route.tree
+        if parent is None and self.node_id not in tree.sources:
+            backups = self.select_peers(tree.receivers, BACKUP_COUNT)
+            parent = backups[route.key.stream // 2 % len(backups)] if backups else None
+        self.resolver.expect_chunk(route.key, route.max_bytes, parent, accept)
 
     def fetch_chunk(
         self,
@@ -186,6 +191,8 @@ class Channel:
             )
         ):
             self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
+        elif lease.length:
+            self.server.refuse_lease(sender, lease)
 
     def count_leased_bytes(self) -> int:
         """Return the bytes that this node pushes per epoch."""

@@ -69,7 +69,7 @@ class EpochExchange:
         self.activity_time = channel.outbox.time()
         self.start_time = math.inf  # Of the transfers, as far as this node knows.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
-        self.is_delta_ready = self.is_released = False
+        self.is_delta_ready = self.is_released = self._is_delta_expected = False
         self._task_spread = TASK_SPREAD
         self._routes: dict[int, Route] = {}  # By output.
         self._slices: dict[int, dict[bytes, Slice]] = {}  # By output and version.
@@ -91,9 +91,8 @@ class EpochExchange:
         for role in self._merge_inputs:
             self._expect_outputs(self._topology.list_inputs(role))
         # The edges of a new era are opened in two traffic windows.
-        self._is_delta_expected = not (self._topology.row_count and self._epoch == assignment.era.start_epoch)
-        if self._is_delta_expected:
-            self._expect_delta()
+        if not (self._topology.row_count and self._epoch == assignment.era.start_epoch):
+            self.expect_delta()
 
     def close(self) -> None:
         """Stop all downloads and votes. What this node holds is still served."""
@@ -123,6 +122,11 @@ class EpochExchange:
         """Return the time from this node's training result to its group's attestation, if it has such a result."""
         return next((self._voters[role].get_timeout_seconds() for role, _ in self._results), None)
 
+    def start_body(self) -> None:
+        self.bodies.expect_body()
+        if self.assignment.leader == self._channel.node_id:
+            self._channel.outbox.emit(BodyDue(self._epoch))
+
     def end_wait(self) -> None:
         self._delta_inputs.end_wait()
 
@@ -133,8 +137,7 @@ class EpochExchange:
     def release_sketches(self) -> None:
         if not self.is_released:
             self.is_released, self.activity_time = True, self._channel.outbox.time()
-            if not (self._is_delta_expected or self._timers.is_closed):
-                self._expect_delta()
+            self.expect_delta()
             for role in list(self._voters)[:1]:
                 if self._voters[role].attestation:
                     self._start_transfers(role)
@@ -226,9 +229,11 @@ class EpochExchange:
         for output in outputs:
             self._channel.expect_chunk(self._get_route(output), functools.partial(self._accept_part, output, None))
 
-    def _expect_delta(self) -> None:
+    def expect_delta(self) -> None:
         """The leader gets it first, so that its proposal travels while the others still receive."""
-        channel, outputs = self._channel, self._topology.delta_outputs
+        if self._is_delta_expected or self._timers.is_closed:
+            return
+        self._is_delta_expected, channel, outputs = True, self._channel, self._topology.delta_outputs
         self._expect_outputs(outputs)
         if self.assignment.leader == channel.node_id and self._topology.row_count:
             for route in map(self._get_route, outputs):
@@ -265,9 +270,7 @@ class EpochExchange:
         if self.start_time == math.inf:
             self.start_time = self._channel.outbox.time()
             self._on_progress()
-            self.bodies.expect_body()
-            if self.assignment.leader == self._channel.node_id:
-                self._channel.outbox.emit(BodyDue(self._epoch))
+            self.start_body()
 
     def _report_progress(self) -> None:
         self._channel.outbox.emit(DeltaProgress(self._epoch))

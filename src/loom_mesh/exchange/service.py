@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeGuard
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.planner import DELTAS_PER_WINDOW
+from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Commitment, Operation
 from loom_mesh.exchange.channel import Channel
@@ -50,6 +50,7 @@ class Exchange:
         self._timers = Timers(outbox)
         self._early_messages: deque[tuple[int, ChunkMessage | ResultVote]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._held_updates: dict[int, tuple[int, Sequence[bytes], Commitment]] = {}
+        self._idle_epoch = 0  # The latest without a task.
         self.epochs: dict[int, EpochExchange] = {}
 
     @property
@@ -96,6 +97,9 @@ class Exchange:
             return
         for assignment in state.assignments:
             if assignment.epoch not in self.epochs:
+                if previous := self.epochs.get(assignment.epoch - 1):
+                    previous.expect_delta()  # A lease starts with its first epoch.
+                self._idle_epoch = self._idle_epoch if assignment.has_task else assignment.epoch
                 self.epochs[assignment.epoch] = EpochExchange(
                     channel, self._learner, assignment, self._schedule_release
                 )
@@ -129,7 +133,7 @@ class Exchange:
                 exchange.submit_sketch(*self._held_updates.pop(epoch))
             lead, previous = epoch - local.state.epoch, self.epochs.get(epoch - 1)
             if lead > 1 and previous and not exchange.is_released:
-                era_age = epoch - exchange.assignment.era.start_epoch
+                era_age = epoch - max(exchange.assignment.era.start_epoch, self._idle_epoch + 1)
                 delay = previous.start_time + local.plan.roofline_epoch_seconds - now
                 if lead > DELTAS_PER_WINDOW or era_age == 1 or (era_age == 2 and not previous.is_delta_ready):
                     return
@@ -152,7 +156,9 @@ class Exchange:
             case ChunkRequest():
                 channel.server.handle_request(sender, message)
             case ChunkLease():
-                seconds = max(channel.local.plan.roofline_epoch_seconds, channel.local.timing.task_seconds / 2)
+                seconds = max(
+                    MAX_LOAD_FACTOR * channel.local.plan.roofline_epoch_seconds, channel.local.timing.task_seconds / 2
+                )
                 link_bytes = self._transport.uplink_bytes_per_second * seconds
                 channel.handle_lease(sender, message, min(link_bytes, self._count_max_upload_bytes()))
             case _:
@@ -195,6 +201,9 @@ class Exchange:
             exchange.activity_time = now
         if exchange.assignment.has_task:
             timeout += exchange.estimate_attestation_seconds() or 2 * max(channel.period_seconds, timing.task_seconds)
+        else:
+            exchange.start_body()
+            timeout = exchange.estimate_transfer_seconds()
         if now >= exchange.activity_time + timeout:
             exchange.end_wait()
         elif not exchange.is_delta_ready:

@@ -72,6 +72,9 @@ class ChunkServer(Generic[PeerId]):
             if (data := self._read_chunk(peer, key)) is not None:
                 self._send_reply(peer, Chunk(key, data), self._get_priority(key))
 
+    def refuse_lease(self, peer: PeerId, lease: ChunkLease) -> None:
+        self._send_reply(peer, ChunkStatus(lease.key, False), Priority.CONTROL)
+
     def expire_leases(self, first_index: int) -> None:
         """Drop the leases that end before `first_index`."""
         self._leases = {

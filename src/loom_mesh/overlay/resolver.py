@@ -177,6 +177,8 @@ class Resolver(Generic[PeerId]):
                 if fetch:
                     self._try_request(stream, key, fetch)
         elif fetch:
+            if isinstance(message, ChunkStatus) and fetch.requested_source != sender == self.get_parent(key.stream):
+                self._subscriptions[key.stream].miss_count = MAX_MISS_COUNT - 1  # It has refused the lease.
             if fetch.requested_source == sender:
                 fetch.requested_source = None
                 self._timers.cancel(key)
