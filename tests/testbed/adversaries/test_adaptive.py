@@ -73,7 +73,7 @@ def test_ignoring_senders_of_invalid_signatures_bounds_their_cost(monkeypatch):
     monkeypatch.setattr(
         NodeCore, "_route_effect", lambda core, effect: isinstance(effect, IgnoreSender) or route_effect(core, effect)
     )
-    assert attacked_seconds < 1.05 * usual_seconds < measure_busy_seconds("invalid_signatures")
+    assert attacked_seconds < 1.2 * usual_seconds < measure_busy_seconds("invalid_signatures")
 
 
 @pytest.mark.parametrize("is_broken", [False, True])

@@ -35,6 +35,7 @@ from loom_mesh.testbed.checker.history import (
     NodeStopped,
     SignerProbed,
     TaskStarted,
+    WindowStarted,
     read_history,
 )
 from loom_mesh.testbed.checker.report import build_report, list_failures
@@ -159,7 +160,7 @@ def test_unregistered_node_does_not_count_for_p1(history):
 
 @pytest.mark.parametrize(("excess_bytes", "flood_bytes", "expected"), [(-1, 0, []), (0, 0, ["P5"]), (0, 1, [])])
 def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expected):
-    start = [event for event in history.select_all(Finalized) if event.is_live][-1]
+    start = history.select_all(WindowStarted)[-1]
     stop = [event for event in history.select_all(NodeStopped) if event.node == start.node][-1]
     received_bytes = start.counters.received_bytes + history.genesis.plan.traffic_cap_bytes + excess_bytes
     counters = replace(start.counters, received_bytes=received_bytes, flood_bytes=flood_bytes)
@@ -238,6 +239,7 @@ def test_nodes_that_discard_an_old_delta_break_p1_unless_they_restore_a_copy(
     monkeypatch.setattr(node_image, "NodeCore", create_core)
     if not can_restore:
         monkeypatch.setattr(DeltaRestorer, "restore_delta", lambda *_: asyncio.sleep(0))
+        monkeypatch.setattr("loom_mesh.sync.history.History.handle_tick", lambda *_: None)
     report = build_report(record_history(scenario_path, tmp_path, duration_epochs=3, faults=()))
     assert report["violations"].get("P1", []) == expected
 

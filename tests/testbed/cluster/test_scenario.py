@@ -15,7 +15,7 @@ from loom_mesh.testbed.cluster.population import Population
 from loom_mesh.testbed.scenario import ChurnConfig, HostileConfig, NetworkConfig, Scenario
 
 MINIMAL = "node_count = 8\nseed = 1\nduration_epochs = 2\n"
-SCENARIO_PATHS = sorted((Path(__file__).parents[3] / "scenarios").glob("*.toml"))
+SCENARIO_PATHS = sorted((Path(__file__).parents[3] / "scenarios").rglob("*.toml"))
 
 
 @pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)

@@ -2,6 +2,7 @@
 
 import json
 import tomllib
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -12,6 +13,7 @@ from loom_mesh.testbed.scenario import Scenario
 from loom_mesh.testbed.simulator.simulation import Simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
 
+REGRESSION_DIRECTORY = Path(__file__).parents[3] / "scenarios" / "regressions"
 SCENARIO = """
 node_count = 10
 seed = 1
@@ -79,3 +81,8 @@ def test_command_simulates_a_scenario_file(tmp_path, capsys):
     (path := tmp_path / "scenario.toml").write_text(SCENARIO)
     assert main(["cluster", "simulate", str(path), "--duration-epochs", "3", "--json"]) == 0
     assert json.loads(capsys.readouterr().out)["has_progress"]
+
+
+@pytest.mark.parametrize("path", sorted(REGRESSION_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
+def test_regression_scenario_keeps_the_promises_and_progress(path):
+    assert main(["cluster", "simulate", str(path)]) == 0

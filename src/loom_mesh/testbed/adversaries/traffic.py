@@ -45,7 +45,7 @@ from loom_mesh.testbed.adversaries.mutation import mutate_message
 FLOOD_VICTIM_COUNT = 4
 MAX_FLOOD_MESSAGES_PER_TICK = 256
 DRAINED_SERVERS_PER_TICK = 8
-INVALID_MESSAGES_PER_TICK = 4
+INVALID_MESSAGES_PER_TICK = 16
 PADDING_HEADER_BYTES = 8
 
 
@@ -162,6 +162,8 @@ class SendInvalidSignatures(Behavior):
         context, state = self.context, self.context.state
         assignment, choose = state.assignments[0], context.random.choice
         for _ in range(INVALID_MESSAGES_PER_TICK if context.node_id in state.registry else 0):
+            if context.transport.get_queued_bytes(Priority.CONTROL) > context.transport.uplink_bytes_per_second / 4:
+                return
             aggregate, topic = self._create_invalid_aggregate(), Topic(Kind.COMMIT, assignment.epoch)
             index, digest = state.registry.index(context.node_id), context.random.randbytes(DIGEST_BYTES)
             messages: list[Message] = [

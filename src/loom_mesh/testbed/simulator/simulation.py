@@ -17,6 +17,7 @@ class Simulation(Mesh):
         self.timeline = SimulatedTimeline(self, self.host_table) if self.host_table else None
         for host in () if self.timeline else self.hosts:
             self.start_process(host)
+        self._stalled_epoch = -1
         self.faults = FaultInjector(self)
         self.faults.start()
 
@@ -42,7 +43,10 @@ class Simulation(Mesh):
         """Advance time until an honest node has finalized `epoch`. A stall is a liveness violation."""
         monitor = self.monitor
         while (state := monitor.latest_state).epoch < epoch:
+            if self._stalled_epoch == state.epoch:
+                return False
             if not self.run_until(lambda: monitor.latest_state is not state):
+                self._stalled_epoch = state.epoch
                 monitor.add_violation("liveness", f"epoch {state.epoch + 1} exceeded {self.config.stall_seconds=}")
                 return False
         return True
