@@ -12,8 +12,7 @@ from msgspec.structs import replace
 
 from loom_mesh.cli.files import convert_document, parse_toml, write_json
 from loom_mesh.testbed.scenario import Scenario
-from loom_mesh.testbed.simulator.command import add_output_arguments, print_simulation
-from loom_mesh.testbed.simulator.timeline import convert_scenario
+from loom_mesh.testbed.simulator.options import add_output_arguments
 
 DEFAULT_TUNNEL_PORT = 7469
 _OVERRIDDEN_KEYS = ("node_count", "seed", "duration_epochs")
@@ -58,6 +57,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     overrides = [f"{key}={value}" for key in _OVERRIDDEN_KEYS if (value := getattr(arguments, key)) is not None]
     scenario = read_scenario(arguments.scenario, [*arguments.set, *overrides])
     if arguments.action == "simulate":
+        from loom_mesh.testbed.simulator.command import print_simulation
+        from loom_mesh.testbed.simulator.timeline import convert_scenario
+
         return print_simulation(replace(convert_scenario(scenario), shard_count=arguments.shard_count), arguments)
     addresses = [parse_address(host, DEFAULT_TUNNEL_PORT) for host in arguments.hosts.split(",") if host]
 

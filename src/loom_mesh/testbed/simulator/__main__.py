@@ -8,8 +8,9 @@ from collections.abc import Sequence
 import msgspec
 
 from loom_mesh.chain.planner import create_plan
-from loom_mesh.testbed.simulator.command import add_output_arguments, print_simulation
+from loom_mesh.testbed.simulator.command import print_simulation
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, SimulationConfig
+from loom_mesh.testbed.simulator.options import add_output_arguments
 
 
 def main(arguments: Sequence[str] | None = None) -> int:

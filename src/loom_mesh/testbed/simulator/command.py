@@ -1,7 +1,6 @@
 """Runs one simulation for a command line, and prints its report."""
 
 import argparse
-import re
 
 import msgspec
 from tqdm import trange
@@ -12,18 +11,6 @@ from loom_mesh.testbed.simulator.report import create_report, format_report
 from loom_mesh.testbed.simulator.shards import open_simulation
 
 PROGRESS_DELAY_SECONDS = 60
-
-
-def _compile_pattern(text: str) -> re.Pattern[str]:
-    try:
-        return re.compile(text)
-    except re.error as error:
-        raise argparse.ArgumentTypeError(str(error)) from None
-
-
-def add_output_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--trace", metavar="REGEX", type=_compile_pattern, help="print the matching events of shard 0")
-    parser.add_argument("--json", action="store_true", help="print the report as JSON")
 
 
 def print_simulation(config: SimulationConfig, options: argparse.Namespace) -> int:
