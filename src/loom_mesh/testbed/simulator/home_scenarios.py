@@ -34,6 +34,8 @@ def _draw_fault(generator: random.Random, node_count: int, at_epoch: int, task_s
     else:
         spare_count = fault_bound - round(HOSTILE_SHARE * node_count)
         count = generator.choice((1, node_count // 10, spare_count, fault_bound + 1, node_count // 2, node_count))
+    if kind in ("partition", "one_way_partition"):
+        count = min(count, node_count // 2)
     return Fault(
         kind,
         at_epoch,

@@ -96,7 +96,7 @@ def create_report(mesh: Mesh) -> Report:
     steady_durations = durations[WARM_UP_EPOCHS:] or durations or [mesh.scheduler.now]
     honest_count = sum(host.adversary is None for host in mesh.hosts[: mesh.config.node_count])
     node_epoch_count = max(1, honest_count * len(chain))
-    update_counts = [count_merged_updates(item.entry, item.state) for item in chain] or [(0, plan.group_count)]
+    update_counts = [count_merged_updates(item.entry, item.state) for item in chain]
     uplinks = [host.link.uplink_bytes_per_second for host in mesh.hosts[: mesh.config.node_count]]
     snapshot_count = sum(
         name == "started" and time > 0 and not fields["epoch"] for time, _, name, fields in records.events
@@ -112,7 +112,7 @@ def create_report(mesh: Mesh) -> Report:
     catch_up_seconds, lagging_seconds = measure_catch_ups(mesh)
     return Report(
         node_count=mesh.config.node_count,
-        group_count=update_counts[-1][1],
+        group_count=monitor.latest_state.assignments[0].era.group_count,
         registry_size=len(monitor.latest_state.registry),
         banned_count=len(monitor.latest_state.banned),
         epoch_durations_seconds=durations,
@@ -121,7 +121,7 @@ def create_report(mesh: Mesh) -> Report:
         mean_epoch_seconds=statistics.fmean(steady_durations),
         roofline_epoch_seconds=compute_link_roofline(plan, uplinks, snapshot_bytes),
         uplink_busy_seconds=records.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
-        merged_fraction=sum(merged for merged, _ in update_counts) / sum(total for _, total in update_counts),
+        merged_fraction=sum(merged for merged, _ in update_counts) / max(1, sum(total for _, total in update_counts)),
         credited_fraction=compute_credited_fraction(mesh),
         credit_rates=compute_credit_rates((item.state for item in chain), profiles),
         max_busy_fraction=max(busy_seconds, default=0) / (mesh.scheduler.now or 1),
