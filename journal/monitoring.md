@@ -1,0 +1,19 @@
+# Showing whether the model learns
+
+A run's loss once went from 4.8 to 29.9 with nothing amiss in the status or the metrics, because a node evaluated
+checkpoints only while a dashboard was open.
+
+| Source of the loss | Why not, or its cost |
+|---|---|
+| The training loss of the node's own task | Free, but noisy, taken at the group's private offset, and absent on nodes that do not train |
+| A loss in each block | Every voter would have to evaluate before it votes, and would then depend on the data mirror |
+| **Each node evaluates 16k held-out tokens every eight epochs** | A forward pass: about 2% of a 1.3B node's time (calculated), and capped at 5% |
+
+The alarm compares with the lowest loss since the node started, or with that of uniform predictions. A node that starts after a
+mild divergence therefore raises none. The test bed's nodes do not evaluate, since its checker does.
+
+TensorBoard files are written by `loom watch`, not by the node, so that a full disk or a slow library there cannot delay a vote,
+and any node's URL can be followed.
+
+The dashboard's curve shows the later half of its points by default. A logarithmic axis was the other candidate, but losses
+between 5.5 and 0.9 span less than one decade, so it would have left late progress almost as flat.
