@@ -77,3 +77,14 @@ Both losses were within 0.9% of the fault-free reference.
 
 A first run of `slow-auditors` went from 7.7 s to 9.9 s an epoch, while other jobs raised its machine's load average to
 147 on 32 cores. It was repeated on machines that ran nothing else.
+
+## CPU per node
+
+With 64 nodes on 8 cores at three times the true speed, the cores were saturated. Per node and epoch, on real processes:
+applying the delta took 0.15 s, the event loop 0.11 s and the task 0.06 s, so emulating a slow task saved almost nothing.
+
+| Option | Result |
+|---|---|
+| Share task results on a machine | Not built: 64 nodes of 64 groups repeat only a third of their tasks, and residuals would need a format |
+| Share checkpoints and signature checks, without waiting | Not built: it takes that work off the critical path, and flatters the epoch time |
+| The same, but each node waits for the measured CPU time over the time compression | Chosen as `cpu.shares_results`. Thread CPU time fell from 0.33 to 0.16 s, and private memory from 116 to 81 MB (16 nodes, one run each) |
