@@ -163,10 +163,21 @@ class PathManager:
                 del self._tested_sessions[session]
 
     def reset_paths(self) -> None:
-        """Call when this node's address has changed: the NATs of its peers admit only the previous one."""
+        """Call when this node's address has changed: the NATs of its peers admit only the previous one.
+
+        A public node reconnects to its recent peers, which would otherwise lose several messages before they noticed.
+        """
+        now, record = self.clock.time(), self.book.own_record
         for session in self.sessions:
             path = session.path
-            path.receive_time, path.attempt_count, path.next_attempt_time = -math.inf, 0, -math.inf
+            path.needs_record = bool(record and record.signature) and now < path.receive_time + _MAX_IDLE_SECONDS
+            path.attempt_count, path.next_attempt_time = 0, -math.inf
+            if not self.book.get_peer_table().is_public_node(session.transport_key):
+                path.receive_time = -math.inf
+        for session in self.sessions:
+            if session.path.needs_record:
+                self._tested_sessions[session] = None
+                self.attempt_connection(session)
 
     def close(self) -> None:
         for session in list(self._waiting):
@@ -306,6 +317,8 @@ class PathManager:
         limit_bytes = mtu.get_limit(now) or self.mtu.get_limit(now)
         response = Response(challenge.token, pack_address(address), mtu.largest_received_bytes, limit_bytes)
         self.send_reply(session, address, response)
+        if session.path.needs_record and self.book.own_record:
+            session.path.needs_record = not self.send_reply(session, address, self.book.own_record)
 
     def handle_response(self, session: Session, address: Address, response: Response) -> None:
         path = session.path

@@ -53,6 +53,7 @@ class Path:
     attempt_count: int = 0  # Connection attempts since the latest arrival.
     next_attempt_time: float = -math.inf
     challenge_time: float = -math.inf
+    needs_record: bool = False  # The peer still knows this public node by a previous address.
     retry_timer: Timer | None = None
     asked_keys: tuple[bytes, ...] = ()  # Directory nodes that were asked for this peer.
     pending_lookups: dict[bytes, bytes] = field(default_factory=dict)  # Keys that this peer was asked for, by prefix.
