@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from loom_mesh.chain.records import Block, Certificate, Operation
 from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.overlay.effects import Effect
 from loom_mesh.overlay.timing import PhaseSeconds
 
@@ -23,6 +24,14 @@ class ApplyHeldDelta(BlockEffect):
     """Compute the checkpoint that an honest leader is about to propose."""
 
     on_applied: Callable[[], None]
+
+
+@dataclass(frozen=True)
+class DeriveBlock(Effect):
+    """Build the block of `template` once its body and the complete delta have arrived."""
+
+    template: BlockTemplate
+    on_derived: Callable[[Block], None]
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 Rules:
 1. The leader of a view proposes the block of its highest prepare certificate, or a new block if it knows none.
+   In view 0 it first sends a template, from which each node with the complete delta derives the block by itself.
 2. A node casts prepare votes in ascending views, at most one in each: for a block whose data it has verified and
    synced, and only if its lock is empty or on that block. Its lock is the highest prepare certificate that it has seen.
 3. On a prepare certificate, it syncs the lock and casts a commit vote, unless it has voted in a later view.
@@ -29,13 +30,14 @@ from loom_mesh.consensus.effects import (
     ApplyHeldDelta,
     BuildBlock,
     CheckBlock,
+    DeriveBlock,
     FetchBlock,
     SubmitOperation,
     ViewEntered,
     WriteVoteLog,
 )
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND, VoteLog
-from loom_mesh.network.messages import Contribution, Proposal, ViewStatus
+from loom_mesh.network.messages import BlockTemplate, BroadcastMessage, Contribution, Proposal, ViewStatus
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.broadcast import Broadcast
 from loom_mesh.overlay.effects import IgnoreSender, Outbox
@@ -90,7 +92,10 @@ class Consensus:
         self._proposals: dict[int, _HeldProposal] = {}
         self._prepared_views: set[int] = set()
         self._view_start_time = outbox.time()
-        self.may_sign = self._is_delta_empty = False
+        self._template: BlockTemplate | None = None
+        self._derived_block: Block | None = None
+        self._held_share = 1.0  # Of the delta's parts, when the wait for them ended.
+        self.may_sign = False
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
         self.is_late = False  # Others began this round long ago, so a proposal in any of its views is followed at once.
@@ -104,7 +109,7 @@ class Consensus:
             aggregation.close()
 
     def has_proposal(self) -> bool:
-        return self._find_proposal(self.view) is not None
+        return self._find_block(self.view) is not None
 
     def count_votes(self) -> int:
         return max((aggregation.count_votes() for aggregation in self._aggregations.values()), default=0)
@@ -114,28 +119,36 @@ class Consensus:
             self.may_sign = True
             self._enter_view(self.view)
 
-    def handle_delta_due(self, is_empty: bool) -> None:
+    def handle_delta_due(self, held_share: float) -> None:
         """The delta is complete or overdue: the leader proposes, and the others start their view timers."""
         if not self.is_ready:
-            self.is_ready, self._is_delta_empty = True, is_empty
+            self.is_ready, self._held_share = True, held_share
             self._outbox.emit(ApplyHeldDelta(self._restart_view_timer))
             self._propose_block()
 
-    def propose_successor(self, block: Block, on_signed: Callable[[Proposal], None]) -> None:
-        """Sign the proposal for view 0 of the next epoch, at most once, while this epoch is still being committed."""
-        if self.may_sign and not self.log.has_proposed_successor:
-            log = replace(self.log, has_proposed_successor=True)
-            self._write_log(log, lambda: on_signed(self._sign_proposal(0, block)))
+    def accept_template(self, template: BlockTemplate) -> None:
+        """The leader of view 0 has signed `template`."""
+        self._template = template
+        self._outbox.emit(DeriveBlock(template, self._accept_derived_block))
+
+    def _accept_derived_block(self, block: Block) -> None:
+        if self.log.view == 0 and self.local.rules.is_valid_header(self.local.state, block):
+            self._derived_block = block
+            if not any(map(self._find_block, range(1, self.view + 1))):
+                self._enter_view(0)
 
     def create_status(self) -> ViewStatus:
-        return ViewStatus(self.log.epoch, self.log.view, max(self._proposals, default=-1), self.log.lock_view)
+        return ViewStatus(
+            self.log.epoch, self.log.view, max(self._proposals, default=-1), self.log.lock_view, bool(self._template)
+        )
 
-    def list_missing_messages(self, status: ViewStatus) -> list[Certificate | Proposal]:
+    def list_missing_messages(self, status: ViewStatus) -> list[BroadcastMessage]:
         """Return what this node knows of the epoch and the sender of `status` does not."""
         log = self.log
         is_behind = log.timeout_certificate and status.view <= log.timeout_certificate.topic.index
         messages = [
             log.timeout_certificate if is_behind else None,
+            None if status.has_template or log.view else self._template,
             next(filter(None, map(self._find_proposal, range(self.view, status.proposal_view, -1))), None),
             log.lock if status.lock_view < log.lock_view else None,
         ]
@@ -175,7 +188,7 @@ class Consensus:
         lock = self.log.lock if self.log.lock and self.log.lock.digest == digest and block.view < view else None
         is_valid = (lock or block.view == view) and self.local.rules.is_valid_header(self.local.state, block)
         proposal = replace(proposal, lock=lock)
-        is_latest = not any(map(self._find_proposal, range(view, self.view + 1)))
+        is_latest = not any(map(self._find_block, range(view, self.view + 1)))
         self._proposals[view] = _HeldProposal(proposal, self._outbox.time(), not is_valid)
         if is_valid:
             self._outbox.emit(AddBlock(block))
@@ -186,11 +199,7 @@ class Consensus:
             return
         if self._timers.is_scheduled("view"):
             self._schedule_view_timeout()
-        if (
-            is_valid
-            and view > self.view
-            and not (self.log.lock or any(map(self._find_proposal, range(self.view, view))))
-        ):
+        if is_valid and view > self.view and not (self.log.lock or any(map(self._find_block, range(self.view, view)))):
             self._outbox.emit(CheckBlock(block, lambda _: None))  # Its data can arrive before its view opens.
 
     def _handle_equivocation(self, known: _HeldProposal, second: Proposal, sender: int | None) -> None:
@@ -204,6 +213,11 @@ class Consensus:
         self._prepared_views.discard(view)
         self._broadcast.publish_message(second, sender)  # So that all nodes end the view at once.
         self._reject_view(view)
+
+    def _find_block(self, view: int) -> Block | None:
+        if view == 0 and self._derived_block:
+            return self._derived_block
+        return proposal.block if (proposal := self._find_proposal(view)) else None
 
     def _find_proposal(self, view: int) -> Proposal | None:
         held = self._proposals.get(view)
@@ -262,7 +276,8 @@ class Consensus:
         self._cast_votes()
 
     def _reject_view(self, view: int) -> None:
-        self._proposals[view].is_rejected = True
+        if held := self._proposals.get(view):
+            held.is_rejected = True
         if view == self.view:
             self._restart_view_timer()
 
@@ -273,10 +288,10 @@ class Consensus:
             seconds = max(0, self.min_commit_time - self._view_start_time) + 5 * phase_seconds
         elif view in self._proposals and not self.has_proposal():
             seconds = 0
-        elif self.has_proposal() and not any(map(self._find_proposal, range(view + 1, self.log.last_view + 1))):
+        elif self.has_proposal() and not any(map(self._find_block, range(view + 1, self.log.last_view + 1))):
             seconds = 1.5 * timing.spread_seconds + 3.5 * phase_seconds
         else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
-            seconds = timing.spread_seconds / (4 if self._is_delta_empty else 1) + phase_seconds
+            seconds = timing.spread_seconds / (1 if self._held_share else 4) + phase_seconds
         return seconds * TIMEOUT_GROWTH ** min(view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
 
     def _restart_view_timer(self) -> None:
@@ -315,6 +330,7 @@ class Consensus:
     def _propose_block(self) -> None:
         view, log = self.view, self.log
         is_leader = self._assignment.get_leader(view) == self.local.node_id
+        is_leader &= not (view == 0 and self._template and self._held_share == 1)  # Every node derives that block.
         if is_leader and self.is_ready and self._is_current(view) and max(log.proposed_view, log.lock_view) < view:
             send = functools.partial(self._send_proposal, view)
             is_empty = view >= VIEWS_PER_ROUND or len(self._prepared_views) >= MAX_FAILED_DELTA_COUNT
@@ -335,11 +351,11 @@ class Consensus:
         view, lock = self.view, self.log.lock
         if lock and self.log.lock_view == view:
             self._outbox.emit(FetchBlock(lock, functools.partial(self._vote_commit, view)))
-        elif proposal := self._find_proposal(view):
+        elif block := self._find_block(view):
             vote = functools.partial(self._vote_prepare, view)
             if lock is None:
-                self._outbox.emit(CheckBlock(proposal.block, vote))
-            elif lock.digest == hash_block(proposal.block):
+                self._outbox.emit(CheckBlock(block, vote))
+            elif lock.digest == hash_block(block):
                 self._outbox.emit(FetchBlock(lock, vote))
             else:
                 self._reject_view(view)  # The proposal would have carried a higher lock.
@@ -348,9 +364,10 @@ class Consensus:
         if block is None:
             self._reject_view(view)
             return
-        log, digest, held = self.log, hash_block(block), self._proposals[view]
+        log, digest, held = self.log, hash_block(block), self._proposals.get(view)
         if (
-            held.is_rejected
+            held
+            and held.is_rejected
             and not (held.has_sibling or log.lock)
             and log.view <= view
             and max(self._proposals) == view

@@ -5,17 +5,25 @@ import itertools
 import math
 from collections import Counter, deque
 
-from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Topic
+from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.records import Attendance, Certificate, Kind, Topic
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
-from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
+from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.budget import Quota, TrafficAccount
-from loom_mesh.network.messages import Announcement, ConsensusMessage, Contribution, Proposal, ViewStatus
+from loom_mesh.network.messages import (
+    BlockTemplate,
+    BroadcastMessage,
+    ConsensusMessage,
+    Contribution,
+    Proposal,
+    ViewStatus,
+)
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, AggregationTree
-from loom_mesh.overlay.broadcast import Broadcast
-from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.broadcast import Broadcast, create_announcement, get_template_topic
+from loom_mesh.overlay.effects import IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.ranking import rank_nodes
 from loom_mesh.overlay.timers import Timers
@@ -39,8 +47,8 @@ class ConsensusService:
     def __init__(self, outbox: Outbox, local: LocalState) -> None:
         self._outbox, self._local, self._timers = outbox, local, Timers(outbox)
         self._heartbeats: dict[int, Aggregation] = {}
-        self._early_messages: dict[int, list[Certificate | Contribution | Proposal]] = {}
-        self._successor: Proposal | None = None  # View 0 of the epoch after the current one.
+        self._early_messages: dict[int, list[BroadcastMessage | Contribution]] = {}
+        self._templates: dict[int, BlockTemplate] = {}  # By epoch.
         self._latest_certificate: Certificate | None = None
         self._reply_counts: Counter[tuple[int, object]] = Counter()
         self._aggregators = AggregatorChoice(outbox)
@@ -75,8 +83,7 @@ class ConsensusService:
         self.close_epoch()
         self._local, self._latest_certificate = local, certificate
         self._reply_counts.clear()
-        if self._successor and self._successor.block.epoch <= local.state.epoch:
-            self._successor = None
+        self._templates = {epoch: item for epoch, item in self._templates.items() if epoch > local.state.epoch}
 
     def open_epoch(self, log: VoteLog) -> None:
         """No later epoch than that of the local state is known to be finalized."""
@@ -94,6 +101,8 @@ class ConsensusService:
         self._ready_time = self._lock_time = None
         self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
         self._schedule_status(0)
+        if template := self._templates.get(log.epoch):
+            self.instance.accept_template(template)
         self._follow_leading_node()
         self._timers.schedule("early", 0, self._replay_early_messages)
 
@@ -101,15 +110,20 @@ class ConsensusService:
         if self.instance:
             self.instance.enable_signing()
 
-    def handle_delta_due(self, is_empty: bool) -> None:
+    def handle_delta_due(self, held_share: float) -> None:
         if self.instance and not self.instance.is_ready:
             self._ready_time = self._outbox.time()
-            self.instance.handle_delta_due(is_empty)
+            self.instance.handle_delta_due(held_share)
             self._schedule_status(0)
 
-    def propose_successor(self, block: Block) -> None:
-        if self.instance and block.epoch == self.instance.log.epoch + 1:
-            self.instance.propose_successor(block, self._accept_successor)
+    def publish_template(self, epoch: int, body_digest: bytes) -> None:
+        """This node leads view 0 of `epoch`, and has published its body. Only the first call counts."""
+        local = self._local
+        if self.instance and self.instance.may_sign and epoch not in self._templates:
+            beacon_signature = local.key.sign_message(build_beacon_message(local.run_id, epoch))
+            signature = local.sign_vote(get_template_topic(epoch), beacon_signature + body_digest)
+            self._outbox.record_event("proposed", epoch=epoch, view=0)
+            self._accept_template(BlockTemplate(epoch, beacon_signature, body_digest, signature))
 
     def estimate_quota(self) -> Quota:
         """Return the bytes that this node's roles need in the current epoch."""
@@ -135,7 +149,7 @@ class ConsensusService:
         match message:
             case Contribution():
                 self._route_message(sender, message)
-            case Certificate() | Proposal():
+            case Certificate() | Proposal() | BlockTemplate():
                 self.broadcast.record_delivery(sender, message)
                 self._sender = sender
                 self._route_message(sender, message)
@@ -145,16 +159,15 @@ class ConsensusService:
             case _:
                 self.broadcast.handle_message(sender, message)
 
-    def _route_message(self, sender: int, message: Certificate | Contribution | Proposal) -> None:
+    def _route_message(self, sender: int, message: BroadcastMessage | Contribution) -> None:
         state, instance = self._local.state, self.instance
-        epoch = message.block.epoch if isinstance(message, Proposal) else message.topic.epoch
+        epoch = (message if isinstance(message, Contribution) else create_announcement(message)).topic.epoch
         lead = epoch - state.epoch - 1
         match message:
             case Contribution(topic=Topic(kind=Kind.HEARTBEAT)) if epoch in self._heartbeats:
                 self._heartbeats[epoch].handle_contribution(sender, message)
-            case Proposal(view=0) if lead == 1 < len(state.assignments):
-                if self._successor is None and verify_proposal(self._outbox, self._local, sender, message):
-                    self._accept_successor(Proposal(0, message.block, message.signature, None), sender)
+            case BlockTemplate() if 0 <= lead < min(2, len(state.assignments)):
+                self._handle_template(sender, message)
             case _ if lead > 0:
                 messages = self._early_messages.setdefault(sender, [])
                 if lead <= MAX_EARLY_EPOCH_COUNT:
@@ -168,18 +181,23 @@ class ConsensusService:
             case Contribution() if instance:
                 instance.handle_contribution(sender, message)
 
-    def _accept_successor(self, proposal: Proposal, sender: int | None = None) -> None:
-        """Pass on the first proposal although its parent is not final here yet, and keep it until then."""
-        if self.instance and self.instance.log.epoch == proposal.block.epoch:
-            self.instance.accept_proposal(proposal, sender)
+    def _handle_template(self, sender: int, template: BlockTemplate) -> None:
+        if template.epoch in self._templates:
+            return
+        leader, topic = self._local.state.get_assignment(template.epoch).leader, get_template_topic(template.epoch)
+        content = template.beacon_signature + template.body_digest
+        if self._local.verifier.verify_vote([leader], topic, content, template.signature):
+            self._accept_template(template, sender)
         else:
-            self._successor = proposal
-            self.broadcast.publish_message(proposal, sender)
+            self._outbox.emit(IgnoreSender(sender))
+
+    def _accept_template(self, template: BlockTemplate, sender: int | None = None) -> None:
+        self._templates[template.epoch] = template
+        self.broadcast.publish_message(template, sender)
+        if self.instance and self.instance.log.epoch == template.epoch:
+            self.instance.accept_template(template)
 
     def _replay_early_messages(self) -> None:
-        if self.instance and self._successor and self._successor.block.epoch == self.instance.log.epoch:
-            proposal, self._successor = self._successor, None
-            self.instance.accept_proposal(proposal)
         early_messages, self._early_messages = self._early_messages, {}
         self._is_replaying = True
         for sender, messages in early_messages.items():
@@ -266,7 +284,7 @@ class ConsensusService:
 
     def _answer_status(self, sender: int, status: ViewStatus) -> None:
         latest = self._latest_certificate
-        messages: list[Announcement | Certificate | Proposal] = []
+        messages: list[BroadcastMessage] = []
         if latest and status.epoch <= latest.topic.epoch:
             messages.append(latest)  # If it is of a later epoch, it tells the sender to catch up.
         elif self.instance and status.epoch == self.instance.log.epoch:

@@ -14,7 +14,6 @@ class VoteLog(Record, frozen=True):
     prepared_view: int = -1
     prepared_digest: bytes = b""
     proposed_view: int = -1
-    has_proposed_successor: bool = False  # In view 0 of the next epoch.
 
     @property
     def lock_view(self) -> int:

@@ -39,6 +39,15 @@ class Contribution(Record, frozen=True, tag=1):
     aggregate: Aggregate
 
 
+class BlockTemplate(Record, frozen=True, tag=25):
+    """The choices of the leader of view 0. With its parent and the complete delta, they determine the block."""
+
+    epoch: Index
+    beacon_signature: Signature
+    body_digest: OptionalDigest
+    signature: Signature
+
+
 class Proposal(Record, frozen=True, tag=2):
     view: Index
     block: Block
@@ -126,6 +135,7 @@ class ViewStatus(Record, frozen=True, tag=24):
     view: Index
     proposal_view: Annotated[int, Meta(ge=-1)]
     lock_view: Annotated[int, Meta(ge=-1)]
+    has_template: bool = False
 
 
 class Announcement(Record, frozen=True, tag=20):
@@ -138,8 +148,9 @@ class Announcement(Record, frozen=True, tag=20):
 ChunkMessage: TypeAlias = ChunkRequest | ChunkLease | ChunkStatus | Chunk
 SyncMessage: TypeAlias = TicketProof | ChunkMessage
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | AdmissionRefusal
+BroadcastMessage: TypeAlias = Certificate | Proposal | BlockTemplate
 ConsensusMessage: TypeAlias = (
-    Certificate | Contribution | Proposal | Announcement | BroadcastSubscription | BroadcastRequest | ViewStatus
+    BroadcastMessage | Contribution | Announcement | BroadcastSubscription | BroadcastRequest | ViewStatus
 )
 Message: TypeAlias = ConsensusMessage | ResultVote | MembershipMessage | Poll | PollReply | SyncMessage
 

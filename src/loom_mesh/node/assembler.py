@@ -13,7 +13,6 @@ from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, comp
 from loom_mesh.chain.records import (
     AdoptWeights,
     Block,
-    BlockContent,
     Body,
     Certificate,
     LedgerEntry,
@@ -26,6 +25,7 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.overlay.effects import Outbox, StorageFailed
 from loom_mesh.overlay.local_state import LocalState
@@ -75,14 +75,13 @@ class BlockAssembler:
         self._timers = Timers(outbox)
         self._blobs: dict[bytes, bytes] = {}
         self._target: _Target | None = None
-        self._successor: BlockAssembler | None = None
+        self._template: BlockTemplate | None = None  # Until its block is derived.
+        self._on_derived: Callable[[Block], None] | None = None
         self._checkpoints: dict[Manifest, tuple[Checkpoint, bytes]] = {}  # The latest one; only jobs use it.
         self.assembled: AssembledBlock | None = None
 
     def close(self) -> None:
         self._timers.close()
-        if self._successor:
-            self._successor.close()
         self._fetcher.cancel_fetches(self._handle_blob)
         self._target = self.assembled = None
         self._outbox.submit_job(JobQueue.MERGING, self._checkpoints.clear, lambda _: None)
@@ -107,7 +106,8 @@ class BlockAssembler:
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         body = self._exchange.bodies.provide_body(view, self._select_body) if self._exchange else ()
         versions, manifest = (b"", ()) if is_empty else self._get_held_delta()
-        block = self._create_block(view, body, versions, manifest)
+        signature = self._local.key.sign_message(build_beacon_message(self._local.run_id, self._epoch))
+        block = self._create_block(view, signature, body, versions, manifest)
 
         def handle_result(result: AssembledBlock | None) -> None:
             if result and not (self._target and self._target.is_certified):
@@ -116,15 +116,33 @@ class BlockAssembler:
 
         self._apply_block(block, body, manifest, handle_result)
 
-    def build_successor(self, digest: bytes, exchange: EpochExchange, on_built: Callable[[Block], None]) -> None:
-        """Build the next epoch's first block, once, if the block `digest` is assembled."""
-        if self._successor is None and self.assembled and hash_block(self.assembled.block) == digest:
-            state = self._local.rules.apply_block(self._parent.state, BlockContent(*self.assembled[:3]))
-            parent = Tip(state, self.assembled.checkpoint)
-            self._successor = BlockAssembler(
-                self._local, self._outbox, self._environment, parent, exchange, self._fetcher, self._select_body
-            )
-            self._successor.build_block(0, False, on_built)
+    def derive_block(self, template: BlockTemplate, on_derived: Callable[[Block], None]) -> None:
+        self._template, self._on_derived = template, on_derived
+        self.continue_assembly()
+
+    def _continue_derivation(self, template: BlockTemplate, exchange: EpochExchange) -> None:
+        missing = {output: b"" for output, is_held in exchange.list_omitted_outputs({}).items() if not is_held}
+        is_certified = bool(self._target and self._target.is_certified)
+        if is_certified:
+            exchange.request_slices(missing, is_overdue=False)
+        if (body := exchange.bodies.find_body(template.body_digest)) is None:
+            if is_certified or exchange.is_delta_ready:
+                exchange.bodies.request_body(template.body_digest, 0, is_certified)
+        elif self._on_derived and exchange.is_delta_ready and not missing:
+            versions, manifest = self._get_held_delta()
+            on_derived, self._on_derived = self._on_derived, None
+
+            def handle_result(result: AssembledBlock | None) -> None:
+                self._template = None
+                if result:
+                    self._add_value(result.block)
+                    if self._target is None or self._target.digest == hash_block(result.block):
+                        self.assembled = result
+                    on_derived(result.block)
+                self.continue_assembly()
+
+            block = self._create_block(0, template.beacon_signature, body, versions, manifest)
+            self._apply_block(block, body, manifest, handle_result)
 
     def check_proposed_block(self, block: Block, on_checked: BlockCallback) -> None:
         self._set_target(hash_block(block)).callbacks.append(on_checked)
@@ -140,13 +158,16 @@ class BlockAssembler:
 
     def continue_assembly(self) -> None:
         """Call when data has arrived."""
+        if self._template and self._exchange:
+            self._continue_derivation(self._template, self._exchange)
         target = self._target
         if target is None or target.is_applying or not target.callbacks:
             return
         if self.assembled and hash_block(self.assembled.block) == target.digest:
             self._report_result(target, self.assembled.block)
             return
-        if (encoded := self._get_blob(target.digest, BLOCK_BYTES, may_fetch=True)) is None:
+        may_fetch = target.may_fetch or not (self._template and self._exchange)
+        if (encoded := self._get_blob(target.digest, BLOCK_BYTES, may_fetch)) is None:
             return
         block = msgspec.msgpack.decode(encoded, type=Block)
         exchange = self._exchange
@@ -183,12 +204,14 @@ class BlockAssembler:
             return False
         return not omitted or exchange.is_delta_ready
 
-    def _create_block(self, view: int, body: Body, versions: bytes, manifest: Manifest) -> Block:
+    def _create_block(
+        self, view: int, beacon_signature: bytes, body: Body, versions: bytes, manifest: Manifest
+    ) -> Block:
         return Block(
             epoch=self._epoch,
             view=view,
             parent_hash=self._parent.state.block_hash,
-            beacon_signature=self._local.key.sign_message(build_beacon_message(self._local.run_id, self._epoch)),
+            beacon_signature=beacon_signature,
             body_digest=hash_body(body),
             slices=versions,
             manifest_digest=hash_manifest(manifest),

@@ -7,6 +7,7 @@ are equal, the node runs consensus for the next epoch and a session for each epo
 import contextlib
 import dataclasses
 import functools
+import statistics
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -25,7 +26,7 @@ from loom_mesh.chain.records import (
     Topic,
 )
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.chain.transition import ChainError, hash_body
 from loom_mesh.consensus.effects import (
     AddBlock,
     ApplyHeldDelta,
@@ -33,6 +34,7 @@ from loom_mesh.consensus.effects import (
     BlockEffect,
     BuildBlock,
     CheckBlock,
+    DeriveBlock,
     FetchBlock,
     PeerAhead,
     SubmitOperation,
@@ -223,6 +225,9 @@ class NodeCore:
                 self._handle_delta_progress(epoch)
             case StorageFailed(error):
                 self._reporter.record_storage_error(error)
+            case DeriveBlock(template, on_derived):
+                if self._assembler and template.epoch == self.tip.state.epoch + 1:
+                    self._assembler.derive_block(template, on_derived)
             case BlockEffect():
                 if self._assembler and self.consensus.instance and not self._is_finalizing:
                     self._apply_block_effect(self._assembler, effect)
@@ -343,13 +348,13 @@ class NodeCore:
     def _handle_delta_progress(self, epoch: int) -> None:
         if (exchange := self.exchange.epochs.get(epoch)) and (body := exchange.bodies.body) is not None:
             self.membership.handle_body(epoch, body)
+        self._publish_template(epoch)
         if epoch != self.tip.state.epoch + 1:
-            self._propose_successor()
             return
         if self._assembler:
             self._assembler.continue_assembly()
         if exchange and exchange.is_delta_ready:
-            self.consensus.handle_delta_due(is_empty=not exchange.get_held_versions())
+            self.consensus.handle_delta_due(statistics.fmean(exchange.list_omitted_outputs({}).values()))
 
     def _write_vote_log(self, effect: WriteVoteLog) -> None:
         log, stored = effect.log, self._votes.get_log(effect.log.epoch)
@@ -367,7 +372,7 @@ class NodeCore:
             return
         effect.on_synced()
         self._timers.schedule("proposed", 0, self._train_on_proposed_block)  # The vote leaves first.
-        self._propose_successor()
+        self._publish_template(effect.log.epoch + 1)
 
     def _train_on_proposed_block(self) -> None:
         if self._assembler and (assembled := self._assembler.assembled):
@@ -378,11 +383,17 @@ class NodeCore:
         state = self.local.rules.apply_block(self.tip.state, content)
         self._trainer.add_tentative_tip(Tip(state, assembled.checkpoint))
 
-    def _propose_successor(self) -> None:
-        instance, exchange = self.consensus.instance, self.exchange.epochs.get(self.tip.state.epoch + 2)
-        is_due = exchange and exchange.is_delta_ready and exchange.assignment.leader == self.local.node_id
-        if instance and instance.log.lock and self._assembler and exchange and is_due:
-            self._assembler.build_successor(instance.log.lock.digest, exchange, self.consensus.propose_successor)
+    def _publish_template(self, epoch: int) -> None:
+        """The beacon value stays secret until the parent is locked, so that it informs no earlier leader."""
+        instance, exchange = self.consensus.instance, self.exchange.epochs.get(epoch)
+        is_due = instance and instance.log.epoch <= epoch <= instance.log.epoch + bool(instance.log.lock)
+        if (
+            is_due
+            and exchange
+            and exchange.assignment.leader == self.local.node_id
+            and exchange.bodies.body is not None
+        ):
+            self.consensus.publish_template(epoch, hash_body(exchange.bodies.body))
 
     def _handle_commit(self, effect: BlockCommitted) -> None:
         epoch = self.ledger.certified_epoch = effect.certificate.topic.epoch

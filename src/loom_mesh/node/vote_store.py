@@ -36,8 +36,6 @@ class VoteStore:
         self._has_caught_up = False
 
     def get_log(self, epoch: int) -> VoteLog:
-        if self._log and self._log.epoch == epoch - 1 and self._log.has_proposed_successor:
-            return VoteLog(epoch, proposed_view=0)
         return self._log if self._log and self._log.epoch == epoch else VoteLog(epoch)
 
     def may_sign(self, epoch: int) -> bool:
@@ -61,8 +59,7 @@ class VoteStore:
         """Start a log if `entry` holds the nonce. Discard the log if `entry` holds a vote that the log lacks."""
         if self._log is None:
             if any(isinstance(item, Join | Presence) and item.nonce == self._recovery_nonce for item in entry.body):
-                # A first proposal can precede its parent's commit.
-                self.write_log(VoteLog(entry.block.epoch + 1, proposed_view=0))
+                self.write_log(VoteLog(entry.block.epoch + 1))
         elif self._log.epoch < entry.block.epoch and has_member(
             entry.certificate.aggregate.signers, parent.registry, parent.find_node_id(self._transport_key)
         ):

@@ -18,11 +18,12 @@ from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
     FINGERPRINT_BYTES,
     Announcement,
+    BlockTemplate,
+    BroadcastMessage,
     BroadcastRequest,
     BroadcastSubscription,
     DeliveryMode,
     Message,
-    Proposal,
 )
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -45,17 +46,23 @@ REQUEST_TIMEOUT_HOPS = 4
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
 
 
-def create_announcement(message: Certificate | Proposal) -> Announcement:
+def get_template_topic(epoch: int) -> Topic:
+    return Topic(Kind.BODY, epoch, group=1)
+
+
+def create_announcement(message: BroadcastMessage) -> Announcement:
     """The fingerprint makes a node request the second proposal of a leader that equivocates."""
     if isinstance(message, Certificate):
         return Announcement(message.topic)
+    if isinstance(message, BlockTemplate):
+        return Announcement(get_template_topic(message.epoch))
     topic = Topic(Kind.PROPOSE, message.block.epoch, message.view)
     return Announcement(topic, hash_block(message.block)[:FINGERPRINT_BYTES])
 
 
 @dataclass
 class _HeldMessage:
-    message: Certificate | Proposal
+    message: BroadcastMessage
     receivers: set[int]
     late_subscribers: set[int] = field(default_factory=set)
 
@@ -109,7 +116,7 @@ class Broadcast:
         copy_count = max(len(self._list_children()), math.ceil(self._ranking.count_children(node_id)))
         return Quota(copy_count * (message_bytes + announcement_bytes) + announcement_bytes, inbound_bytes)
 
-    def publish_message(self, message: Certificate | Proposal, sender: int | None = None) -> None:
+    def publish_message(self, message: BroadcastMessage, sender: int | None = None) -> None:
         """Pass on a message that this node has verified or, without `sender`, created."""
         announcement, ranking = create_announcement(message), self._ranking
         if announcement in self._messages:
@@ -128,7 +135,7 @@ class Broadcast:
         if sender is not None and sender == self._parent:
             self._promote_faster_source(announcers)
 
-    def record_delivery(self, sender: int, message: Certificate | Proposal) -> None:
+    def record_delivery(self, sender: int, message: BroadcastMessage) -> None:
         """`message` is not verified yet, and may be too early or too late for that."""
         if sender in self.sources:
             self._active_sources.add(sender)

@@ -69,9 +69,11 @@ class HostileCore(NodeCore):
         if not (isinstance(effect, BodyDue) and self._is_waiting_for_parent(effect.epoch)):
             super()._route_effect(effect)
 
-    def _propose_successor(self) -> None:
-        if not self._is_waiting_for_parent(self.tip.state.epoch + 2):
-            super()._propose_successor()
+    def _publish_template(self, epoch: int) -> None:
+        """A behavior that rewrites messages acts on the explicit proposal that follows without a template."""
+        behaviors = self._list_active_behaviors(epoch)
+        if all(type(item).rewrite_outbound is Behavior.rewrite_outbound for item in behaviors):
+            super()._publish_template(epoch)
 
     def _alter_body(self, epoch: int) -> Body:
         body = self._select_honest_body(epoch)
