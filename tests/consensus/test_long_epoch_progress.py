@@ -2,7 +2,9 @@
 
 import pytest
 
+from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.exchange.channel import BODY_STREAM, Channel
+from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -33,8 +35,10 @@ def measure_epoch_seconds(simulation, epoch):
 
 def test_keepalives_take_at_most_a_tenth_of_the_cap():
     simulation = start_mesh(node_count=16, outbound_only_fraction=0.25)
-    sent_bytes = simulation.monitor.records.sent_bytes_by_type
-    epoch_bytes = sum(count for name, count in sent_bytes.items() if name.startswith("transport")) / 16 / 3
+    links = [host.link for host in simulation.hosts if host.link.is_outbound_only]
+    start_bytes = [link.sent_bytes for link in links]
+    simulation.advance_time(0.9 * TASK_SECONDS)
+    epoch_bytes = max(link.sent_bytes - count for link, count in zip(links, start_bytes, strict=True)) / 0.9
     assert 0 < epoch_bytes < 0.1 * simulation.genesis.plan.traffic_cap_bytes
     assert simulation.list_lagging_hosts(3) == []
 
@@ -73,8 +77,12 @@ def test_new_node_helps_a_bare_quorum_to_replace_a_leader():
     assert measure_epoch_seconds(simulation, state.epoch + 1) < 2 * TASK_SECONDS
 
 
-@pytest.mark.parametrize(("cap_share", "max_view"), [(0.8, 2), (0.88, 8)])
-def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(cap_share, max_view):
+@pytest.mark.parametrize(("cap_share", "max_view"), [(0.8, 4), (0.88, 8)])
+def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(monkeypatch, cap_share, max_view):
+    cast_vote = Aggregation.cast_vote
+    monkeypatch.setattr(
+        Aggregation, "cast_vote", lambda self, digest: self._topic == Topic(Kind.COMMIT, 4) or cast_vote(self, digest)
+    )
     simulation = start_mesh(LARGE_CAP, training_seconds=120)
     assignment, events = simulation.monitor.latest_state.assignments[0], simulation.monitor.records.events
     first, second = ([node for node in group if node != assignment.leader] for group in assignment.groups)
@@ -90,7 +98,7 @@ def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(cap_s
     fill_windows(simulation, cap_share)
     simulation.start_process(simulation.hosts[first[0]])
     assert simulation.run_to_epoch(4)
-    assert simulation.monitor.chain[4].entry.certificate.topic.index <= max_view
+    assert 0 < simulation.monitor.chain[4].entry.certificate.topic.index <= max_view
 
 
 def test_suspension_during_the_first_task_does_not_lengthen_deadlines():

@@ -54,17 +54,17 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
-def test_six_views_that_fail_after_their_votes_need_no_more_than_one_allowance(simulation, monkeypatch):
+def test_three_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(simulation, monkeypatch):
     accept_certificate = Consensus._accept_certificate
 
     def drop_early_locks(consensus, certificate, sender=None):
         topic = certificate.topic
-        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= 6:
+        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= 12:
             accept_certificate(consensus, certificate, sender)
 
     monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
     assert simulation.run_to_epoch(9)
-    assert simulation.monitor.chain[8].entry.certificate.topic.index >= 6
+    assert simulation.monitor.chain[8].entry.certificate.topic.index >= 12
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 

@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind, Topic
-from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.overlay.aggregation import Aggregation
@@ -42,11 +41,11 @@ class AggregatorChoice:
             self._late_epoch = local.state.epoch
 
     def create_aggregation(
-        self, local: LocalState, topic: Topic, on_certificate: Callable[[Certificate], None]
+        self, local: LocalState, topic: Topic, quorum: int, on_certificate: Callable[[Certificate], None]
     ) -> Aggregation:
         registry = local.state.registry
         # A hostile leader can leave its votes short of a quorum, and the next view repeats them anyway.
-        is_repeated = topic.kind == Kind.PREPARE and (topic.index + 1) % VIEWS_PER_ROUND > 0
+        is_repeated = topic.kind == Kind.PREPARE and topic.index < 2 * VIEWS_PER_ROUND
         return Aggregation(
             self._outbox,
             local,
@@ -56,7 +55,7 @@ class AggregatorChoice:
             TrafficAccount.CONSENSUS,
             spread_seconds=0 if topic.kind == Kind.COMMIT else local.timing.spread_seconds,
             has_retries=local.state.has_many_absent_nodes or not is_repeated,
-            threshold=compute_quorum(len(registry)),
+            threshold=quorum,
             on_certificate=on_certificate,
             is_redundant=local.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT and topic.index <= 1,
             active_nodes=self,

@@ -7,8 +7,9 @@ Rules:
    synced, and only if its lock is empty or on that block. Its lock is the highest prepare certificate that it has seen.
 3. On a prepare certificate, it syncs the lock and casts a commit vote, unless it has voted in a later view.
 4. A commit certificate finalizes the block.
-5. Views advance on local timers, so a silent leader costs no bytes. The last view of a round ends only by a timeout
-   certificate, which realigns the timers. Without a quorum, the mesh therefore waits there.
+5. A view without a valid block ends on a local timer, so a silent leader costs no bytes. If a view with one expires, or
+   the last view of a round, the node signs a timeout but can still finish the view. A timeout certificate starts the
+   next round. Slow data and a missing quorum therefore cost no further proposals or votes.
 
 Safety: a commit certificate in view v means that more than a third of the registry, all honest, hold a lock of view v
 or later before they vote in any later view. By induction every later prepare certificate is on the same block.
@@ -48,7 +49,7 @@ VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 TIMEOUT_GROWTH = 1.5  # Per round.
 MIN_DELAY_SECONDS = 0.001
 MAX_TIMEOUT_EXPONENT = 12
-MAX_FAILED_DELTA_COUNT = 2  # After this many valid blocks have failed, or after the first round, new blocks are empty.
+MAX_FAILED_DELTA_COUNT = 2  # After this many valid blocks or rounds have failed, new blocks are empty.
 
 
 @dataclass
@@ -95,7 +96,7 @@ class Consensus:
         self._template: BlockTemplate | None = None
         self._derived_block: Block | None = None
         self._held_share = 1.0  # Of the delta's parts, when the wait for them ended.
-        self.may_sign = False
+        self.may_sign = self.has_timed_out = False
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
         self.is_late = False  # Others began this round long ago, so a proposal in any of its views is followed at once.
@@ -235,7 +236,7 @@ class Consensus:
         topic = Topic(kind, self.log.epoch, view)
         if topic not in self._aggregations:
             self._aggregations[topic] = self._aggregators.create_aggregation(
-                self.local, topic, self._accept_certificate
+                self.local, topic, self.quorum, self._accept_certificate
             )
         return self._aggregations[topic]
 
@@ -281,6 +282,11 @@ class Consensus:
         if view == self.view:
             self._restart_view_timer()
 
+    def _has_latest_block(self, view: int) -> bool:
+        """Return whether `view` has a block to vote for, and no later view of the round has one."""
+        has_block = self._find_block(view) or self.log.lock_view == view
+        return bool(has_block) and not any(map(self._find_block, range(view + 1, self.log.last_view + 1)))
+
     def _estimate_view_seconds(self) -> float:
         timing, view = self.local.timing, self.view
         phase_seconds = timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds
@@ -288,7 +294,7 @@ class Consensus:
             seconds = max(0, self.min_commit_time - self._view_start_time) + 5 * phase_seconds
         elif view in self._proposals and not self.has_proposal():
             seconds = 0
-        elif self.has_proposal() and not any(map(self._find_block, range(view + 1, self.log.last_view + 1))):
+        elif self._has_latest_block(view):
             seconds = 1.5 * timing.spread_seconds + 3.5 * phase_seconds
         else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
             seconds = timing.spread_seconds / (1 if self._held_share else 4) + phase_seconds
@@ -309,9 +315,10 @@ class Consensus:
         self._timers.schedule("view", max(0, delay), self._handle_view_timeout)
 
     def _handle_view_timeout(self) -> None:
-        if self.view < self.log.last_view:
+        if self.view < self.log.last_view and not self._has_latest_block(self.view):
             self._enter_view(self.view + 1)
             return
+        self.has_timed_out = True
         for topic, aggregation in self._aggregations.items():
             if topic.kind != Kind.TIMEOUT:
                 aggregation.stop_retries()
@@ -333,7 +340,7 @@ class Consensus:
         is_leader &= not (view == 0 and self._template and self._held_share == 1)  # Every node derives that block.
         if is_leader and self.is_ready and self._is_current(view) and max(log.proposed_view, log.lock_view) < view:
             send = functools.partial(self._send_proposal, view)
-            is_empty = view >= VIEWS_PER_ROUND or len(self._prepared_views) >= MAX_FAILED_DELTA_COUNT
+            is_empty = max(view // VIEWS_PER_ROUND, len(self._prepared_views)) >= MAX_FAILED_DELTA_COUNT
             self._outbox.emit(FetchBlock(log.lock, send) if log.lock else BuildBlock(view, is_empty, send))
 
     def _send_proposal(self, view: int, block: Block | None) -> None:

@@ -294,7 +294,9 @@ class NodeCore:
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
         self._poller.neighbors = list(map(self.local.get_peer, dict.fromkeys(neighbors)))
         self.transport.set_neighbors(peer.transport_key for peer in self._poller.neighbors)
-        is_in_first_round = instance and instance.may_sign and instance.view < VIEWS_PER_ROUND - 1
+        is_in_first_round = (
+            instance and instance.may_sign and instance.view < VIEWS_PER_ROUND and not instance.has_timed_out
+        )
         is_stalled = self._is_finalizing or not is_in_first_round
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)

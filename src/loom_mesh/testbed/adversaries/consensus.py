@@ -13,6 +13,7 @@ from loom_mesh.exchange.channel import PARENT_GRACE
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Contribution, Message, Proposal, Submission
+from loom_mesh.overlay.broadcast import create_announcement
 from loom_mesh.testbed.adversaries.behavior import Behavior
 
 DOUBLE_VOTE_RECEIVER_COUNT = 16
@@ -73,19 +74,21 @@ class Equivocate(ProposeEmptyBlock):
 
 
 class VoteForEveryBlock(Behavior):
-    """Casts prepare and commit votes for every proposal, whatever its lock and earlier votes."""
+    """Casts prepare and commit votes for every proposed or locked block, whatever its lock and earlier votes."""
 
     def initialize_state(self) -> None:
         self._signed_blocks: set[tuple[int, bytes]] = set()
 
     def accept_inbound(self, peer: Peer, message: Message) -> bool:
         state, node_id = self.context.state, self.context.node_id
-        if isinstance(message, Proposal) and node_id in state.registry:
-            digest = hash_block(message.block)
-            if (message.view, digest) not in self._signed_blocks:
-                self._signed_blocks.add((message.view, digest))
+        is_lock = isinstance(message, Certificate) and message.topic.kind == Kind.PREPARE
+        if isinstance(message, Proposal | Certificate) and (is_lock or isinstance(message, Proposal)):
+            digest = hash_block(message.block) if isinstance(message, Proposal) else message.digest
+            source = create_announcement(message).topic
+            if node_id in state.registry and (source.index, digest) not in self._signed_blocks:
+                self._signed_blocks.add((source.index, digest))
                 for kind in (Kind.PREPARE, Kind.COMMIT):
-                    topic = Topic(kind, message.block.epoch, message.view)
+                    topic = replace(source, kind=kind)
                     vote = self.create_vote(topic, digest, state.registry.index(node_id))
                     self.context.send_message(state.assignments[0].relays[:DOUBLE_VOTE_RECEIVER_COUNT], vote)
         return True
