@@ -14,3 +14,10 @@ def test_restart_keeps_public_records_and_starts_beyond_every_used_sequence_numb
         simulation.start_process(host)
         assert host.process.endpoint.get_sequence_time() > sequence_time + MAX_SEQUENCE_LEAD_SECONDS
         assert len(host.process.endpoint.address_book.records) == 3
+
+
+def test_chain_learns_a_changed_uplink_rate():
+    simulation = Simulation(create_small_config(node_count=4))
+    simulation.hosts[0].process.endpoint.uplink_bytes_per_second = 1000
+    assert simulation.run_to_epoch(8)
+    assert simulation.monitor.latest_state.accounts[0].profile.uplink_bytes_per_second == 1000

@@ -22,7 +22,7 @@ _TARGET_SECONDS, _TARGET_DATAGRAM_COUNT = (
     3,
 )  # The queue to hold: the larger of these, or more under heavy jitter.
 _FILTERED_JITTER_SECONDS = 0.007  # Less needs no longer queue.
-_MAX_JITTER_SECONDS, _MIN_JITTER_SAMPLE_COUNT = 0.04, 12
+_MAX_JITTER_SECONDS, _MIN_JITTER_SAMPLE_COUNT = 0.04, 24
 _PEER_QUEUE_SECONDS = 0.03  # The excess delay from which a peer is limited.
 _FILTER_SECONDS, _MAX_FILTER_SECONDS = 0.1, 0.5  # Delays are minima over this long. It grows to include more peers.
 _FILTER_PEER_COUNT = 3
@@ -129,7 +129,7 @@ class CongestionController:
         flow.control.update_rate(sample, delivery, self._get_target_seconds(flow.control), now)
 
     def _get_target_seconds(self, control: RateControl) -> float:
-        jitter_seconds = self._jitter_seconds if self._jitter_count >= _MIN_JITTER_SAMPLE_COUNT else _MAX_JITTER_SECONDS
+        jitter_seconds = self._jitter_seconds if len(self._samples) >= _MIN_JITTER_SAMPLE_COUNT else _MAX_JITTER_SECONDS
         datagram_seconds = self._datagram_bytes / max(control.capacity, min(control.rate, self.uplink.rate))
         return max(
             _TARGET_SECONDS, _TARGET_DATAGRAM_COUNT * datagram_seconds, 3 * (jitter_seconds - _FILTERED_JITTER_SECONDS)
@@ -174,9 +174,8 @@ class CongestionController:
             previous = flow.intervals[-2].delivery
             change_seconds = arrival_seconds - send_seconds - previous.arrival_seconds + previous.send_seconds
             self._jitter_count = min(self._jitter_count + 1, 64)
-            self._jitter_seconds += (
-                min(abs(change_seconds), _MAX_JITTER_SECONDS) - self._jitter_seconds
-            ) / self._jitter_count
+            jitter_seconds = min(abs(change_seconds), _MAX_JITTER_SECONDS)
+            self._jitter_seconds += (jitter_seconds - self._jitter_seconds) / self._jitter_count
 
     def _sum_intervals(self, intervals: deque[_Interval], control: RateControl, send_time: float) -> Delivery:
         """Sum the latest intervals. The uplink's sum omits the slowest peer, whose own link may be the cause."""
@@ -184,9 +183,8 @@ class CongestionController:
         fragment_count, error = 0.0, Delivery(error_seconds=0.001 + 2 * self._jitter_seconds)
         for interval in reversed(intervals):
             is_enough = fragment_count >= _DELIVERY_FRAGMENT_COUNT and len(by_flow) > 2 * (control is self.uplink)
-            if interval.send_time < max(
-                control.overload_time, send_time - (_DELIVERY_SECONDS if is_enough else _MAX_DELIVERY_SECONDS)
-            ):
+            window_seconds = _DELIVERY_SECONDS if is_enough else _MAX_DELIVERY_SECONDS
+            if interval.send_time < max(control.overload_time, send_time - window_seconds):
                 break
             fragment_count += interval.delivery.sent_count
             by_flow.setdefault(interval.flow, [error]).append(interval.delivery)
@@ -199,16 +197,13 @@ class CongestionController:
             self._samples.append((sample, flow))
         least, latest_time, flows = self._samples[-1][0], self._samples[-1][0].send_time, {flow}
         for other, other_flow in reversed(self._samples):
-            if latest_time - other.send_time > (
-                _MAX_FILTER_SECONDS if len(flows) < _FILTER_PEER_COUNT else _FILTER_SECONDS
-            ):
+            window_seconds = _MAX_FILTER_SECONDS if len(flows) < _FILTER_PEER_COUNT else _FILTER_SECONDS
+            if other.send_time < latest_time - window_seconds:
                 break
             flows.add(other_flow)
             least = other if other.queue_seconds < least.queue_seconds else least
-        delivery, target_seconds = (
-            self._sum_intervals(self._intervals, self.uplink, latest_time),
-            self._get_target_seconds(self.uplink),
-        )
+        delivery = self._sum_intervals(self._intervals, self.uplink, latest_time)
+        target_seconds = self._get_target_seconds(self.uplink)
         if len(flows) > 1:
             self.uplink.update_rate(least, delivery, target_seconds, now)
         elif sample.queue_seconds < target_seconds / 2:

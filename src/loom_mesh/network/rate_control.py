@@ -13,6 +13,7 @@ from typing import NamedTuple
 TIMER_SLACK_SECONDS = 0.025  # A timer may fire this late without loss of throughput. Windows ticks every 15.6 ms.
 _RUN_GAP_SECONDS = 0.05
 _DELIVERY_SECONDS = 0.2  # The delivery rate is measured over at least this long.
+_MIN_RESPONSE_SECONDS = 0.4  # The time in which the rate is meant to bring the queue to its target.
 _MAX_RANDOM_LOSS = 0.15
 _CHANCE_LOSS_COUNT = 4  # So many more losses can be chance.
 _OVERLOAD_SHARE = 0.85  # Of the bytes sent, delivered in the same time.
@@ -113,7 +114,7 @@ class RateControl:
 
     def update_rate(self, sample: Sample, delivery: Delivery, target_seconds: float, now: float) -> None:
         samples = self._samples
-        if samples and sample.send_time <= samples[-1].send_time:
+        if sample.send_time <= (samples[-1].send_time if samples else self.overload_time):
             return
         if samples and sample.run_start_time != samples[-1].run_start_time:
             samples.clear()
@@ -121,15 +122,14 @@ class RateControl:
         samples.append(sample)
         while len(samples) > 2 and samples[1].exit_time <= sample.exit_time - _DELIVERY_SECONDS:
             samples.popleft()
-        duration_seconds, response_seconds = (
-            sample.exit_time - samples[0].exit_time,
-            max(0.4, 2 * (now - sample.send_time)),
-        )
+        duration_seconds = sample.exit_time - samples[0].exit_time
+        response_seconds = max(_MIN_RESPONSE_SECONDS, 2 * (now - sample.send_time))
         if sample.send_time < self._drain_time + delivery.is_draining * _MAX_DRAIN_SECONDS:
             return
         if self._drain_time > -math.inf:
-            self._drain_time, duration_seconds = -math.inf, 0.0
+            self.rate, self._drain_time, duration_seconds = self.busy_rate, -math.inf, 0.0
             samples.clear()
+            self.overload_time = now
         if delivery.is_overloaded:
             # Base delays that were measured during the overload hide the queue, so drain it until delays stop falling.
             self.rate, self._empty_seconds = delivery.max_rate / 2, 0.0

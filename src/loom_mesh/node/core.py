@@ -66,6 +66,7 @@ from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.node.trainer import TaskFinished, TaskMeasured, Trainer
+from loom_mesh.node.uplink_declaration import UplinkDeclaration
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import (
     Effect,
@@ -133,6 +134,7 @@ class NodeCore:
         if self.local.node_id is not None:
             profile = self.tip.state.accounts[self.local.node_id].profile
             profile = Profile(profile.reachability, profile.uplink_bytes_per_second)
+        self._uplink = UplinkDeclaration(profile.uplink_bytes_per_second or local.plan.uplink_bytes_per_second)
         applicant = Applicant(settings.name, settings.ticket, profile)
         membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
         self.membership = Membership(self.outbox, local, applicant, membership_log)
@@ -560,6 +562,8 @@ class NodeCore:
     def _submit_registration(self, state: ChainState) -> None:
         if reachability := self.transport.get_reachability():
             self.membership.update_profile(reachability=reachability)
+        if rate := self._uplink.select_new_rate(self.transport.uplink_bytes_per_second, state.epoch):
+            self.membership.update_profile(uplink_bytes_per_second=rate)
         is_voter = self._is_voter() and self._votes.has_log()
         if is_voter or self.ledger.tip_epoch >= max(0, state.epoch - MAX_BASE_LAG_EPOCHS):
             self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
