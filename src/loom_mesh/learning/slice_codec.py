@@ -1,4 +1,4 @@
-"""Entropy-coded scalar quantization of one slice of coefficients.
+"""Entropy-coded quantization of one slice of coefficients.
 
 Encoding: the unit as a float16, the coefficient count in as few bytes as its bound needs, both little-endian, and the
 arithmetic code of the integers. The empty string encodes no coefficient.
@@ -8,19 +8,16 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numba import types
 from numpy.typing import NDArray
 
-from loom_mesh.exact.cpu.compiler import FLOAT, compile_kernel
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.arithmetic_coder import MAX_MAGNITUDE, decode_integers, encode_integers
+from loom_mesh.exact.reductions import sum_axis
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.hyperparameters import count_coefficients
+from loom_mesh.learning.trellis_code import MAX_MAGNITUDE, decode_integers, encode_integers, quantize_values
 
-DEAD_ZONE = 0.08  # Rounding thresholds move away from zero by this share of a unit.
 MIN_UNIT, MAX_UNIT = 2.0**-14, 2.0**12
 _UNIT_BYTES = 2
-_FIXED_POINT_SCALE = 256  # Of the terms of exact sums.
 _MAX_ATTEMPT_COUNT = 24
 _SAMPLE_LENGTH = 2**15  # The search for a longer slice's unit starts on about this many of its coefficients.
 
@@ -42,36 +39,24 @@ def _count_header_bytes(settings: EpochSettings) -> int:
     return _UNIT_BYTES + (get_max_length(settings).bit_length() + 7) // 8
 
 
-@compile_kernel(types.Array(types.float32, 1, "C", readonly=True), FLOAT, types.Array(types.int8, 1, "C"))
-def _quantize_values(values: FloatArray, scale: float, integers: NDArray[np.int8]) -> tuple[int, int]:
-    """Round `values * scale`. Return their fixed-point products with themselves and with the rounded values."""
-    square_sum = product_sum = 0
-    for index in range(len(values)):
-        magnitude = min(abs(values[index]) * scale, np.float32(MAX_MAGNITUDE))
-        rounded = np.int32(magnitude + np.float32(0.5 - DEAD_ZONE))
-        fixed = np.int32(magnitude * np.float32(_FIXED_POINT_SCALE) + np.float32(0.5))
-        integers[index] = -rounded if values[index] < 0 else rounded
-        square_sum += int(fixed * fixed)
-        product_sum += int(fixed * rounded) * _FIXED_POINT_SCALE
-    return square_sum, product_sum
-
-
 def _search_code(values: FloatArray, byte_limit: int, scale: float) -> tuple[bytes, float, float]:
     """Return a code that almost fills `byte_limit`, its unbiased unit, which is 0 if there is none, and its scale."""
     integers, best = np.empty(len(values), np.int8), (b"", 0.0, scale)
     max_scale = min(4 * MAX_MAGNITUDE / max(float(np.abs(values).max()), MIN_UNIT), 16 * scale)
-    lower, upper, tolerance = 0.0, math.inf, 2 + byte_limit // 128
+    lower, upper, tolerance = 0.0, math.inf, 2 + byte_limit // 100
     for _ in range(_MAX_ATTEMPT_COUNT):
-        square_sum, product_sum = _quantize_values(values, scale, integers)
+        unit = quantize_values(values, scale, integers)
         code, length = encode_integers(integers, byte_limit)
         if length > byte_limit:
             upper = scale
         else:
-            lower, best = scale, (code, square_sum / product_sum / scale if product_sum else 0.0, scale)
-        if 0 <= byte_limit - length <= tolerance or lower >= min(max_scale, 0.998 * upper):
+            lower, best = scale, (code, unit, scale)
+        if 0 <= byte_limit - length <= tolerance or lower >= min(max_scale, 0.995 * upper):
             break
         excess_bits = 8 * (length + tolerance / 2 - byte_limit) / len(values)  # Doubling the scale adds about one bit.
-        scale = min(max_scale, scale / (1 + 0.7 * excess_bits) if excess_bits > 0 else scale * (1 - 0.7 * excess_bits))
+        scale = min(
+            max_scale, scale / (1 + 0.85 * excess_bits) if excess_bits > 0 else scale * (1 - 0.85 * excess_bits)
+        )
         if not lower < scale < upper:
             scale = (lower + upper) / 2
     return best
@@ -81,14 +66,14 @@ def encode_slice(settings: EpochSettings, values: FloatArray, byte_limit: int) -
     """Encode finite `values` in `byte_limit` bytes at most. Their projection on the decoded values is unbiased."""
     values, header_bytes = np.ascontiguousarray(values[: get_max_length(settings)]), _count_header_bytes(settings)
     byte_limit -= header_bytes
-    if byte_limit < 1 or (peak := float(np.abs(values).max(initial=0))) < MIN_UNIT:
+    if byte_limit < 1 or np.abs(values).max(initial=0) < MIN_UNIT:
         return b""
-    square_sum, _ = _quantize_values(values, MAX_MAGNITUDE / peak, np.empty(len(values), np.int8))
-    rms = math.sqrt(square_sum / len(values)) * peak / (MAX_MAGNITUDE * _FIXED_POINT_SCALE)
-    bits = min(4, 8 * byte_limit / len(values))
-    scale = (0.36 + 0.17 * bits * bits) / rms  # Fits Gaussian values.
+    sample = values
     if stride := len(values) // (2 * _SAMPLE_LENGTH) * 2:
         sample = values[: len(values) // 64 * 64].reshape(-1, 64)[::stride].ravel()
+    bits, magnitude = min(4, 8 * byte_limit / len(values)), sum_axis(np.abs(sample), 0).item() / len(sample)
+    scale = (0.32 + 0.25 * bits * bits) / max(magnitude, MIN_UNIT)  # Fits Gaussian values.
+    if stride:
         scale = _search_code(sample, byte_limit * len(sample) // len(values), scale)[2]
     code, unit, _ = _search_code(values, byte_limit, scale)
     if unit < MIN_UNIT:
