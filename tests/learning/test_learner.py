@@ -80,7 +80,7 @@ def test_backends_and_threads_give_the_same_checkpoint(model):
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
-    assert hashlib.sha256(data).hexdigest()[:16] == "f95d7e11cfd6c80d"
+    assert hashlib.sha256(data).hexdigest()[:16] == "00d4a828918e8cc9"
 
 
 def test_worker_processes_give_the_same_checkpoint():
@@ -100,7 +100,7 @@ def test_worker_processes_give_the_same_checkpoint():
 
 def test_replay_needs_only_the_window():
     learner, settings, last_epoch, group = (
-        create_learner(model=UNALIGNED_MODEL, depth=1),
+        create_learner(model=UNALIGNED_MODEL, depth=3),
         create_settings(payload_bytes=60),
         125,
         1,
@@ -111,7 +111,7 @@ def test_replay_needs_only_the_window():
         update = None
         for epoch in range(first_epoch, last_epoch + 1):
             task = Task(epoch, group, b"%d" % epoch, settings)
-            update = learner.compute_update(bases[epoch - 1], task, update and update.residual)
+            update = learner.compute_update(bases[max(0, epoch - 3)], task, update and update.residual)
         return update.change_hash, update.slices, [item.tobytes() for item in update.residual.tensors.values()]
 
     expected, change_start, sketch_start = (

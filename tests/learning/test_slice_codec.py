@@ -35,7 +35,7 @@ def test_gaussian_values_are_coded_near_the_rate_distortion_bound(count, bits):
     epoch_settings = EpochSettings(16, 1, count, 0, count, 1)
     payload = encode_slice(epoch_settings, values, byte_limit)
     decoded = decode_slice(epoch_settings, payload).dequantize()
-    assert 0.98 * byte_limit < len(payload) <= byte_limit
+    assert (0.96 if count > 100_000 else 0.98) * byte_limit < len(payload) <= byte_limit
     assert decoded @ values == pytest.approx(values @ values, rel=0.002)
     assert -0.5 * np.log2(1 - np.corrcoef(values, decoded)[0, 1] ** 2) > bits - 0.17
 

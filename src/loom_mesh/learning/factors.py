@@ -6,7 +6,7 @@ nothing, and residuals are not rotated with the basis. See journal/learner-bases
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -24,18 +24,20 @@ from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.exact.reductions import sum_axis
 from loom_mesh.learning.hyperparameters import EARLY_STEP_COUNT
 from loom_mesh.learning.interface import Arrays
-from loom_mesh.learning.matrices import Axis, Matrix, split_weights
+from loom_mesh.learning.jobs import MapJobs, PendingJobs
+from loom_mesh.learning.matrices import Axis, Matrix, list_axes, split_weights
 from loom_mesh.learning.model import Decoder
+from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.weights import WeightView, expand_codes
 
 BASIS_SCALE = 2.0**12  # A basis is stored as integer multiples of its reciprocal.
 WIDE_BITS = 15
 MIN_SAMPLE_WEIGHT = 0.03  # In a spectrum.
 MIN_ROTATION_WEIGHT = 0.01  # Of a sample in a basis.
-ROTATION_GAIN = 1.5
-MIN_RELATIVE_GAP = 0.1  # Eigenvalues that differ by less than this share of their sum count as equal.
+WIDTH_PER_BASIS_SLICE = 512  # A model that is k times as wide rotates only every k-th basis with each sample.
+MIN_RELATIVE_GAP = 0.25  # Eigenvalues that differ by less than this share of their sum count as equal.
 MAX_ANGLE = 0.8  # In radians. One Newton-Schulz step can restore orthogonality after such a rotation.
-EIGENVALUE_FLOOR = 0.05  # All eigenvalues are relative to their mean.
+EIGENVALUE_FLOOR = 0.02  # All eigenvalues are relative to their mean.
 FIRST_ROTATION_COUNT = 16  # The first sample must take a basis all the way from the identity.
 
 
@@ -46,26 +48,21 @@ def create_factor(axis: Axis) -> dict[str, NDArray[Any]]:
     return tensors
 
 
-def _load_basis(backend: Backend, tensors: Mapping[str, Tensor], axis: Axis) -> Tensor:
-    return map_elements(backend, expand_codes, (tensors[f"{axis.name}/basis"], 1 / BASIS_SCALE), "float32")[0]
+def _load_basis(backend: Backend, codes: Tensor) -> Tensor:
+    return map_elements(backend, expand_codes, (codes, 1 / BASIS_SCALE), "float32")[0]
 
 
-class Rotation:
-    """Converts a matrix between the model's coordinates and coefficients in the bases of its two axes."""
-
-    def __init__(self, backend: Backend, tensors: Mapping[str, Tensor], matrix: Matrix, bits: int) -> None:
-        self._backend, self._bits = backend, bits
-        self._left, self._right = (
-            _load_basis(backend, tensors, axis) if axis.has_basis else None for axis in (matrix.rows, matrix.columns)
-        )
-
-    def rotate_matrix(self, values: Tensor, *, is_inverse: bool = False) -> Tensor:
-        left, right, bits = self._left, self._right, self._bits
-        if left is not None:
-            values = self._backend.multiply_matrices(left if is_inverse else left.T, values, bits, bits)
-        if right is not None:
-            values = self._backend.multiply_matrices(values, right.T if is_inverse else right, bits, bits)
-        return values
+def rotate_matrix(
+    backend: Backend, tensors: Arrays, matrix: Matrix, values: Tensor, *, is_inverse: bool = False
+) -> Tensor:
+    """Convert `values` from the model's coordinates to coefficients in the bases of the axes of `matrix`, or back."""
+    if matrix.rows.has_basis:
+        basis = _load_basis(backend, tensors[f"{matrix.rows.name}/basis"])
+        values = backend.multiply_matrices(basis if is_inverse else basis.T, values)
+    if matrix.columns.has_basis:
+        basis = _load_basis(backend, tensors[f"{matrix.columns.name}/basis"])
+        values = backend.multiply_matrices(values, basis.T if is_inverse else basis)
+    return values
 
 
 def _normalize_sample(values: Values, scale: Values) -> tuple[Values]:
@@ -88,14 +85,13 @@ def _encode_basis(basis: Values, correction: Values) -> tuple[Values]:
 
 
 class _FactorUpdate:
-    def __init__(self, backend: Backend, tensors: Arrays, sample_index: int) -> None:
+    def __init__(self, backend: Backend, model: ModelConfig, tensors: Arrays, sample_index: int) -> None:
         self._backend, self._tensors = backend, tensors
-        weight = 1.5 / (sample_index + 1.5)
-        self._spectrum_weight = max(MIN_SAMPLE_WEIGHT, weight)
-        self._rotation_weight = max(MIN_ROTATION_WEIGHT, ROTATION_GAIN / (sample_index + ROTATION_GAIN))
-        self._rotation_count = max(
-            1 + (sample_index < EARLY_STEP_COUNT), FIRST_ROTATION_COUNT // (3 * sample_index + 1)
-        )
+        weight, is_early = 1.5 / (sample_index + 1.5), sample_index < EARLY_STEP_COUNT
+        self._spectrum_weight, self._rotation_weight = max(MIN_SAMPLE_WEIGHT, weight), max(MIN_ROTATION_WEIGHT, weight)
+        self._rotation_count = max(1 + is_early, FIRST_ROTATION_COUNT // (3 * sample_index + 1))
+        stride = 1 if is_early else max(1, model.width // WIDTH_PER_BASIS_SLICE)
+        self._rotated_axes = set([axis for axis in list_axes(model) if axis.has_basis][sample_index % stride :: stride])
         self.results: dict[str, NDArray[Any]] = {}
 
     def update_spectrum(self, axis: Axis, variances: FloatArray) -> float:
@@ -108,13 +104,14 @@ class _FactorUpdate:
     def update_factor(self, axis: Axis, samples: Tensor) -> None:
         """Each row of `samples` is one vector along `axis`, and their RMS is about 1."""
         backend, multiply = self._backend, self._backend.multiply_matrices
-        if not axis.has_basis:
+        if axis.has_basis:
+            basis = _load_basis(backend, self._tensors[f"{axis.name}/basis"])
+            samples = multiply(samples, basis)
+        if axis not in self._rotated_axes:
             ones = backend.upload_array(np.ones((1, len(samples)), np.float32))
             self.update_spectrum(axis, backend.download_array(multiply(ones, samples * samples, 2, WIDE_BITS))[0])
             return
-        basis = _load_basis(backend, self._tensors, axis)
-        rotated = multiply(samples, basis)
-        covariance = multiply(rotated.T, rotated)
+        covariance = multiply(samples.T, samples)
         weight = self._rotation_weight * self.update_spectrum(axis, self._read_diagonal(covariance))
         covariance = self._replace_diagonal(covariance, weight, self.results[f"{axis.name}/spectrum"])
         for _ in range(self._rotation_count):
@@ -124,7 +121,7 @@ class _FactorUpdate:
                 covariance += multiply(covariance, change, WIDE_BITS, WIDE_BITS)
                 covariance += multiply(change.T, covariance, WIDE_BITS, WIDE_BITS)
                 self._set_spectrum(axis, self._read_diagonal(covariance))
-                basis = _load_basis(backend, {f"{axis.name}/basis": self._orthogonalize_basis(basis)}, axis)
+                basis = _load_basis(backend, self._orthogonalize_basis(basis))
         self.results[f"{axis.name}/basis"] = download_tensor(self._orthogonalize_basis(basis))
 
     def _compute_rotation(self, covariance: Tensor, spectrum: FloatArray) -> Tensor:
@@ -156,26 +153,32 @@ class _FactorUpdate:
         self.results[f"{axis.name}/spectrum"] = spectrum * (axis.length / sum_axis(spectrum, 0))
 
 
-def compute_factors(decoder: Decoder, tensors: Arrays, tokens: IntegerArray, sample_index: int) -> Arrays:
+def compute_factors(
+    decoder: Decoder, tensors: Arrays, tokens: IntegerArray, sample_index: int, map_jobs: MapJobs
+) -> Arrays:
     """Return the spectra and bases of `tensors` after `tokens`, the shared batch number `sample_index`."""
-    backend, matrices = decoder.backend, split_weights(decoder.config)
-    update = _FactorUpdate(backend, tensors, sample_index)
+    backend, matrices, pending_jobs = decoder.backend, split_weights(decoder.config), PendingJobs(map_jobs)
+    update = _FactorUpdate(backend, decoder.config, tensors, sample_index)
 
-    def normalize_samples(values: Tensor) -> Tensor:
-        return map_elements(backend, _normalize_sample, (values, 1 / measure_rms(backend, values)), "float32")[0]
+    def update_factors(axes: Sequence[Axis], samples: Tensor) -> None:
+        """The columns of `samples` belong to each of `axes` in turn."""
+        (samples,) = map_elements(backend, _normalize_sample, (samples, 1 / measure_rms(backend, samples)), "float32")
+        for axis in axes:
+            update.update_factor(axis, samples[:, : axis.length])
+            samples = samples[:, axis.length :]
 
     def observe_linear(name: str, inputs: Tensor, gradient: Tensor) -> None:
-        parts, gradient = matrices.get(name) or matrices["embedding"], normalize_samples(gradient)
-        update.update_factor(parts[0].columns, normalize_samples(inputs))
-        for matrix in parts:
-            update.update_factor(matrix.rows, gradient[:, matrix.row_range])
+        parts = matrices.get(name) or matrices["embedding"]
+        axes = [parts[0].columns], [matrix.rows for matrix in parts]
+        pending_jobs.start_jobs(update_factors, axes, (inputs, gradient))
 
     def observe_gradient(name: str, gradient: Tensor) -> None:
         if (matrix := matrices[name][0]).role == "embedding":
             counts = np.bincount(tokens[:, :-1].ravel(), minlength=matrix.rows.length)
             update.update_spectrum(matrix.rows, counts.astype(np.float32))
-            update.update_factor(matrix.columns, normalize_samples(gradient[np.flatnonzero(counts)]))
+            update_factors([matrix.columns], gradient[np.flatnonzero(counts)])
 
     weights = WeightView(decoder.config, backend, tensors)
     decoder.stream_gradients(weights, tokens, observe_gradient, observe_linear=observe_linear)
+    pending_jobs.wait_for_jobs()
     return update.results

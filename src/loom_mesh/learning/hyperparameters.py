@@ -11,8 +11,12 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.training_config import TrainingConfig
 
 REFERENCE_WIDTH = 128
+REFERENCE_EPOCH_COUNT = 620
 SHARED_BATCH_INTERVAL = 4
 EARLY_STEP_COUNT = 12  # Each of the first steps has a shared batch, because the factors change fast.
+MIN_STEP_TOKENS_PER_WIDTH = 7  # The rotations of a local step then cost an eighth of its training at most.
+LARGE_PARAMETER_COUNT = 2**29  # To fit a volunteer's memory, larger models get 8-bit private state and one local step.
+COEFFICIENT_BITS = 1.9  # In a sketch plus in the delta, for many groups.
 
 
 class Role(NamedTuple):
@@ -26,42 +30,44 @@ class Role(NamedTuple):
 
 
 ROLES = {
-    "embedding": Role(8, 7, 2.2, 0, weight_decay=0),
+    "embedding": Role(5.5, 5, 2.2, 0, weight_decay=0),
     "query_key_value": Role(0.8, 0.8, 1.7),
     "attention_output": Role(0.45, 0.45, 1.7),
     "gate_up": Role(1, 1, 1),
     "down": Role(0.45, 0.5, 1),
     "head": Role(1, 0.7, 2.8, -1),
     "tied": Role(0.7, 0.5, 2.8, -1),
-    "gain": Role(0.5, 0, 6, 0, weight_decay=0),
+    "gain": Role(0.5, 0.4, 6, 0, weight_decay=0),
 }
+
+
+class PrivateFormat(NamedTuple):
+    """How a group stores its sums of whitened gradients."""
+
+    dtype: str
+    max_code: float
+    task_rms: float  # The RMS of the codes of one task's independent gradients.
 
 
 @dataclass(frozen=True)
 class Hyperparameters:
-    coefficient_count: int  # Per sketch, on average.
+    """Variances are relative to the mean of their matrix."""
+
     rate: float  # RMS of the shared step, before the schedule and the role.
-    local_rate: float  # RMS of the change of a task's offset, before the schedule and the role.
+    local_rate: float  # RMS of one task's change of the offset, before the schedule and the role.
+    local_schedule_exponent: float  # The local rate follows this power of the schedule.
+    final_rate_share: float
     local_step_count: int
+    momentum: float  # Of the local steps.
     residual_decay: float
+    offset_decay: float
+    removed_share: float  # Of a sent coefficient of the offset, once the base includes its shared step.
+    offset_share: float  # In a sketch; the rest is the error.
+    lead_weight: float  # Extra weight of the newest gradient in a coefficient that accumulated for 16 epochs.
+    damping_variance: float  # Above it, the shared step approaches Newton's scaling.
+    local_damping_variance: float
+    period_exponent: float  # A coefficient's step is proportional to this power of its period.
     weight_decay: float
-    offset_decay: float = 0.93
-    retained_share: float = 1.0  # Of an offset's coefficient, once the base includes its shared step.
-    momentum: float = 0.7
-    lead_weight: float = 0.6  # Extra weight of the newest gradient in a coefficient that accumulated for 16 epochs.
-    damping_variance: float = 0.25  # Relative variance above which the shared step approaches Newton's scaling.
-    local_damping_variance: float = 0.25
-    period_exponent: float = 0.3  # A coefficient's step is proportional to this power of its period.
-    frequency_exponent: float = 0.33  # A coefficient's frequency is proportional to this power of its variance.
-    local_schedule_exponent: float = 0.6
-    level_exponent: float = 0.5
-    vocabulary_exponent: float = 1.0
-    moment_decay: float = 0.975
-    max_gradient: float = 30.0
-    rotation_bits: int = 8
-    final_share: float = 0.1
-    warmup_share: float = 0.01
-    grid_share: float = 0.0
 
 
 @functools.lru_cache(4096)
@@ -78,16 +84,26 @@ def has_shared_batch(step_index: int) -> bool:
     return step_index < EARLY_STEP_COUNT or step_index % SHARED_BATCH_INTERVAL == 0
 
 
+def count_earlier_shared_batches(step_index: int) -> int:
+    return min(step_index, EARLY_STEP_COUNT + (step_index - EARLY_STEP_COUNT) // SHARED_BATCH_INTERVAL)
+
+
 def get_micro_batch_size(model: ModelConfig, training: TrainingConfig) -> int:
     """A narrow model's activations then stay in a CPU's cache, and a wide one's fit a GPU's memory."""
     return training.micro_batch_size or max(1, min(4096, max(1024, 8 * model.width)) // model.sequence_length)
 
 
+def get_private_format(model: ModelConfig) -> PrivateFormat:
+    if model.parameter_count > LARGE_PARAMETER_COUNT:
+        return PrivateFormat("int8", 127.0, 6.0)
+    return PrivateFormat("int16", 32767.0, 256.0)
+
+
 def count_coefficients(settings: EpochSettings) -> int:
-    """More groups average out more quantization noise, so each coefficient needs fewer bits."""
+    """Return a sketch's mean length. More groups average out more quantization noise, and so need fewer bits."""
     delta_bytes = settings.delta_slice_bytes or settings.sketch_slice_bytes
     bit_count = 8 * settings.slice_count * (settings.sketch_slice_bytes + delta_bytes)
-    return max(1, int(bit_count / (2.5 + 3 / math.sqrt(max(4, settings.group_count)))))
+    return max(1, int(bit_count / (COEFFICIENT_BITS + 3 / math.sqrt(max(4, settings.group_count)))))
 
 
 def get_width_scale(model: ModelConfig, role: str) -> float:
@@ -98,39 +114,53 @@ def _get_end_epoch(training: TrainingConfig, settings: EpochSettings) -> int | N
     return training.cooldown_end_epoch or settings.final_epoch
 
 
+def count_local_steps(model: ModelConfig, training: TrainingConfig, sequence_count: int) -> int:
+    token_count = sequence_count * model.sequence_length
+    count = min(round(math.sqrt(token_count / 256)), token_count // (MIN_STEP_TOKENS_PER_WIDTH * model.width))
+    if model.parameter_count > LARGE_PARAMETER_COUNT:
+        count = 1
+    if training.sequences_per_step:
+        count = sequence_count // training.sequences_per_step
+    return max(1, training.local_step_count or count)
+
+
 @functools.lru_cache(16)
 def derive_hyperparameters(model: ModelConfig, training: TrainingConfig, settings: EpochSettings) -> Hyperparameters:
-    """The ratios are 1 for 64 groups, tasks of 3,584 tokens, 560 epochs and a density of 3%."""
-    coefficient_count = min(count_coefficients(settings), model.parameter_count)
-    groups, tokens = settings.group_count / 64, settings.sequence_count * model.sequence_length / 3584
-    epochs, density = (
-        (_get_end_epoch(training, settings) or 560) / 560,
-        coefficient_count / model.parameter_count / 0.03,
-    )
-    step_count = round(math.sqrt(settings.sequence_count / 3))
-    if training.sequences_per_step:
-        step_count = settings.sequence_count // training.sequences_per_step
-    scale = training.learning_rate_scale * settings.learning_rate_scale
-    rate = 0.0155 * compute_power(groups * tokens, 0.1) * compute_power(density, 0.4)
-    residual_decay = 1 - min(0.5, 0.025 * compute_power(groups * tokens, 0.6) * density)
+    """The ratios are 1 for the 1M model with 64 groups, tasks of 3,200 tokens and a payload of 8 kB."""
+    groups = settings.group_count / 64
+    epochs = (_get_end_epoch(training, settings) or REFERENCE_EPOCH_COUNT) / REFERENCE_EPOCH_COUNT
+    density = min(1, count_coefficients(settings) / model.parameter_count) / 0.028
+    # The batch size up to which more tokens help grows with the model.
+    tokens = settings.sequence_count * model.sequence_length / 3200 / compute_power(model.parameter_count / 1e6, 0.3)
+    size = min(1, max(0, (math.sqrt(tokens) - 1) / 4))  # From 0 for the reference task to 1 for 25 times its tokens.
+    scale = training.learning_rate_scale * settings.learning_rate_scale * min(1.3, compute_power(epochs, -0.25))
+    rate = 0.015 * compute_power(groups, 0.1) * compute_power(tokens, 0.1) * compute_power(density, 0.3)
+    step_count = count_local_steps(model, training, settings.sequence_count)
     return Hyperparameters(
-        coefficient_count=coefficient_count,
-        rate=scale * training.outer_learning_rate * rate * min(1.3, compute_power(epochs, -0.25)),
-        local_rate=scale * 0.0058 * compute_power(groups, 0.15),
-        local_step_count=max(1, training.local_step_count or step_count),
-        residual_decay=min(training.residual_decay, residual_decay),
-        weight_decay=training.weight_decay,
+        rate=scale * training.outer_learning_rate * rate,
+        local_rate=scale * rate * (0.5 + 0.25 * size),
+        local_schedule_exponent=0.6 + 0.4 * size,
+        final_rate_share=min(0.5, (0.1 - 0.03 * size) * compute_power(epochs, -0.6)),
+        local_step_count=step_count,
+        momentum=0.65 if step_count > 2 else 0.0,
+        residual_decay=min(training.residual_decay, 0.975 - 0.075 * size),
+        offset_decay=0.98 - 0.02 * size,
+        removed_share=0.8 - 0.1 * size,
+        offset_share=(0.3 + 0.2 * size) * training.residual_decay,
+        lead_weight=0.3 * (1 - size),
+        damping_variance=0.4 + 1.3 * size,
+        local_damping_variance=2.5 + 2.5 * size,
+        period_exponent=0.3 + 0.1 * size,
+        weight_decay=training.weight_decay * (1 + 0.6 * size),
     )
 
 
-def compute_rate_share(
-    training: TrainingConfig, settings: EpochSettings, hyperparameters: Hyperparameters, epoch: int
-) -> float:
+def compute_rate_share(model: ModelConfig, training: TrainingConfig, settings: EpochSettings, epoch: int) -> float:
     """Warm up, and decay linearly to a floor and then fast to zero. Without an end, decay as 1 / sqrt(epoch)."""
     end_epoch = _get_end_epoch(training, settings)
-    warmup = min(1, epoch / (training.warmup_epochs or max(3, hyperparameters.warmup_share * (end_epoch or 0))))
+    warmup = min(1, epoch / (training.warmup_epochs or max(3, (end_epoch or 0) / 200)))
     if not end_epoch:
         return warmup / math.sqrt(1 + epoch / training.learning_rate_decay_epochs)
     remaining_share = max(0.5, end_epoch + 0.5 - epoch) / end_epoch
-    floor = min(0.5, hyperparameters.final_share * compute_power(end_epoch / 560, -0.6))
+    floor = derive_hyperparameters(model, training, settings).final_rate_share
     return warmup * (floor + (1 - floor) * min(1, remaining_share / 0.9)) * min(1, remaining_share / 0.04)

@@ -14,7 +14,7 @@ from loom_mesh.learning.epoch_settings import EpochSettings
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-    from loom_mesh.exact.interface import FloatArray, Tensor
+    from loom_mesh.exact.interface import FloatArray
 
 Arrays: TypeAlias = Mapping[str, "NDArray[Any]"]
 
@@ -36,7 +36,7 @@ class Residual:
     """A group's private state after its task of `epoch`. It does not depend on which sketches were merged."""
 
     epoch: int
-    tensors: Mapping[str, "Tensor"]
+    tensors: Mapping[str, Any]
 
 
 class WeightedSlice(NamedTuple):

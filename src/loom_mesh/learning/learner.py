@@ -9,7 +9,6 @@ import hashlib
 import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -35,12 +34,13 @@ from loom_mesh.learning.interface import (
     Update,
     WeightedSlice,
 )
+from loom_mesh.learning.jobs import PendingJobs, create_job_mapper
 from loom_mesh.learning.local_training import MatrixResult, MatrixTrainer, TaskContext
 from loom_mesh.learning.matrices import Matrix, list_axes, list_matrices, split_weights
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.schedule import MatrixSchedule, create_schedules
-from loom_mesh.learning.shared_step import MatrixDelta, compute_step, create_forecast, create_moments
+from loom_mesh.learning.shared_step import MatrixDelta, create_forecast, create_moments, step_matrix
 from loom_mesh.learning.slice_codec import decode_slice, encode_slice
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.learning.weights import WeightView, encode_weights, view_weights
@@ -48,9 +48,18 @@ from loom_mesh.learning.weights import WeightView, encode_weights, view_weights
 PREFETCHED_STEP_COUNT = 64
 
 
-def _run_jobs(function: Callable[..., Any], *arguments: Iterable[Any]) -> Iterable[Any]:
-    """Like `Executor.map`, start every job without waiting for the caller to ask for its result."""
-    return list(map(function, *arguments))
+def _interleave_slices(
+    settings: EpochSettings, averages: Sequence[tuple[FloatArray, int]], start: int, end: int
+) -> FloatArray:
+    """Return the values and the confidences of a delta from `start` to `end`. Slices take its coefficients in turn."""
+    result = np.zeros((2, end - start), np.float32)
+    for offset in range(len(averages)):
+        position, index = divmod(start + offset, len(averages))
+        (average, weight), (values, confidences) = averages[index], result[:, offset :: len(averages)]
+        part = average[position:][: len(values)]
+        values[: len(part)] = part * math.sqrt(settings.group_count)  # Noise then has the same moment at any count.
+        confidences[: len(part)] = math.sqrt(min(1, weight / settings.group_count))
+    return result
 
 
 class SketchLearner:
@@ -73,15 +82,11 @@ class SketchLearner:
         self._matrices, self._codec = list_matrices(model), CheckpointCodec(model, pipeline_depth)
         self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
         self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
-        self._map_jobs: Callable[..., Iterable[Any]] = _run_jobs
-        if thread_count > 1:
-            self._map_jobs = ThreadPoolExecutor(thread_count).map
+        self._map_jobs = create_job_mapper(thread_count)
         # A device that needs recomputation has no memory for two jobs' activations.
         self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
         self._get_shared_batch = functools.lru_cache(PREFETCHED_STEP_COUNT)(self._sample_shared_batch)
-        self._first_factors: tuple[NDArray[Any], Arrays] | None = (
-            None  # With the `step_count` tensor that they are for.
-        )
+        self._first_factors: tuple[NDArray[Any], Arrays] | None = None  # Keyed by a `step_count` tensor.
 
     def create_initial_checkpoint(self) -> Checkpoint:
         return self.create_checkpoint(self._load_initial_weights(), 0)
@@ -108,20 +113,18 @@ class SketchLearner:
         batches = self._sample_task_batches(task)
         with self._memory_lock:
             results = self._train_matrices(base, task, residual, batches)
-        change_hash = hashlib.sha256()
-        for result in results:
-            change_hash.update((result.change + 0.0).astype("<f4", copy=False).data)
+        digests = self._map_jobs(lambda item: hashlib.sha256((item.change + 0.0).astype("<f4").data).digest(), results)
         sketch = np.concatenate([result.sketch for result in results])
         slices = self._map_jobs(
             lambda index: encode_slice(settings, sketch[index :: settings.slice_count], settings.sketch_slice_bytes),
             range(settings.slice_count),
         )
         tensors = {name: tensor for result in results for name, tensor in result.residual_tensors.items()}
-        return Update(change_hash.digest(), tuple(slices), Residual(task.epoch, tensors))
+        return Update(hashlib.sha256(b"".join(digests)).digest(), tuple(slices), Residual(task.epoch, tensors))
 
     def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
         byte_limit = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
-        return encode_slice(settings, self._average_slices(settings, inputs)[0], byte_limit)
+        return encode_slice(settings, self._average_slices(settings, [inputs])[0][0], byte_limit)
 
     def prefetch_batches(self, checkpoint: Checkpoint) -> None:
         step_count = checkpoint.tensors["step_count"].item()
@@ -135,12 +138,9 @@ class SketchLearner:
         # The first tasks need these factors too. Empty deltas pass `step_count` on, together with the weights.
         if (cached := self._first_factors) and cached[0] is step_count:
             return cached[1]
-        tokens = self._get_shared_batch(step_index)
-        sample_index = min(
-            step_index, rules.EARLY_STEP_COUNT + (step_index - rules.EARLY_STEP_COUNT) // rules.SHARED_BATCH_INTERVAL
-        )
+        tokens, sample_index = self._get_shared_batch(step_index), rules.count_earlier_shared_batches(step_index)
         with self._memory_lock:
-            factors = compute_factors(self._decoder, parent.tensors, tokens, sample_index)
+            factors = compute_factors(self._decoder, parent.tensors, tokens, sample_index, self._map_jobs)
         if step_index == 0 or step_index > self.pipeline_depth:
             self._first_factors = None if step_index else (step_count, factors)
         return factors
@@ -150,7 +150,7 @@ class SketchLearner:
     ) -> Checkpoint:
         if len(delta) not in (0, settings.slice_count):
             raise ValueError(f"the delta has {len(delta)} slices; expected none or {settings.slice_count=}")
-        averages = list(self._map_jobs(functools.partial(self._average_slices, settings), delta))
+        averages = self._average_slices(settings, delta)
         tensors = dict(parent.tensors)
         if any(weight for _, weight in averages):
             factors = self.refresh_factors(parent) if factors is None else factors
@@ -209,13 +209,22 @@ class SketchLearner:
         self, base: Checkpoint, task: Task, residual: Residual | None, batches: Sequence[IntegerArray]
     ) -> list[MatrixResult]:
         hyperparameters = rules.derive_hyperparameters(self.model, self.training, task.settings)
-        share = rules.compute_rate_share(self.training, task.settings, hyperparameters, task.epoch)
+        share = rules.compute_rate_share(self.model, self.training, task.settings, task.epoch)
         rate = hyperparameters.local_rate * rules.compute_power(share, hyperparameters.local_schedule_exponent)
         residual_tensors = residual.tensors if residual else {}
-        context = TaskContext(self.backend, base.tensors, task, residual_tensors, hyperparameters, len(batches))
+        context = TaskContext(
+            self.backend,
+            base.tensors,
+            task,
+            residual_tensors,
+            hyperparameters,
+            rules.get_private_format(self.model),
+            len(batches),
+            self.pipeline_depth,
+        )
         trainers: dict[Matrix, MatrixTrainer] = {}
         tensors: dict[str, Tensor] = dict(base.tensors)
-        pending_jobs = []
+        pending_jobs = PendingJobs(self._map_jobs)
 
         def start_matrix(schedule: MatrixSchedule) -> None:
             matrix = schedule.matrix
@@ -224,13 +233,13 @@ class SketchLearner:
             tensors[f"{matrix.name}/codes"] = trainers[matrix].compute_codes()
 
         def consume_gradient(is_last: bool, name: str, gradient: Tensor) -> None:
-            def step_matrix(matrix: Matrix) -> None:
+            def train_matrix(matrix: Matrix) -> None:
                 trainers[matrix].add_gradient(gradient.reshape(-1, matrix.columns.length)[matrix.row_range], is_last)
                 tensors[f"{matrix.name}/codes"] = None if is_last else trainers[matrix].compute_codes()
 
-            pending_jobs.append(self._map_jobs(step_matrix, split_weights(self.model)[name]))
+            pending_jobs.start_jobs(train_matrix, split_weights(self.model)[name])
 
-        list(self._map_jobs(start_matrix, create_schedules(base, self._matrices, task.epoch, hyperparameters)))
+        list(self._map_jobs(start_matrix, create_schedules(self.model, base, task.settings, task.epoch)))
         for index, tokens in enumerate(batches):
             if task.is_cancelled():
                 raise TaskCancelledError(f"the task of epoch {task.epoch} was cancelled before step {index}")
@@ -241,40 +250,40 @@ class SketchLearner:
                 functools.partial(consume_gradient, index == len(batches) - 1),
                 micro_batch_size=-(-len(tokens) // micro_batch_count),
             )
-            while pending_jobs:
-                list(pending_jobs.pop())
-        return list(self._map_jobs(lambda matrix: trainers[matrix].finish_task(), self._matrices))
+            pending_jobs.wait_for_jobs()
+        return list(self._map_jobs(lambda matrix: trainers.pop(matrix).finish_task(), self._matrices))
 
-    def _average_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice]) -> tuple[FloatArray, int]:
-        """Return the robust average of the valid `inputs`, and the number of groups in them."""
-        decoded = [(decode_slice(settings, payload), weight) for payload, weight in inputs if weight > 0]
-        weights = [min(weight, settings.group_count) for item, weight in decoded if item]
-        if not weights:
-            return np.zeros(0, np.float32), 0
-        return compute_robust_average([item for item, _ in decoded if item], weights), sum(weights)
+    def _average_slices(self, settings: EpochSettings, delta: Delta) -> list[tuple[FloatArray, int]]:
+        """Return for each slice the robust average of its valid inputs, and the number of groups in them."""
+        payloads = [payload for inputs in delta for payload, _ in inputs]
+        decoded = dict(zip(payloads, self._map_jobs(functools.partial(decode_slice, settings), payloads), strict=True))
+
+        def average_inputs(inputs: Sequence[WeightedSlice]) -> tuple[FloatArray, int]:
+            if not (valid := [item for item in inputs if item.weight > 0 and decoded[item.payload]]):
+                return np.zeros(0, np.float32), 0
+            weights = [min(item.weight, settings.group_count) for item in valid]
+            return compute_robust_average([decoded[item.payload] for item in valid], weights), sum(weights)
+
+        return list(self._map_jobs(average_inputs, delta))
 
     def _step_matrices(
         self, parent: Checkpoint, settings: EpochSettings, averages: Sequence[tuple[FloatArray, int]]
     ) -> Iterable[Arrays]:
         epoch, hyperparameters = parent.epoch + 1, rules.derive_hyperparameters(self.model, self.training, settings)
-        schedules = create_schedules(parent, self._matrices, epoch, hyperparameters)
+        schedules = create_schedules(self.model, parent, settings, epoch)
         selections = list(self._map_jobs(lambda schedule: schedule.select_coefficients(epoch), schedules))
         ends = np.cumsum([len(selection.indices) for selection in selections])
-        values, confidences = np.zeros((2, ends[-1]), np.float32)
-        for index, (average, weight) in enumerate(averages):
-            target = values[index :: len(averages)][: len(average)]
-            target[:] = average[: len(target)]
-            confidences[index :: len(averages)][: len(average)] = math.sqrt(min(1, weight / settings.group_count))
-        values *= math.sqrt(settings.group_count)  # The moments of noise then do not depend on the group count.
-        rate = hyperparameters.rate * rules.compute_rate_share(self.training, settings, hyperparameters, epoch)
+        rate = hyperparameters.rate * rules.compute_rate_share(self.model, self.training, settings, epoch)
         decay = min(1.0, rate * hyperparameters.weight_decay)
 
-        def step_matrix(index: int) -> Arrays:
-            role, part = self._matrices[index].role, slice(ends[index] - len(selections[index].indices), ends[index])
-            delta = MatrixDelta(schedules[index], selections[index], values[part], confidences[part])
+        def apply_part(index: int) -> Arrays:
+            role, start = self._matrices[index].role, ends[index] - len(selections[index].indices)
+            delta = MatrixDelta(
+                schedules[index], selections[index], *_interleave_slices(settings, averages, start, ends[index])
+            )
             scale = rules.ROLES[role].rate * rules.get_width_scale(self.model, role)
-            return compute_step(
+            return step_matrix(
                 self.backend, parent, delta, hyperparameters, rate * scale, decay * rules.ROLES[role].weight_decay
             )
 
-        return self._map_jobs(step_matrix, range(len(schedules)))
+        return self._map_jobs(apply_part, range(len(schedules)))

@@ -1,39 +1,31 @@
 """One matrix during a task: its local steps, its error feedback and its part of the sketch.
 
-A group keeps two sums of its whitened gradients, as coefficients in the shared bases. The *offset* moves the weights
-that it trains on, which makes up for the age of its base. The *error* holds what it has not sent yet. Both decay and
+A group keeps two sums of its whitened gradients, as coefficients in the shared bases. The *error* holds what it has not
+sent yet. The *offset* holds what its base does not include yet, and moves the weights that it trains on. Both decay and
 are cleared on a public schedule, so they depend only on the tasks of a short window; see window.py.
 """
 
 import functools
 import math
-from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from loom_mesh.exact.elementwise import (
-    allocate_tensor,
-    download_tensor,
-    map_elements,
-    measure_rms,
-    round_to_codes,
-    scale_values,
-    upload_tensor,
-)
-from loom_mesh.exact.formulas import Values, clip_values, compute_sqrt
-from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
+from loom_mesh.exact.elementwise import download_tensor, map_elements, measure_rms, round_to_codes, scale_values
+from loom_mesh.exact.formulas import Values, clip_values
+from loom_mesh.exact.interface import Backend, FloatArray, Tensor
 from loom_mesh.learning import window
 from loom_mesh.learning.checkpoint import LEVEL_COUNT
-from loom_mesh.learning.factors import Rotation
-from loom_mesh.learning.hyperparameters import Hyperparameters, compute_power
+from loom_mesh.learning.factors import rotate_matrix
+from loom_mesh.learning.hyperparameters import Hyperparameters, PrivateFormat, compute_power
 from loom_mesh.learning.interface import Arrays, Task
 from loom_mesh.learning.schedule import MatrixSchedule, Selection, compute_damping
 from loom_mesh.learning.variance_codes import get_power_table
 from loom_mesh.learning.weights import MAX_CODE
 
-PRIVATE_DTYPE, MAX_PRIVATE_CODE = "int16", 32767.0
-CODES_PER_TASK = 256.0  # The RMS of a sum of one task's independent gradients.
+MAX_GRADIENT_DEVIATIONS = 10.0  # Bound on a whitened coefficient, relative to the RMS of its matrix.
+RMS_SAMPLE_SIZE = 2**19  # A larger matrix's RMS is measured on some of its rows, unless those are tokens.
 
 
 class TaskContext(NamedTuple):
@@ -42,19 +34,17 @@ class TaskContext(NamedTuple):
     backend: Backend
     base_tensors: Arrays
     task: Task
-    residual_tensors: Mapping[str, Tensor]  # Empty after a reset.
+    residual_tensors: Arrays  # Empty after a reset.
     hyperparameters: Hyperparameters
+    private_format: PrivateFormat
     step_count: int
+    pipeline_depth: int
 
 
 class MatrixResult(NamedTuple):
     change: FloatArray  # The task's own share of the selected coefficients.
     sketch: FloatArray
-    residual_tensors: dict[str, Tensor]
-
-
-def _whiten_gradient(rotated: Values, row_scale: Values, column_scale: Values, limit: Values) -> Values:
-    return clip_values(scale_values(rotated, row_scale, column_scale), limit)
+    residual_tensors: Arrays
 
 
 def _accumulate_gradient(
@@ -62,26 +52,19 @@ def _accumulate_gradient(
     row_scale: Values,
     column_scale: Values,
     limit: Values,
-    offset: Values,
-    offset_decay: Values,
-    error: Values,
-    error_decay: Values,
-    cleared_phase: Values,
-    phase: Values,
-) -> tuple[Values, Values]:
-    gradient = _whiten_gradient(rotated, row_scale, column_scale, limit)
-    return (
-        round_to_codes(offset * offset_decay + gradient, MAX_PRIVATE_CODE),
-        round_to_codes(error * error_decay * (phase != cleared_phase) + gradient, MAX_PRIVATE_CODE),
-    )
-
-
-def _update_momentum(
-    rotated: Values, row_scale: Values, column_scale: Values, limit: Values, momentum: Values, decay: Values
+    max_code: Values,
+    total: Values,
+    decay: Values,
 ) -> tuple[Values]:
-    return (
-        round_to_codes(momentum * decay + _whiten_gradient(rotated, row_scale, column_scale, limit), MAX_PRIVATE_CODE),
-    )
+    gradient = clip_values(scale_values(rotated, row_scale, column_scale), limit)
+    return (round_to_codes(total * decay + gradient, max_code),)
+
+
+def _accumulate_both_sums(*operands: Values) -> tuple[Values, Values]:
+    """`operands` are those of `_accumulate_gradient` for the offset, then the error, its decay and two phases."""
+    gradient, offset, (codes, decay, cleared_phase, phase) = operands[:5], operands[5:7], operands[7:]
+    error = [codes, decay * (phase != cleared_phase)]
+    return _accumulate_gradient(*gradient, *offset) + _accumulate_gradient(*gradient, *error)
 
 
 def _damp_offset(
@@ -96,107 +79,115 @@ def _move_weights(change: Values, row_scale: Values, codes: Values) -> tuple[Val
 
 @functools.lru_cache(16)
 def _compute_level_weights(decay: float, lead_weight: float, max_age: int) -> tuple[FloatArray, FloatArray]:
-    """Return by level the weights of the error and of the newest gradient, which give their sum a variance of 1."""
+    """Return by level the extra weight of the newest gradient, and the RMS of the sum, in units of one task's."""
     ages = [min(1 << level, max_age) for level in range(LEVEL_COUNT)]
-    variances = np.array(
-        [math.fsum(compute_power(decay, 2 * age) for age in range(1, end)) for end in ages], np.float32
-    )
-    leads = np.array([lead_weight * math.sqrt(age / 16) for age in ages], np.float32)
-    scales: FloatArray = np.reciprocal(compute_sqrt(variances + (1 + leads) * (1 + leads)) * CODES_PER_TASK)
-    return scales, leads * scales
-
-
-def predict_deviations(schedule: MatrixSchedule, selection: Selection, level_exponent: float) -> FloatArray:
-    """Return the relative RMS of a delta's coefficients. Messages hold their ratios to it, which are all similar."""
-    roots, forecast = get_power_table(0.5), schedule.forecast
-    deviations: FloatArray = roots[forecast.row_moments].take(selection.rows)
-    deviations *= roots[forecast.column_moments].take(selection.columns)
-    deviations *= get_power_table(0.5 * level_exponent)[forecast.level_moments].take(selection.levels)
-    return deviations
+    leads = [lead_weight * math.sqrt(age / 16) for age in ages]
+    variances = [
+        math.fsum([(1 + lead) * (1 + lead), *(compute_power(decay, 2 * index) for index in range(1, age))])
+        for age, lead in zip(ages, leads, strict=True)
+    ]
+    return np.array(leads, np.float32), np.sqrt(np.array(variances, np.float32))
 
 
 class MatrixTrainer:
+    """The residual stays in host memory. Only the sums that a task updates are in the backend's."""
+
     def __init__(self, context: TaskContext, schedule: MatrixSchedule, rate: float) -> None:
         """`rate` is the RMS of the change of the weights that one task's gradients cause."""
-        self._context, self._backend, self._schedule, self._rate = context, context.backend, schedule, rate
-        self._name, self._hyperparameters = schedule.matrix.name, context.hyperparameters
-        self._offset: Tensor = context.residual_tensors.get(f"{self._name}/offset")
-        self._error: Tensor = context.residual_tensors.get(f"{self._name}/error")
-        has_offset = self._offset is not None and window.get_offset_age(context.task.epoch, context.task.group) > 0
-        if self._offset is None:
-            self._offset = self._error = allocate_tensor(self._backend, schedule.matrix.shape, PRIVATE_DTYPE)
-            self._offset[:] = 0
-        # Both apply with the first gradient, which saves a pass.
-        self._offset_decay, self._error_decay = (
-            self._hyperparameters.offset_decay * has_offset,
-            self._hyperparameters.residual_decay,
+        task, hyperparameters, name = context.task, context.hyperparameters, schedule.matrix.name
+        self._context, self._schedule, self._name, self._rate = context, schedule, name, rate
+        self._previous = context.residual_tensors or dict.fromkeys(
+            (f"{name}/offset", f"{name}/error"), np.zeros(schedule.matrix.shape, context.private_format.dtype)
         )
-        self._cleared_phases = (schedule.get_first_columns(context.task.epoch - 1) % window.RESIDUAL_WINDOW_EPOCHS)[
-            :, None
-        ]
+        self._offset: Tensor = self._previous[f"{name}/offset"]
+        self._error: Tensor = self._previous[f"{name}/error"]
         self._momentum, self._momentum_decay = self._offset, 0.0
-        self._selection = schedule.select_coefficients(context.task.epoch)
-        self._start = self._gather_codes(self._offset, self._selection.indices) * self._offset_decay
-        self._damping = schedule.compute_damping_factors(
-            self._hyperparameters.local_damping_variance, self._hyperparameters.vocabulary_exponent
-        )
+        # The first gradient also decays and clears both sums, which saves a pass over them.
+        self._first_offset_decay = hyperparameters.offset_decay * bool(window.get_offset_age(task.epoch, task.group))
+        self._offset_decay, self._error_decay = self._first_offset_decay, hyperparameters.residual_decay
+        self._cleared_phases = schedule.get_first_columns(task.epoch - 1)[:, None] % window.RESIDUAL_WINDOW_EPOCHS
+        self._damping = schedule.compute_damping_factors(hyperparameters.local_damping_variance)
 
     def compute_codes(self) -> Tensor:
         """Return the codes of the weights for the next step: the base's, moved by the offset with Nesterov momentum."""
-        tensors, (row_factors, column_factors, rms) = self._context.base_tensors, self._damping
-        codes = tensors[f"{self._name}/codes"]
-        if not self._rate:
-            return codes
+        backend, tensors, (rows, columns, rms) = self._context.backend, self._context.base_tensors, self._damping
         lag = self._momentum_decay * self._momentum_decay
-        operands = self._offset, self._offset_decay, self._momentum, lag, row_factors[:, None], column_factors[None]
-        (coefficients,) = map_elements(self._backend, _damp_offset, operands, "float32")
-        change = self._create_rotation().rotate_matrix(coefficients, is_inverse=True)
-        row_scales = self._rate / (CODES_PER_TASK * rms) / tensors[f"{self._name}/units"]
-        return map_elements(self._backend, _move_weights, (change, row_scales, codes), "int16")[0]
+        operands = self._offset, self._offset_decay, self._momentum, lag, rows[:, None], columns[None]
+        (coefficients,) = map_elements(backend, _damp_offset, operands, "float32")
+        change = rotate_matrix(backend, tensors, self._schedule.matrix, coefficients, is_inverse=True)
+        row_scales = self._rate / (self._context.private_format.task_rms * rms) / tensors[f"{self._name}/units"]
+        return map_elements(backend, _move_weights, (change, row_scales, tensors[f"{self._name}/codes"]), "int16")[0]
 
     def add_gradient(self, gradient: Tensor, is_last: bool) -> None:
-        backend, forecast, whitening = self._backend, self._schedule.forecast, get_power_table(-0.5)
-        rotated = self._create_rotation().rotate_matrix(gradient)
-        row_scales, column_scales = (
-            whitening[forecast.row_variances][:, None],
-            whitening[forecast.column_variances][None],
-        )
-        step_rms = CODES_PER_TASK / math.sqrt(self._context.step_count)
-        row_scales *= step_rms / measure_rms(backend, rotated, row_scales, column_scales)
-        whitened = rotated, row_scales, column_scales, step_rms * self._hyperparameters.max_gradient
+        context, backend, forecast = self._context, self._context.backend, self._schedule.forecast
+        dtype, max_code, task_rms = context.private_format
+        rotated = rotate_matrix(backend, context.base_tensors, self._schedule.matrix, gradient)
+        whitening, step_rms = get_power_table(-0.5), task_rms / math.sqrt(context.step_count)
+        rows, columns = whitening[forecast.row_variances][:, None], whitening[forecast.column_variances][None]
+        stride = 1 if self._schedule.matrix.rows.is_vocabulary else max(1, math.prod(rotated.shape) // RMS_SAMPLE_SIZE)
+        sample = np.arange(0, len(rows), stride) if stride > 1 else slice(None)
+        rows *= step_rms / measure_rms(backend, rotated[sample], rows[sample], columns)
+        whitened = rotated, rows, columns, step_rms * MAX_GRADIENT_DEVIATIONS, max_code
         phases = np.arange(rotated.shape[1], dtype=np.int32)[None] % window.RESIDUAL_WINDOW_EPOCHS
         sums = self._offset, self._offset_decay, self._error, self._error_decay, self._cleared_phases, phases
-        self._offset, self._error = map_elements(
-            backend, _accumulate_gradient, whitened + sums, PRIVATE_DTYPE, PRIVATE_DTYPE
-        )
-        if not is_last:
+        self._offset, self._error = map_elements(backend, _accumulate_both_sums, whitened + sums, dtype, dtype)
+        self._offset_decay = self._error_decay = 1.0
+        self._cleared_phases.fill(-1)
+        if is_last or not context.hyperparameters.momentum:
+            self._momentum = self._offset
+        else:
             operands = *whitened, self._momentum, self._momentum_decay
-            (self._momentum,) = map_elements(backend, _update_momentum, operands, PRIVATE_DTYPE)
-            self._offset_decay, self._error_decay, self._momentum_decay = 1.0, 1.0, self._hyperparameters.momentum
-            self._cleared_phases.fill(-1)
+            (self._momentum,) = map_elements(backend, _accumulate_gradient, operands, dtype)
+            self._momentum_decay = context.hyperparameters.momentum
 
     def finish_task(self) -> MatrixResult:
-        """Take the selected coefficients out of the error, whether or not the sketch will be merged."""
-        context, hyperparameters, selection = self._context, self._hyperparameters, self._selection
-        max_age = min(context.task.epoch, window.RESIDUAL_WINDOW_EPOCHS)
-        scales, leads = _compute_level_weights(hyperparameters.residual_decay, hyperparameters.lead_weight, max_age)
-        change = self._gather_codes(self._offset, selection.indices) - self._start
-        sketch = self._gather_codes(self._error, selection.indices) * scales.take(selection.levels)
-        sketch += change * leads.take(selection.levels)
-        sketch /= predict_deviations(self._schedule, selection, hyperparameters.level_exponent)
-        self._error.reshape(-1)[selection.indices] = 0
-        if hyperparameters.retained_share != 1:
-            next_base_epoch = context.task.epoch + 1 - len(context.base_tensors[f"{self._name}/forecasts"])
-            indices = self._schedule.select_coefficients(next_base_epoch).indices
-            retained = np.rint(self._gather_codes(self._offset, indices) * hyperparameters.retained_share)
-            self._offset.reshape(-1)[indices] = upload_tensor(self._backend, retained.astype(PRIVATE_DTYPE))
-        tensors = {f"{self._name}/offset": self._offset, f"{self._name}/error": self._error}
-        return MatrixResult(change, sketch, tensors)
-
-    def _create_rotation(self) -> Rotation:
-        return Rotation(
-            self._backend, self._context.base_tensors, self._schedule.matrix, self._hyperparameters.rotation_bits
+        """Take the selected coefficients out of both sums, whether or not the sketch will be merged."""
+        context, hyperparameters, epoch = self._context, self._context.hyperparameters, self._context.task.epoch
+        selection = self._schedule.select_coefficients(epoch)
+        offset, error = download_tensor(self._offset), download_tensor(self._error)
+        offsets, errors, first_offsets = (
+            codes.take(selection.indices).astype(np.float32)
+            for codes in (offset, error, self._previous[f"{self._name}/offset"])
         )
+        change = offsets - first_offsets * self._first_offset_decay
+        error.put(selection.indices, 0)
+        tensors = self._track_sent_offsets(offset, selection, offsets)
 
-    def _gather_codes(self, codes: Tensor, indices: IntegerArray) -> FloatArray:
-        return download_tensor(codes.reshape(-1)[indices]).astype(np.float32)
+        max_age = min(epoch, window.RESIDUAL_WINDOW_EPOCHS)
+        leads, deviations = _compute_level_weights(hyperparameters.residual_decay, hyperparameters.lead_weight, max_age)
+        sketch: FloatArray = change * leads.take(selection.levels)
+        sketch += errors + (offsets - errors) * hyperparameters.offset_share
+        sketch /= self._schedule.predict_deviations(selection, deviations * context.private_format.task_rms)
+        return MatrixResult(change, sketch, tensors | {f"{self._name}/offset": offset, f"{self._name}/error": error})
+
+    def _track_sent_offsets(self, offset: NDArray[Any], selection: Selection, offsets: FloatArray) -> dict[str, Any]:
+        """Return what is in flight, by age. It leaves `offset` when the next base includes its epoch.
+
+        `offsets` are the selected entries of `offset`, and lose what is in flight, so that nothing is sent twice.
+        """
+        context, hyperparameters = self._context, self._context.hyperparameters
+        names = [
+            (f"{self._name}/sent_indices/{age}", f"{self._name}/sent/{age}") for age in range(1, context.pipeline_depth)
+        ]
+        in_flight: list[tuple[NDArray[Any], NDArray[Any]]] = [
+            (self._previous[indices], self._previous[values] * hyperparameters.offset_decay)
+            for indices, values in names
+            if indices in self._previous and self._first_offset_decay
+        ]
+        frequent = np.flatnonzero(selection.levels < (context.pipeline_depth - 1).bit_length())
+        for indices, values in in_flight:
+            if len(indices):
+                positions = indices.searchsorted(selection.indices[frequent]) % len(indices)
+                offsets[frequent] -= values[positions] * (indices[positions] == selection.indices[frequent])
+        in_flight.insert(0, (selection.indices.copy(), offsets * hyperparameters.removed_share))
+        if len(in_flight) == context.pipeline_depth:
+            indices, values = in_flight.pop()
+            offset.put(
+                indices,
+                round_to_codes(offset.take(indices) - values, context.private_format.max_code).astype(offset.dtype),
+            )
+        return {
+            name: array
+            for pair, arrays in zip(names, in_flight, strict=False)
+            for name, array in zip(pair, arrays, strict=True)
+        }

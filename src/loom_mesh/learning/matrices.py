@@ -65,8 +65,11 @@ def split_weights(model: ModelConfig) -> dict[str, list[Matrix]]:
     return {name: _split_weight(model, name, shape, "head" not in shapes) for name, shape in shapes.items()}
 
 
+@functools.cache
 def list_matrices(model: ModelConfig) -> list[Matrix]:
-    return [matrix for matrices in split_weights(model).values() for matrix in matrices]
+    """Return the largest first, so that threads finish at about the same time."""
+    matrices = (matrix for parts in split_weights(model).values() for matrix in parts)
+    return sorted(matrices, key=lambda matrix: -matrix.rows.length * matrix.columns.length)
 
 
 def list_axes(model: ModelConfig) -> list[Axis]:

@@ -1,12 +1,11 @@
 """The public schedule: which coefficients every group sends in an epoch, and their expected magnitudes.
 
-A coefficient's level follows from its K-FAC variance, and it is sent when its phase is a multiple of `2**level`. So the
-schedule keeps no state per coefficient, no index travels, and the sketches of all groups add.
+A coefficient's level follows from its row and its column, and it is sent when its phase is a multiple of `2**level`.
+So the schedule keeps no state per coefficient, no index travels, and the sketches of all groups add.
 """
 
 import bisect
 import functools
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -17,9 +16,11 @@ from loom_mesh.exact.cpu.compiler import INDICES, compile_kernel
 from loom_mesh.exact.formulas import Values
 from loom_mesh.exact.interface import FloatArray, IntegerArray
 from loom_mesh.learning.checkpoint import LEVEL_COUNT
-from loom_mesh.learning.hyperparameters import ROLES, Hyperparameters, compute_power
+from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.hyperparameters import ROLES, compute_power, count_coefficients
 from loom_mesh.learning.interface import Checkpoint
-from loom_mesh.learning.matrices import Matrix
+from loom_mesh.learning.matrices import Matrix, list_matrices
+from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.variance_codes import (
     CODES_PER_OCTAVE,
     UNIT_CODE,
@@ -28,7 +29,9 @@ from loom_mesh.learning.variance_codes import (
     get_power_table,
 )
 
-_PRIORITY_COUNT = 2048  # A priority is the sum of the codes of a row and a column, plus a term for the role.
+# A coefficient's frequency is proportional to these powers of its K-FAC variance and of its second moment.
+FREQUENCY_EXPONENT, MOMENT_EXPONENT = 0.23, 0.5
+_PRIORITY_COUNT = 2048  # A priority is the logarithm of a frequency, as the sum of terms for a row and a column.
 _ROW_STRIDE = 21  # Odd, so that the rows of a column take turns evenly.
 
 
@@ -100,26 +103,32 @@ class MatrixSchedule(NamedTuple):
     row_priorities: IntegerArray
     column_priorities: IntegerArray
     levels: IntegerArray  # By priority.
-    capacity: int  # Upper bound on the length of a selection.
+    mean_count: int  # Of a selection.
 
     def get_first_columns(self, epoch: int) -> IntegerArray:
         """Return for each row a column whose phase is 0. The phase grows with the column."""
         return np.arange(epoch, epoch + _ROW_STRIDE * self.matrix.rows.length, _ROW_STRIDE, dtype=np.int64)
 
     def select_coefficients(self, epoch: int) -> Selection:
-        fields = np.empty((len(Selection._fields), self.capacity + 1), np.int64)
+        fields = np.empty((len(Selection._fields), 5 * self.mean_count // 4 + sum(self.matrix.shape)), np.int64)
         count = _write_selection(
             self.row_priorities, self.column_priorities, self.levels, self.get_first_columns(epoch), fields
         )
         return Selection(*fields[:, :count])
 
-    def compute_damping_factors(
-        self, damping_variance: float, vocabulary_exponent: float
-    ) -> tuple[FloatArray, FloatArray, float]:
+    def predict_deviations(self, selection: Selection, level_scales: FloatArray | float = 1.0) -> FloatArray:
+        """Return the RMS of each coefficient of a delta. Messages hold their ratios to it, which are all similar."""
+        roots, forecast = get_power_table(0.5), self.forecast
+        deviations: FloatArray = roots[forecast.row_moments].take(selection.rows)
+        deviations *= roots[forecast.column_moments].take(selection.columns)
+        deviations *= (roots[forecast.level_moments] * level_scales).take(selection.levels)
+        return deviations
+
+    def compute_damping_factors(self, damping_variance: float) -> tuple[FloatArray, FloatArray, float]:
         """Return the operands of `compute_damping` by row and by column, and the RMS of its results."""
         rows, columns = self.forecast.row_variances, self.forecast.column_variances
         if self.matrix.rows.is_vocabulary:  # Frequencies span so many decades that frequent tokens would hardly move.
-            rows = ((rows - np.float32(UNIT_CODE)) * vocabulary_exponent + UNIT_CODE).astype(np.uint8)
+            rows = rows // 2 + UNIT_CODE // 2
         scale, (sums, counts) = compute_power(damping_variance, -0.5), _count_sums(rows, columns)
         damping = compute_damping(get_power_table(0.5, 2)[sums], scale)
         rms = np.sqrt((counts * (damping * damping)).cumsum()[-1] / (len(rows) * len(columns)))
@@ -127,49 +136,39 @@ class MatrixSchedule(NamedTuple):
 
 
 @functools.cache
-def _get_level_table(exponent: float) -> tuple[IntegerArray, IntegerArray]:
+def _get_level_table() -> tuple[IntegerArray, IntegerArray]:
     """Return the levels and the relative frequencies. A window of _PRIORITY_COUNT entries maps priorities to them."""
-    octaves = np.arange(_PRIORITY_COUNT + 1024, -_PRIORITY_COUNT, -1) * (exponent / CODES_PER_OCTAVE)
+    octaves = np.arange(_PRIORITY_COUNT + 1024, -_PRIORITY_COUNT, -1) * (FREQUENCY_EXPONENT / CODES_PER_OCTAVE)
     levels = octaves.astype(np.int64).clip(0, LEVEL_COUNT - 1)
     return levels, 1 << (LEVEL_COUNT - levels)
 
 
 @functools.cache
-def _get_role_priority(role: str, exponent: float) -> int:
-    return round((int(encode_variances(ROLES[role].density)) - UNIT_CODE) / exponent) + 512
+def _get_priority_table(density: float) -> IntegerArray:
+    """Return what a row or a column adds to the code of its variance, by the code of its moment."""
+    moments = np.arange(-UNIT_CODE, UNIT_CODE).clip(-4 * CODES_PER_OCTAVE, 4 * CODES_PER_OCTAVE)
+    logarithms = moments * MOMENT_EXPONENT + (int(encode_variances(density)) - UNIT_CODE)
+    return np.asarray(logarithms / FREQUENCY_EXPONENT + 256, np.int64)
 
 
 def create_schedules(
-    checkpoint: Checkpoint, matrices: Sequence[Matrix], epoch: int, hyperparameters: Hyperparameters
+    model: ModelConfig, checkpoint: Checkpoint, settings: EpochSettings, epoch: int
 ) -> list[MatrixSchedule]:
-    """Return the schedules of `epoch` with the lowest levels at which they select `coefficient_count` on average."""
-    exponent, forecasts = (
-        hyperparameters.frequency_exponent,
-        [read_forecast(checkpoint, item, epoch) for item in matrices],
-    )
-    priorities = [
-        (
-            forecast.row_variances.astype(np.int64) + _get_role_priority(matrix.role, exponent),
-            forecast.column_variances.astype(np.int64),
-        )
-        for matrix, forecast in zip(matrices, forecasts, strict=True)
-    ]
-    histograms, total = [_count_sums(*pair) for pair in priorities], np.zeros(_PRIORITY_COUNT, np.int64)
-    for sums, counts in histograms:
+    """Return each matrix's schedule for `epoch`, with the lowest levels at which a sketch has its length on average."""
+    (levels, frequencies), parts, total = _get_level_table(), [], np.zeros(_PRIORITY_COUNT, np.int64)
+    for matrix in list_matrices(model):
+        forecast = read_forecast(checkpoint, matrix, epoch)
+        rows = forecast.row_variances + _get_priority_table(ROLES[matrix.role].density)[forecast.row_moments]
+        columns = forecast.column_variances + _get_priority_table(1)[forecast.column_moments]
+        sums, counts = _count_sums(rows, columns)
         total[sums] += counts
-    levels, frequencies = _get_level_table(exponent)
+        parts.append(((matrix, forecast, rows, columns), sums, counts))
     shift = bisect.bisect_right(
         range(1, len(levels) - _PRIORITY_COUNT),
-        hyperparameters.coefficient_count << LEVEL_COUNT,
+        count_coefficients(settings) << LEVEL_COUNT,
         key=lambda shift: int(total @ frequencies[shift : shift + _PRIORITY_COUNT]),
     )
     return [
-        MatrixSchedule(
-            matrix,
-            forecast,
-            *pair,
-            levels[shift:],
-            sum(matrix.shape) + (5 * int(counts @ frequencies[shift:][sums]) >> LEVEL_COUNT + 2),
-        )
-        for matrix, forecast, pair, (sums, counts) in zip(matrices, forecasts, priorities, histograms, strict=True)
+        MatrixSchedule(*fields, levels[shift:], int(counts @ frequencies[shift:][sums]) >> LEVEL_COUNT)
+        for fields, sums, counts in parts
     ]

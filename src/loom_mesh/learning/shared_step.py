@@ -16,10 +16,9 @@ from loom_mesh.exact.formulas import Values, clear_mantissa
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.learning.checkpoint import LEVEL_COUNT
-from loom_mesh.learning.factors import EIGENVALUE_FLOOR, Rotation
+from loom_mesh.learning.factors import EIGENVALUE_FLOOR, rotate_matrix
 from loom_mesh.learning.hyperparameters import Hyperparameters, compute_power
 from loom_mesh.learning.interface import Arrays, Checkpoint
-from loom_mesh.learning.local_training import predict_deviations
 from loom_mesh.learning.matrices import Matrix
 from loom_mesh.learning.schedule import MatrixSchedule, Selection, compute_damping
 from loom_mesh.learning.variance_codes import VarianceCodes, encode_variances
@@ -27,6 +26,8 @@ from loom_mesh.learning.weights import MAX_CODE
 
 MAX_DEVIATIONS = 3.0  # Bound on a coefficient in a step, relative to its running RMS.
 LINE_PRIOR_COUNT, LEVEL_PRIOR_COUNT = 3, 8  # A factor is shrunk to its prior as if by this many samples.
+MOMENT_DECAY = 0.955
+GRID_SHARE = 0.25  # Bounds the spacing of the weights, relative to a step's RMS. Coarser weights compress better.
 MIN_STATISTIC = 2.0**-30  # Keeps sums that only decay positive.
 
 
@@ -91,7 +92,7 @@ def _step_weights(
     return (round_to_codes(target + noise, (MAX_CODE + 1.0) / spacing - 1.0) * spacing,)
 
 
-def compute_step(
+def step_matrix(
     backend: Backend,
     parent: Checkpoint,
     delta: MatrixDelta,
@@ -113,8 +114,8 @@ def compute_step(
     indices, rows, columns, levels = selection
     row_count = matrix.rows.length
 
-    values = values * confidences * predict_deviations(schedule, selection, hyperparameters.level_exponent)
-    statistics = np.maximum(parent.tensors[f"{matrix.name}/moments"] * hyperparameters.moment_decay, MIN_STATISTIC)
+    values = values * confidences * schedule.predict_deviations(selection)
+    statistics = np.maximum(parent.tensors[f"{matrix.name}/moments"] * MOMENT_DECAY, MIN_STATISTIC)
     _add_samples(statistics[:, -LEVEL_COUNT:], levels, values * values)
     values /= np.sqrt(_estimate_level_moments(statistics)).take(levels)
     squares = values * values
@@ -123,20 +124,16 @@ def compute_step(
     deviations = np.sqrt(_estimate_line_moments(statistics))
     values /= deviations.take(rows) * deviations[row_count:].take(columns)
 
-    row_factors, column_factors, damping_rms = schedule.compute_damping_factors(
-        hyperparameters.damping_variance, hyperparameters.vocabulary_exponent
-    )
+    row_factors, column_factors, damping_rms = schedule.compute_damping_factors(hyperparameters.damping_variance)
     values = values.clip(-MAX_DEVIATIONS, MAX_DEVIATIONS) * confidences * sizes.take(levels)
     values *= compute_damping(row_factors.take(rows), column_factors.take(columns))
     coefficients = backend.create_zeros(matrix.shape)
     coefficients.reshape(-1)[indices] = upload_tensor(backend, values)
-    change = Rotation(backend, parent.tensors, matrix, hyperparameters.rotation_bits).rotate_matrix(
-        coefficients, is_inverse=True
-    )
+    change = rotate_matrix(backend, parent.tensors, matrix, coefficients, is_inverse=True)
 
     code_rates = rate / parent.tensors[f"{matrix.name}/units"]
     row_scales = code_rates * (math.sqrt(math.prod(matrix.shape) / max(1, square_sum)) / damping_rms)
-    spacings = clear_mantissa(code_rates * hyperparameters.grid_share).clip(1, 256)
+    spacings = clear_mantissa(code_rates * GRID_SHARE).clip(1, 256)
     noise = generate_uniform(parent.epoch, matrix.name, (sum(matrix.shape),))
     operands = change, row_scales, parent.tensors[f"{matrix.name}/codes"], decay, spacings
     (codes,) = map_elements(

@@ -39,11 +39,11 @@ def _count_header_bytes(settings: EpochSettings) -> int:
     return _UNIT_BYTES + (get_max_length(settings).bit_length() + 7) // 8
 
 
-def _search_code(values: FloatArray, byte_limit: int, scale: float) -> tuple[bytes, float, float]:
-    """Return a code that almost fills `byte_limit`, its unbiased unit, which is 0 if there is none, and its scale."""
+def _search_code(values: FloatArray, byte_limit: int, tolerance: int, scale: float) -> tuple[bytes, float, float]:
+    """Return a code that leaves about `tolerance` bytes unused at most, its unit (0 if none fits) and its scale."""
     integers, best = np.empty(len(values), np.int8), (b"", 0.0, scale)
     max_scale = min(4 * MAX_MAGNITUDE / max(float(np.abs(values).max()), MIN_UNIT), 16 * scale)
-    lower, upper, tolerance = 0.0, math.inf, 2 + byte_limit // 100
+    lower, upper = 0.0, math.inf
     for _ in range(_MAX_ATTEMPT_COUNT):
         unit = quantize_values(values, scale, integers)
         code, length = encode_integers(integers, byte_limit)
@@ -68,14 +68,15 @@ def encode_slice(settings: EpochSettings, values: FloatArray, byte_limit: int) -
     byte_limit -= header_bytes
     if byte_limit < 1 or np.abs(values).max(initial=0) < MIN_UNIT:
         return b""
-    sample = values
-    if stride := len(values) // (2 * _SAMPLE_LENGTH) * 2:
-        sample = values[: len(values) // 64 * 64].reshape(-1, 64)[::stride].ravel()
+    stride = len(values) // (4 * _SAMPLE_LENGTH) * 4
+    sample = values[: len(values) // 256 * 256].reshape(-1, 256)[::stride].ravel() if stride else values
     bits, magnitude = min(4, 8 * byte_limit / len(values)), sum_axis(np.abs(sample), 0).item() / len(sample)
     scale = (0.32 + 0.25 * bits * bits) / max(magnitude, MIN_UNIT)  # Fits Gaussian values.
+    tolerance = 2 + byte_limit // (25 if stride else 100)  # A long slice should need only one pass.
     if stride:
-        scale = _search_code(sample, byte_limit * len(sample) // len(values), scale)[2]
-    code, unit, _ = _search_code(values, byte_limit, scale)
+        sample_bytes = (byte_limit - tolerance // 3) * len(sample) // len(values)
+        scale = _search_code(sample, sample_bytes, sample_bytes // 100, scale)[2]
+    code, unit, _ = _search_code(values, byte_limit, tolerance, scale)
     if unit < MIN_UNIT:
         return b""
     count = len(values).to_bytes(header_bytes - _UNIT_BYTES, "little")

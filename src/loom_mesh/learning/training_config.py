@@ -36,7 +36,7 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     warmup_epochs: int = 0  # The rates rise linearly for this many epochs. If 0, it follows from the run's length.
     # If positive, the rates fall linearly until this epoch, as they do until a final epoch, and then stay low.
     cooldown_end_epoch: int = 0
-    weight_decay: float = 0.1  # Relative to the rate of the shared step.
+    weight_decay: float = 0.12  # Relative to the rate of the shared step.
     residual_decay: float = 1.0  # Upper bound on the share of the residual that an epoch keeps; 0: no error feedback.
     initial_attention_patterns: bool = True  # See initialization.py; false gives purely random weights.
     micro_batch_size: int = 0  # Sequences per forward pass. If 0, it follows from the model's width.

@@ -12,12 +12,14 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from loom_mesh.exact.cpu.compiler import BOOLEAN, FLOAT, compile_inline, compile_kernel
+from loom_mesh.exact.cpu.compiler import BOOLEAN, FLOAT, compile_inline, compile_kernel, compile_subroutine
 from loom_mesh.exact.interface import FloatArray
 
 MAX_MAGNITUDE = 124  # Larger values are clipped.
 _MAX_RANK = 63
 _STATE_COUNT = 32
+_SEGMENT_LENGTH = 512  # Each segment starts in state 0, so that SIMD lanes can search many of them at once.
+_MAX_LANE_COUNT = 64
 # Both are indexed by a state and the parity of a rank.
 _NEXT_STATES = np.array(
     [[(state ^ 0o45 * (state & 1) ^ 0o10 * parity) >> 1 for parity in (0, 1)] for state in range(_STATE_COUNT)]
@@ -38,40 +40,60 @@ _INTEGERS = types.Array(types.int8, 1, "C")
 
 
 @compile_inline
-def _round_magnitude(magnitude: np.float32, state: int, parity: int) -> int:
+def _round_magnitude(magnitude: np.float32, state: int, parity: int) -> np.float32:
     """Return the nearest non-negative integer that `state` permits and whose rank has `parity`."""
-    rank = int(magnitude) + (state & 1) >> 1
-    return max(0, 2 * (rank + (rank + parity & 1)) - (state & 1))
+    rank = np.int32(magnitude) + (state & 1) >> 1
+    return np.float32(np.int32(max(0, 2 * int(rank + (rank + parity & 1)) - (state & 1))))
+
+
+@compile_subroutine
+def _search_paths(magnitudes: FloatArray, parities: NDArray[np.uint8], lane_count: int) -> FloatArray:
+    """Fill `parities` [position, state, lane] with the last branch of each best path, and return the final costs."""
+    costs = np.full((_STATE_COUNT, lane_count), 1e6, np.float32)
+    next_costs, branch_costs = np.empty_like(costs), np.empty((4, lane_count), np.float32)
+    costs[0] = 0
+    for position in range(len(magnitudes)):
+        for branch in range(4):
+            zero_cost = np.float32(_ODD_ZERO_COST * (branch & 1))
+            for lane in range(lane_count):
+                rounded = _round_magnitude(magnitudes[position, lane], branch, branch >> 1)
+                error = magnitudes[position, lane] - rounded
+                branch_costs[branch, lane] = error * error + (
+                    rounded * np.float32(_MAGNITUDE_COST) if rounded else zero_cost
+                )
+        for state in range(_STATE_COUNT):
+            even, odd = _PREVIOUS_STATES[state, 0], _PREVIOUS_STATES[state, 1]
+            for lane in range(lane_count):
+                even_cost = costs[even, lane] + branch_costs[even & 1, lane]
+                odd_cost = costs[odd, lane] + branch_costs[2 + (odd & 1), lane]
+                parities[position, state, lane] = odd_cost < even_cost
+                next_costs[state, lane] = odd_cost if odd_cost < even_cost else even_cost
+        costs, next_costs = next_costs, costs
+    return costs
 
 
 @compile_kernel(types.Array(types.float32, 1, "C", readonly=True), FLOAT, _INTEGERS)
 def quantize_values(values: FloatArray, scale: float, integers: NDArray[np.int8]) -> float:
-    """Fill `integers` with the path for `values * scale`. Return its unbiased unit, or 0 if it is all zeros."""
-    costs, next_costs = np.full(_STATE_COUNT, 1e6, np.float32), np.empty(_STATE_COUNT, np.float32)
-    branch_costs, parities = np.empty((2, 2), np.float32), np.empty((len(values), _STATE_COUNT), np.uint8)
-    costs[0] = 0
-    for index in range(len(values)):
-        magnitude = min(abs(values[index]) * scale, np.float32(MAX_MAGNITUDE))
-        for state in range(2):
-            for parity in range(2):
-                rounded = np.float32(_round_magnitude(magnitude, state, parity))
-                length_cost = rounded * np.float32(_MAGNITUDE_COST) + np.float32(
-                    _ODD_ZERO_COST * state * (rounded == 0)
-                )
-                branch_costs[state, parity] = (magnitude - rounded) * (magnitude - rounded) + length_cost - costs[0]
-        for state in range(_STATE_COUNT):
-            even, odd = _PREVIOUS_STATES[state, 0], _PREVIOUS_STATES[state, 1]
-            even_cost, odd_cost = costs[even] + branch_costs[even & 1, 0], costs[odd] + branch_costs[odd & 1, 1]
-            parities[index, state], next_costs[state] = odd_cost < even_cost, min(even_cost, odd_cost)
-        for state in range(_STATE_COUNT):
-            costs[state] = next_costs[state]
-    state, square_sum, product_sum = int(costs.argmin()), 0.0, 0.0
-    for index in range(len(values) - 1, -1, -1):
-        magnitude, parity = min(abs(values[index]) * scale, np.float32(MAX_MAGNITUDE)), parities[index, state]
-        state = _PREVIOUS_STATES[state, parity]
-        integer = _round_magnitude(magnitude, state, parity)
-        integers[index] = -integer if values[index] < 0 else integer
-        square_sum, product_sum = square_sum + float(magnitude * magnitude), product_sum + float(magnitude * integer)
+    """Fill `integers` with the paths for `values * scale`. Return their unbiased unit, or 0 if they are all zeros."""
+    length, square_sum, product_sum = min(_SEGMENT_LENGTH, len(values)), 0.0, 0.0
+    for start in range(0, len(values), _MAX_LANE_COUNT * _SEGMENT_LENGTH):
+        count = min(_MAX_LANE_COUNT * _SEGMENT_LENGTH, len(values) - start)
+        lane_count = -(-count // (16 * _SEGMENT_LENGTH)) * 16
+        magnitudes = np.zeros((length, lane_count), np.float32)
+        for index in range(count):
+            magnitude = min(abs(values[start + index]) * scale, np.float32(MAX_MAGNITUDE))
+            magnitudes[index % _SEGMENT_LENGTH, index // _SEGMENT_LENGTH] = magnitude
+        parities = np.empty((length, _STATE_COUNT, lane_count), np.uint8)
+        costs = _search_paths(magnitudes, parities, lane_count)
+        states = [int(costs[:, lane].argmin()) for lane in range(lane_count)]
+        for position in range(length - 1, -1, -1):
+            for lane, index in enumerate(range(start + position, start + count, _SEGMENT_LENGTH)):
+                magnitude, parity = magnitudes[position, lane], parities[position, states[lane], lane]
+                state = states[lane] = _PREVIOUS_STATES[states[lane], parity]
+                rounded = _round_magnitude(magnitude, state, parity)
+                integers[index] = np.copysign(rounded, values[index])
+                square_sum += float(magnitude * magnitude)
+                product_sum += float(magnitude * rounded)
     return square_sum / product_sum / scale if product_sum else 0.0
 
 
@@ -85,7 +107,7 @@ def _code_integers(integers: NDArray[np.int8], data: NDArray[np.uint8], is_decod
         for index in range(4):
             word = word << 8 | (data[index] if index < len(data) else 0)
     for index in range(len(integers)):
-        value, rank, is_sign = integers[index], 0, False
+        value, rank, is_sign, state = integers[index], 0, False, state if index % _SEGMENT_LENGTH else 0
         first_model = (2 * _CONTEXTS[activity >> 8] + (state & 1)) * _MODELLED_RANKS
         while True:
             model = first_model + min(rank, _MODELLED_RANKS - 1)

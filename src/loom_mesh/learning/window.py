@@ -1,8 +1,8 @@
 """How far back a group's private state reaches. A replay that starts there with no residual gets the same bits."""
 
 RESIDUAL_WINDOW_EPOCHS = 64  # Each entry of a residual is cleared this often. A power of two.
-OFFSET_WINDOW_EPOCHS = 32  # A group's offset is cleared this often.
-_GROUP_STRIDE = 13  # Spreads the groups' resets over the window.
+OFFSET_WINDOW_EPOCHS = 64  # A group's offset is cleared this often.
+_GROUP_STRIDE = 27  # Spreads the groups' resets over the window.
 
 
 def get_offset_age(epoch: int, group: int) -> int:

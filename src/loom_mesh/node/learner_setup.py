@@ -17,7 +17,7 @@ from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
 
 MIN_THREADED_WIDTH = 512  # The operations of narrower models are too short to repay the synchronization.
-MAX_LEARNER_THREAD_COUNT = 4  # Each holds several copies of one weight matrix while it applies a delta.
+MAX_LEARNER_THREAD_COUNT = 8  # Each holds several copies of one weight matrix while it applies a delta.
 NEW_DATA_RETRY_SECONDS = 30
 
 
