@@ -13,7 +13,7 @@ from loom_mesh.learning.training_config import TrainingConfig
 
 _FRAGMENTATION_FACTOR = 1.1
 _CONCURRENT_JOB_COUNT = 3  # A task, an audit and the factors. With `recompute_activations` they run one at a time.
-_EXTRA_CHECKPOINT_COUNT = 2  # Beyond the bases of the pipeline: a proposed one, and that of an audit.
+_CHECKPOINT_COUNT = 4  # A task's base, the finalized checkpoint, a proposed one, and that of an audit.
 _BASIS_COPY_COUNT = 2.25  # The node's checkpoints share all bases but one slice. An audit has its own.
 _RESIDUAL_COUNT = 3  # Those of the node and of an audit, and the result of the running task.
 
@@ -46,7 +46,7 @@ def estimate_memory(model: ModelConfig, training: TrainingConfig, pipeline_depth
     weight_bytes = 2 * model.parameter_count
     return MemoryEstimate(
         checkpoint_bytes,
-        (pipeline_depth + _EXTRA_CHECKPOINT_COUNT) * weight_bytes
+        _CHECKPOINT_COUNT * weight_bytes
         + int(_BASIS_COPY_COUNT * (checkpoint_bytes - weight_bytes))
         + _RESIDUAL_COUNT * residual_bytes,
         int(_FRAGMENTATION_FACTOR * (shared_bytes + kept_bytes)),

@@ -138,6 +138,7 @@ class Trainer:
             self._outbox.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
         if step.epoch == step.first_epoch:
             self._residual = None
+        self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= min(base_epoch, tip_epoch)}
         tip, residual = self._tips.get(base_epoch), self._residual
         task_id = tip.state.get_assignment(step.epoch).task_id if tip and base_epoch > tip_epoch else None
         computation = self._current = _Computation(step, task_id, self._outbox.time())
