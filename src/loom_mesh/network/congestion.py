@@ -119,6 +119,11 @@ class CongestionController:
         uplink_sample = request.uplink_sample._replace(queue_seconds=queue_seconds + hidden_seconds)
         delivery = self._sum_intervals(flow.intervals, flow.control, uplink_sample.send_time)
         if uplink_delivery := self._update_uplink(flow, uplink_sample, now):
+            if self.uplink.is_draining:  # The uplink's filter lags, so its latest peers were limited by mistake.
+                for other, other_flow in self._samples:
+                    if other.send_time > now - _MAX_DELIVERY_SECONDS:
+                        other_flow.control.remove_limit()
+                return
             delivery = (
                 delivery if delivery.max_rate < 0.7 * min(uplink_delivery.max_rate, self.uplink.rate) else Delivery()
             )

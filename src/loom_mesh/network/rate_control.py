@@ -106,6 +106,14 @@ class RateControl:
     def get_queue_seconds(self, now: float) -> float:
         return self._samples[-1].queue_seconds if self._samples and now < self._samples[-1].exit_time + 1 else 0.0
 
+    @property
+    def is_draining(self) -> bool:
+        return self._drain_time > -math.inf
+
+    def remove_limit(self) -> None:
+        self.rate, self.busy_rate, self._drain_time = self._max_rate, 0.0, -math.inf
+        self._samples.clear()
+
     def record_capacity(self, capacity: float) -> None:
         self._capacities.append(min(capacity, self._max_rate))
         self.capacity = statistics.median_low(self._capacities)
@@ -126,7 +134,7 @@ class RateControl:
         response_seconds = max(_MIN_RESPONSE_SECONDS, 2 * (now - sample.send_time))
         if sample.send_time < self._drain_time + delivery.is_draining * _MAX_DRAIN_SECONDS:
             return
-        if self._drain_time > -math.inf:
+        if self.is_draining:
             self.rate, self._drain_time, duration_seconds = self.busy_rate, -math.inf, 0.0
             samples.clear()
             self.overload_time = now
@@ -148,6 +156,8 @@ class RateControl:
                 self.rate *= 1 + growth * step_seconds
         elif duration_seconds >= _DELIVERY_SECONDS:
             self.busy_rate = min((sample.sent_bytes - samples[0].sent_bytes) / duration_seconds, delivery.max_rate)
+            if samples[0].queue_seconds < target_seconds / 2:  # The bottleneck may have been idle since.
+                self.busy_rate = max(self.busy_rate, _OVERLOAD_SHARE * self.rate)
             gain = 1 + (target_seconds - sample.queue_seconds) / response_seconds
             self.rate = self.busy_rate * max(0.5, gain if gain > 1 else 2 * (gain - delivery.loss) - 1)
             self._empty_seconds = 0.0
