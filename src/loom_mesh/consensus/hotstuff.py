@@ -23,6 +23,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.records import Block, Certificate, Equivocation, Kind, Topic, hash_block
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
@@ -40,7 +41,7 @@ from loom_mesh.consensus.effects import (
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND, VoteLog
 from loom_mesh.network.messages import BlockTemplate, BroadcastMessage, Contribution, Proposal, ViewStatus
 from loom_mesh.overlay.aggregation import Aggregation
-from loom_mesh.overlay.broadcast import Broadcast
+from loom_mesh.overlay.broadcast import Broadcast, get_signed_content
 from loom_mesh.overlay.effects import IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
@@ -57,14 +58,13 @@ class _HeldProposal:
     proposal: Proposal
     arrival_time: float
     is_rejected: bool
-    has_sibling: bool = False
 
 
-def verify_proposal(outbox: Outbox, local: LocalState, sender: int, proposal: Proposal) -> bool:
-    """Check the leader's signature on a proposal for an epoch that `local.state` assigns."""
-    topic = Topic(Kind.PROPOSE, proposal.block.epoch, proposal.view)
-    leader = local.state.get_assignment(topic.epoch).get_leader(proposal.view)
-    is_valid = local.verifier.verify_vote([leader], topic, hash_block(proposal.block), proposal.signature)
+def verify_proposal(outbox: Outbox, local: LocalState, sender: int, proposal: Proposal | BlockTemplate) -> bool:
+    """Check the leader's signature for an epoch that `local.state` assigns."""
+    topic, digest = get_signed_content(proposal)
+    leader = local.state.get_assignment(topic.epoch).get_leader(topic.index)
+    is_valid = local.verifier.verify_vote([leader], topic, digest, proposal.signature)
     if not is_valid:
         outbox.emit(IgnoreSender(sender))
     return is_valid
@@ -92,6 +92,7 @@ class Consensus:
         self._aggregations: dict[Topic, Aggregation] = {}
         self._proposals: dict[int, _HeldProposal] = {}
         self._prepared_views: set[int] = set()
+        self._equivocated_views: set[int] = set()
         self._view_start_time = outbox.time()
         self._template: BlockTemplate | None = None
         self._derived_block: Block | None = None
@@ -127,15 +128,26 @@ class Consensus:
             self._outbox.emit(ApplyHeldDelta(self._restart_view_timer))
             self._propose_block()
 
+    def sign_template(self, epoch: int, body_digest: bytes, on_signed: Callable[[BlockTemplate], None]) -> None:
+        """Sign at most one template for `epoch`, which is this one or the next."""
+        if self.may_sign and self.log.template_epoch < epoch:
+            beacon_signature = self.local.key.sign_message(build_beacon_message(self.local.run_id, epoch))
+            template = BlockTemplate(epoch, beacon_signature, body_digest, b"")
+            signed = replace(template, signature=self.local.sign_vote(*get_signed_content(template)))
+            self._write_log(replace(self.log, template_epoch=epoch), functools.partial(on_signed, signed))
+
     def accept_template(self, template: BlockTemplate) -> None:
         """The leader of view 0 has signed `template`."""
-        self._template = template
-        self._outbox.emit(DeriveBlock(template, self._accept_derived_block))
+        if self._template is None:
+            self._template = template
+            self._outbox.emit(DeriveBlock(template, self._accept_derived_block))
+        elif template != self._template:
+            self._report_equivocation(self._template, template)
 
     def _accept_derived_block(self, block: Block) -> None:
         if self.log.view == 0 and self.local.rules.is_valid_header(self.local.state, block):
             self._derived_block = block
-            if not any(map(self._find_block, range(1, self.view + 1))):
+            if self._find_block(0) and not any(map(self._find_block, range(1, self.view + 1))):
                 self._enter_view(0)
 
     def create_status(self) -> ViewStatus:
@@ -173,7 +185,8 @@ class Consensus:
         if (
             not self._timers.is_closed
             and self.log.view <= proposal.view <= self.log.last_view + 1
-            and not (known and (known.has_sibling or known.proposal.block == proposal.block))
+            and proposal.view not in self._equivocated_views
+            and not (known and known.proposal.block == proposal.block)
             and verify_proposal(self._outbox, self.local, sender, proposal)
         ):
             if proposal.lock and proposal.lock.topic.kind == Kind.PREPARE:  # The leader's signature does not cover it.
@@ -184,7 +197,9 @@ class Consensus:
         """The leader of its view has signed `proposal`."""
         view, block, digest = proposal.view, proposal.block, hash_block(proposal.block)
         if known := self._proposals.get(view):
-            self._handle_equivocation(known, replace(proposal, lock=None), sender)
+            if known.proposal.block != block:
+                self._broadcast.publish_message(replace(proposal, lock=None), sender)  # All nodes then end the view.
+                self._report_equivocation(known.proposal, proposal)
             return
         lock = self.log.lock if self.log.lock and self.log.lock.digest == digest and block.view < view else None
         is_valid = (lock or block.view == view) and self.local.rules.is_valid_header(self.local.state, block)
@@ -203,19 +218,17 @@ class Consensus:
         if is_valid and view > self.view and not (self.log.lock or any(map(self._find_block, range(self.view, view)))):
             self._outbox.emit(CheckBlock(block, lambda _: None))  # Its data can arrive before its view opens.
 
-    def _handle_equivocation(self, known: _HeldProposal, second: Proposal, sender: int | None) -> None:
-        first, view = known.proposal, second.view
-        if first.block == second.block:
-            return
-        topic, digests = Topic(Kind.PROPOSE, self.log.epoch, view), (hash_block(first.block), hash_block(second.block))
-        evidence = Equivocation(self._assignment.get_leader(view), topic, digests, (first.signature, second.signature))
-        self._outbox.emit(SubmitOperation(evidence))
-        known.has_sibling = True
-        self._prepared_views.discard(view)
-        self._broadcast.publish_message(second, sender)  # So that all nodes end the view at once.
-        self._reject_view(view)
+    def _report_equivocation(self, first: Proposal | BlockTemplate, second: Proposal | BlockTemplate) -> None:
+        (topic, first_digest), (_, second_digest) = get_signed_content(first), get_signed_content(second)
+        leader, signatures = self._assignment.get_leader(topic.index), (first.signature, second.signature)
+        self._outbox.emit(SubmitOperation(Equivocation(leader, topic, (first_digest, second_digest), signatures)))
+        self._equivocated_views.add(topic.index)
+        self._prepared_views.discard(topic.index)
+        self._reject_view(topic.index)
 
     def _find_block(self, view: int) -> Block | None:
+        if view in self._equivocated_views:
+            return None
         if view == 0 and self._derived_block:
             return self._derived_block
         return proposal.block if (proposal := self._find_proposal(view)) else None
@@ -292,7 +305,7 @@ class Consensus:
         phase_seconds = timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds
         if self.log.lock_view == view:
             seconds = max(0, self.min_commit_time - self._view_start_time) + 5 * phase_seconds
-        elif view in self._proposals and not self.has_proposal():
+        elif view in self._equivocated_views or (view in self._proposals and not self.has_proposal()):
             seconds = 0
         elif self._has_latest_block(view):
             seconds = 1.5 * timing.spread_seconds + 3.5 * phase_seconds
@@ -375,7 +388,7 @@ class Consensus:
         if (
             held
             and held.is_rejected
-            and not (held.has_sibling or log.lock)
+            and not (view in self._equivocated_views or log.lock)
             and log.view <= view
             and max(self._proposals) == view
         ):

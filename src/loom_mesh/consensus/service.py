@@ -5,11 +5,10 @@ import itertools
 import math
 from collections import Counter, deque
 
-from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.records import Attendance, Certificate, Kind, Topic
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
-from loom_mesh.consensus.hotstuff import Consensus
+from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
@@ -22,8 +21,8 @@ from loom_mesh.network.messages import (
 )
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, AggregationTree
-from loom_mesh.overlay.broadcast import Broadcast, create_announcement, get_template_topic
-from loom_mesh.overlay.effects import IgnoreSender, Outbox
+from loom_mesh.overlay.broadcast import Broadcast, create_announcement, get_signed_content
+from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.ranking import rank_nodes
 from loom_mesh.overlay.timers import Timers
@@ -48,7 +47,7 @@ class ConsensusService:
         self._outbox, self._local, self._timers = outbox, local, Timers(outbox)
         self._heartbeats: dict[int, Aggregation] = {}
         self._early_messages: dict[int, list[BroadcastMessage | Contribution]] = {}
-        self._templates: dict[int, BlockTemplate] = {}  # By epoch.
+        self._templates: dict[int, list[BlockTemplate]] = {}  # By epoch. A second one is an equivocation.
         self._latest_certificate: Certificate | None = None
         self._reply_counts: Counter[tuple[int, object]] = Counter()
         self._aggregators = AggregatorChoice(outbox)
@@ -101,7 +100,7 @@ class ConsensusService:
         self._ready_time = self._lock_time = None
         self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
         self._schedule_status(0)
-        if template := self._templates.get(log.epoch):
+        for template in self._templates.get(log.epoch, ()):
             self.instance.accept_template(template)
         self._follow_leading_node()
         self._timers.schedule("early", 0, self._replay_early_messages)
@@ -118,12 +117,8 @@ class ConsensusService:
 
     def publish_template(self, epoch: int, body_digest: bytes) -> None:
         """This node leads view 0 of `epoch`, and has published its body. Only the first call counts."""
-        local = self._local
-        if self.instance and self.instance.may_sign and epoch not in self._templates:
-            beacon_signature = local.key.sign_message(build_beacon_message(local.run_id, epoch))
-            signature = local.sign_vote(get_template_topic(epoch), beacon_signature + body_digest)
-            self._outbox.record_event("proposed", epoch=epoch, view=0)
-            self._accept_template(BlockTemplate(epoch, beacon_signature, body_digest, signature))
+        if self.instance:
+            self.instance.sign_template(epoch, body_digest, self._accept_template)
 
     def estimate_quota(self) -> Quota:
         """Return the bytes that this node's roles need in the current epoch."""
@@ -182,17 +177,13 @@ class ConsensusService:
                 instance.handle_contribution(sender, message)
 
     def _handle_template(self, sender: int, template: BlockTemplate) -> None:
-        if template.epoch in self._templates:
-            return
-        leader, topic = self._local.state.get_assignment(template.epoch).leader, get_template_topic(template.epoch)
-        content = template.beacon_signature + template.body_digest
-        if self._local.verifier.verify_vote([leader], topic, content, template.signature):
+        known = self._templates.get(template.epoch, [])
+        is_new = len(known) < 2 and get_signed_content(template) not in map(get_signed_content, known)
+        if is_new and verify_proposal(self._outbox, self._local, sender, template):
             self._accept_template(template, sender)
-        else:
-            self._outbox.emit(IgnoreSender(sender))
 
     def _accept_template(self, template: BlockTemplate, sender: int | None = None) -> None:
-        self._templates[template.epoch] = template
+        self._templates.setdefault(template.epoch, []).append(template)
         self.broadcast.publish_message(template, sender)
         if self.instance and self.instance.log.epoch == template.epoch:
             self.instance.accept_template(template)

@@ -14,6 +14,7 @@ class VoteLog(Record, frozen=True):
     prepared_view: int = -1
     prepared_digest: bytes = b""
     proposed_view: int = -1
+    template_epoch: int = 0  # The latest for which this node has signed a template.
 
     @property
     def lock_view(self) -> int:

@@ -36,7 +36,8 @@ class VoteStore:
         self._has_caught_up = False
 
     def get_log(self, epoch: int) -> VoteLog:
-        return self._log if self._log and self._log.epoch == epoch else VoteLog(epoch)
+        log = self._log or VoteLog(epoch)
+        return log if log.epoch == epoch else VoteLog(epoch, template_epoch=log.template_epoch)
 
     def may_sign(self, epoch: int) -> bool:
         return self._has_caught_up and self._log is not None and epoch >= self._log.epoch
@@ -59,7 +60,8 @@ class VoteStore:
         """Start a log if `entry` holds the nonce. Discard the log if `entry` holds a vote that the log lacks."""
         if self._log is None:
             if any(isinstance(item, Join | Presence) and item.nonce == self._recovery_nonce for item in entry.body):
-                self.write_log(VoteLog(entry.block.epoch + 1))
+                # A template can precede its parent's commit.
+                self.write_log(VoteLog(entry.block.epoch + 1, template_epoch=entry.block.epoch + 1))
         elif self._log.epoch < entry.block.epoch and has_member(
             entry.certificate.aggregate.signers, parent.registry, parent.find_node_id(self._transport_key)
         ):

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
+from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
     FINGERPRINT_BYTES,
@@ -24,6 +25,7 @@ from loom_mesh.network.messages import (
     BroadcastSubscription,
     DeliveryMode,
     Message,
+    Proposal,
 )
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -46,18 +48,19 @@ REQUEST_TIMEOUT_HOPS = 4
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
 
 
-def get_template_topic(epoch: int) -> Topic:
-    return Topic(Kind.BODY, epoch, group=1)
+def get_signed_content(message: Proposal | BlockTemplate) -> tuple[Topic, bytes]:
+    """Return the topic and the digest that the leader's signature covers."""
+    if isinstance(message, Proposal):
+        return Topic(Kind.PROPOSE, message.block.epoch, message.view), hash_block(message.block)
+    return Topic(Kind.PROPOSE, message.epoch, group=1), hash_bytes(message.beacon_signature + message.body_digest)
 
 
 def create_announcement(message: BroadcastMessage) -> Announcement:
     """The fingerprint makes a node request the second proposal of a leader that equivocates."""
     if isinstance(message, Certificate):
         return Announcement(message.topic)
-    if isinstance(message, BlockTemplate):
-        return Announcement(get_template_topic(message.epoch))
-    topic = Topic(Kind.PROPOSE, message.block.epoch, message.view)
-    return Announcement(topic, hash_block(message.block)[:FINGERPRINT_BYTES])
+    topic, digest = get_signed_content(message)
+    return Announcement(topic, digest[:FINGERPRINT_BYTES])
 
 
 @dataclass

@@ -1,0 +1,57 @@
+"""Nodes derive the block of view 0 from the leader's template."""
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.network.messages import BlockTemplate
+from loom_mesh.overlay.broadcast import get_signed_content
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+@pytest.fixture
+def simulation():
+    simulation = Simulation(create_small_config({"pipeline_depth": 2}, node_count=10))
+    assert simulation.run_to_epoch(2)
+    return simulation
+
+
+@pytest.fixture
+def leader(simulation):
+    """The host that leads epoch 4."""
+    return simulation.hosts[simulation.monitor.latest_state.assignments[-1].leader]
+
+
+def test_leader_that_never_gets_the_delta_costs_no_view(simulation, leader, monkeypatch):
+    monkeypatch.setattr(leader.process.core.exchange, "handle_message", lambda sender, message: None)
+    assert simulation.run_to_epoch(4)
+    entry = simulation.monitor.chain[4].entry
+    assert entry.certificate.topic.index == 0
+    assert len(entry.manifest) == len(simulation.monitor.chain[2].entry.manifest) > 0
+    assert "Proposal" not in simulation.monitor.records.sent_bytes_by_type
+
+
+def test_leader_that_signs_two_templates_is_banned(simulation, leader, monkeypatch):
+    core = leader.process.core
+    publish_message = core.consensus.broadcast.publish_message
+
+    def publish_with_sibling(message, sender=None):
+        publish_message(message, sender)
+        if isinstance(message, BlockTemplate) and sender is None:
+            sibling = replace(message, body_digest=bytes(32))
+            publish_message(replace(sibling, signature=core.local.sign_vote(*get_signed_content(sibling))))
+
+    monkeypatch.setattr(core.consensus.broadcast, "publish_message", publish_with_sibling)
+    assert simulation.run_to_epoch(9)
+    assert list(simulation.monitor.latest_state.banned) == [leader.index]
+
+
+def test_leader_that_restarts_signs_no_second_template(simulation, leader):
+    assert simulation.run_until(lambda: leader.process.core.consensus._templates.get(4))
+    simulation.stop_process(leader)
+    simulation.start_process(leader)
+    simulation.advance_time(0)
+    core, templates = leader.process.core, []
+    core.consensus.instance.may_sign = True
+    core.consensus.instance.sign_template(4, bytes(32), templates.append)
+    assert list(core.outbox.take_effects()) == templates == []
