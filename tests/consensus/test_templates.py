@@ -22,8 +22,8 @@ def leader(simulation):
     return simulation.hosts[simulation.monitor.latest_state.assignments[-1].leader]
 
 
-def test_leader_that_never_gets_the_delta_costs_no_view(simulation, leader, monkeypatch):
-    monkeypatch.setattr(leader.process.core.exchange, "handle_message", lambda sender, message: None)
+def test_leader_that_never_builds_the_block_costs_no_view(simulation, leader, monkeypatch):
+    monkeypatch.setattr(leader.process.core, "_apply_block_effect", lambda assembler, effect: None)
     assert simulation.run_to_epoch(4)
     entry = simulation.monitor.chain[4].entry
     assert entry.certificate.topic.index == 0

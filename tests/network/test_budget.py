@@ -23,10 +23,11 @@ def budget(counters):
 
 @pytest.mark.parametrize("seed", range(20))
 def test_traffic_stays_within_the_limit_in_any_order_of_events(budget, counters, seed):
+    """CONSENSUS and TRANSPORT spend exactly their quotas, after all other accounts."""
     generator, reservations = random.Random(seed), {}
     inbound_bytes = 3000 * len(TrafficAccount)
     for key in range(2000):
-        account, byte_count = generator.choice(list(TrafficAccount)[1:]), generator.randrange(1, 2000)
+        account, byte_count = generator.choice(list(TrafficAccount)[2:]), generator.randrange(1, 2000)
         match generator.randrange(4):
             case 0 if budget.try_spend(account, byte_count):
                 counters.sent_bytes += byte_count
@@ -40,10 +41,10 @@ def test_traffic_stays_within_the_limit_in_any_order_of_events(budget, counters,
             case 3:
                 counters.received_bytes += min(byte_count // 50, inbound_bytes)
                 inbound_bytes -= min(byte_count // 50, inbound_bytes)
-    consensus_bytes = 5000
-    total_bytes = (
-        consensus_bytes + counters.sent_bytes + counters.received_bytes + inbound_bytes + sum(reservations.values())
-    )
+    for account in (TrafficAccount.TRANSPORT, TrafficAccount.CONSENSUS):
+        assert budget.try_spend(account, 5000)
+        counters.sent_bytes += 5000
+    total_bytes = counters.sent_bytes + counters.received_bytes + inbound_bytes + sum(reservations.values())
     assert 0.99 * LIMIT_BYTES < total_bytes <= LIMIT_BYTES
 
 
@@ -55,9 +56,17 @@ def test_flood_leaves_each_account_exactly_its_quota(budget, counters):
 
 def test_consensus_can_fill_the_window_at_the_expense_of_the_other_quotas(budget, counters):
     counters.received_bytes = 10_000
-    counters.sent_bytes = budget.get_available_bytes(TrafficAccount.CONSENSUS)
+    byte_count = budget.get_available_bytes(TrafficAccount.CONSENSUS)
+    assert budget.try_spend(TrafficAccount.CONSENSUS, byte_count)
+    counters.sent_bytes = byte_count
     assert budget.count_window_bytes() == LIMIT_BYTES
     assert not any(budget.try_spend(account, 1) for account in TrafficAccount)
+
+
+def test_transport_borrows_up_to_its_ceiling_and_the_limit(budget, counters):
+    assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == LIMIT_BYTES // 4
+    counters.sent_bytes, counters.received_bytes = 80_000, 10_000
+    assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == 10_000
 
 
 def test_open_reservation_counts_against_the_next_window(budget):

@@ -140,7 +140,7 @@ def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered):
         inject_datagram(sender, receiver, Kind.PATH, 3, encode(Challenge(0, b"")))
     network.advance_time(50)
     assert receiver.endpoint.budget.try_spend(TrafficAccount.CONSENSUS, 6000)
-    assert receiver.endpoint.sent_bytes <= 0.12 * 80_000
+    assert receiver.endpoint.sent_bytes <= 0.25 * 80_000  # The ceiling of TrafficAccount.TRANSPORT.
     assert is_registered or receiver.get_counter("sessions") == MAX_UNSOLICITED_SESSIONS
     honest.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
     receiver.endpoint.send_message(honest.peer, bytes(3000), Priority.BULK)

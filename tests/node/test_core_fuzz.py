@@ -82,8 +82,12 @@ def test_handlers_survive_mutations_of_all_traffic(seed):
 
     for host in generator.sample(simulation.hosts, 8):
         host.process.endpoint.on_datagram_sent = schedule_mutations
-    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(8))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(5))
+    for host in simulation.hosts:  # Without a template, each leader sends a proposal.
+        host.process.core.consensus.publish_template = lambda epoch, body_digest: None
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(9))
     assert {
+        "BlockTemplate",
         "Certificate",
         "Contribution",
         "Proposal",
