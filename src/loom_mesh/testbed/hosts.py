@@ -112,6 +112,11 @@ class HostTable:
             MIN_STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_EPOCHS * epoch_seconds
         )
 
+    def list_started_slots(self, epoch: int) -> list[int]:
+        """Return the founders, and the slots of the `join` faults before `epoch`."""
+        earlier = (slots for index, slots in self.joining_slots.items() if self.scenario.faults[index].at_epoch < epoch)
+        return [*range(self.scenario.node_count), *(slot for slots in earlier for slot in slots)]
+
     def select_victims(self, fault_index: int, candidates: Collection[int]) -> frozenset[int]:
         """Draw the slots that a fault affects from those of `candidates` that have its role."""
         fault = self.scenario.faults[fault_index]

@@ -40,7 +40,7 @@ class FaultTimeline(ABC):
         self.pending_faults = dict(enumerate(hosts.scenario.faults))
         self._hosts, self._scenario, self._local_slots = hosts, hosts.scenario, frozenset(local_slots)
         self._victims = {  # By fault index, once they are known.
-            index: hosts.select_victims(index, range(hosts.scenario.node_count))
+            index: hosts.select_victims(index, hosts.list_started_slots(fault.at_epoch))
             for index, fault in self.pending_faults.items()
             if not (fault.is_on_leader or fault.role == "group")
         }
