@@ -1,7 +1,5 @@
-import tomllib
 from collections import Counter
 
-import msgspec
 import pytest
 
 from loom_mesh.chain import registry
@@ -11,28 +9,10 @@ from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
 from loom_mesh.network.messages import Submission
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
-from loom_mesh.testbed.scenario import Scenario
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
-from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 LONG_TASK_SECONDS = 120
-CHURN_SCENARIO = """
-node_count = 32
-seed = 53
-duration_epochs = 36
-time_compression = 10
-stall_timeout_seconds = 90
-faults = [
-    { kind = "slow", at_epoch = 0, share = 1.0, slowdown = 13 },
-    { kind = "kill", at_epoch = 16, node_count = 3, duration_seconds = 5, disk = "new_identity" },
-    { kind = "kill", at_epoch = 18, node_count = 2, duration_seconds = 5, disk = "new_identity" },
-]
-training = { local_step_count = 8 }
-network = { uplink_sigma = 0.8, min_uplink_share = 0.17, latency_seconds = 0.3, outbound_only_share = 0.25 }
-hostile = { share = 0.06, behaviors = ["withhold_votes"] }
-churn = { rate_per_hour = 0.3, rate_sigma = 0, downtime_seconds = 400, disk = { new_identity = 1 } }
-"""
 
 
 def start_mesh(mesh_settings=None, **settings):
@@ -203,13 +183,3 @@ def test_last_epochs_of_a_run_earn_credit():
     assert dict(enumerate(state.credits)) == Counter(index for index, _ in tasks)
     assert state.credits.count(6) >= 7
     assert {host.process.core.get_status().phase for host in simulation.hosts} == {"finished"}
-
-
-def test_evictions_outrun_churn_in_a_degraded_mesh():
-    scenario = msgspec.convert(tomllib.loads(CHURN_SCENARIO), Scenario)
-    simulation = Simulation(convert_scenario(scenario))
-    assert simulation.run_to_epoch(20)
-    crashed = {host.index for host in simulation.hosts[: scenario.node_count] if not host.is_running}
-    assert simulation.run_to_epoch(scenario.duration_epochs)
-    assert len(crashed) >= 5 and crashed.isdisjoint(simulation.monitor.latest_state.registry)
-    assert (simulation.monitor.judge_progress().failures, simulation.monitor.records.violations) == ([], [])

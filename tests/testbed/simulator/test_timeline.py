@@ -85,6 +85,6 @@ def test_command_simulates_a_scenario_file(tmp_path, capsys):
 
 @pytest.mark.parametrize("path", sorted(REGRESSION_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
 def test_regression_scenario_keeps_the_promises_and_progress(path, request):
-    if path.stem in ("uneven-links-with-joiners", "churn-outruns-eviction"):
+    if path.stem in ("uneven-links-with-joiners",):
         request.applymarker(pytest.mark.xfail(strict=True, reason="slow epochs exceed the cap or lose updates"))
     assert main(["cluster", "simulate", str(path)]) == 0
