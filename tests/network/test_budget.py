@@ -66,7 +66,7 @@ def test_consensus_can_fill_the_window_at_the_expense_of_the_other_quotas(budget
 def test_transport_borrows_up_to_its_ceiling_and_the_limit(budget, counters):
     assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == LIMIT_BYTES // 4
     counters.sent_bytes, counters.received_bytes = 80_000, 10_000
-    assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == 10_000
+    assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == 10_000 - 5000  # Less the quota of CONSENSUS.
 
 
 def test_open_reservation_counts_against_the_next_window(budget):
