@@ -50,12 +50,19 @@ def test_every_bit_of_a_signature_matters(scheme, keys):
         assert not scheme.verify_signature([keys[0].public_key], b"beacon", (signature ^ 1 << bit).to_bytes(48))
 
 
-def test_bls_rejects_the_identity_key_and_keys_that_cancel():
+def test_bls_rejects_the_identity_key():
     key = NodeKey(bytes(32))
     assert not BLS.verify_signature([INFINITY_PUBLIC_KEY], b"message", INFINITY_SIGNATURE)
     assert not BLS.verify_signature([key.public_key, INFINITY_PUBLIC_KEY], b"message", key.sign_message(b"message"))
-    opposite_keys = [BLS.derive_public_key((scalar - 1).to_bytes(32)) for scalar in (5, GROUP_ORDER - 5)]
-    assert not BLS.verify_signature(opposite_keys, b"message", INFINITY_SIGNATURE)
+    assert not BLS.verify_signature([], b"message", INFINITY_SIGNATURE)
+
+
+def test_aggregate_of_valid_signatures_is_valid_even_if_the_keys_cancel():
+    secret_keys = [(scalar - 1).to_bytes(32) for scalar in (5, GROUP_ORDER - 5)]
+    public_keys = list(map(BLS.derive_public_key, secret_keys))
+    signatures = [BLS.sign_message(secret_key, b"message") for secret_key in secret_keys]
+    assert BLS.verify_signature(public_keys, b"message", BLS.combine_signatures(signatures))
+    assert not BLS.verify_signature(public_keys, b"message", signatures[0])
 
 
 @pytest.mark.parametrize("size", [0, 31, 33])

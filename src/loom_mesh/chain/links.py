@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from loom_mesh.chain.reachability import can_connect
+from loom_mesh.chain.reachability import can_connect, split_levels
 from loom_mesh.chain.records import Profile
 
 WEIGHT_STEPS = 10  # Per planned uplink rate. A declared rate therefore counts up to 1.5 times that rate.
@@ -23,7 +23,11 @@ def get_weight(link: int) -> float:
 
 
 def compute_relay_factor(links: bytes) -> float:
-    """Return the most members of one class per member that can connect to them; at least 1."""
+    """Return the most members of one class per member that can connect to them; at least 1.
+
+    Classes without the primary address family do not count, since all of their members and suppliers can be hostile.
+    """
     counts = Counter(map(get_reachability, links))
-    supplier_counts = {first: sum(counts[other] for other in counts if can_connect(first, other)) for first in counts}
+    classes = [reachability for reachability in counts if split_levels(reachability)[0]]
+    supplier_counts = {first: sum(counts[other] for other in counts if can_connect(first, other)) for first in classes}
     return max([1.0, *(counts[reachability] / count for reachability, count in supplier_counts.items() if count)])

@@ -67,8 +67,8 @@ class BlsScheme:
             point = BlstP1Element.uncompress(signature)
         except ValueError:
             return False
-        if key_sum == BlstP2Element():
-            return False
+        if key_sum == BlstP2Element():  # Colluders can choose such keys, and an honest node then aggregates them.
+            return bool(public_keys) and bool(point == BlstP1Element())
         return bool(final_verify(miller_loop(point, GENERATOR), miller_loop(_hash_to_curve(message), key_sum)))
 
 

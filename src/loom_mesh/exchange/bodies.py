@@ -34,6 +34,7 @@ class BodyTransfer:
         self._timers = Timers(channel.outbox)
         self._bodies: dict[bytes, Body] = {}  # By digest.
         self._named_digest = b""
+        self._max_unnamed_view = 0  # Until the first body is overdue. A later leader could otherwise pre-empt it.
         channel.expect_chunk(self._route, self._accept_body)
 
     @property
@@ -77,10 +78,12 @@ class BodyTransfer:
 
     def expect_body(self) -> None:
         """The leader should be publishing its body now."""
-        channel, route = self._channel, self._route
         if self.body is None:
-            fetch = functools.partial(channel.fetch_chunk, route, self._accept_body)
-            self._timers.schedule("first", channel.estimate_overdue_seconds(route), fetch)
+            self._timers.schedule("first", self._channel.estimate_overdue_seconds(self._route), self._fetch_first_body)
+
+    def _fetch_first_body(self) -> None:
+        self._max_unnamed_view = MAX_UNNAMED_VIEW
+        self._channel.fetch_chunk(self._route, self._accept_body)
 
     def request_body(self, digest: bytes, view: int, is_overdue: bool) -> None:
         """The leader of `view` has named the body `digest` in a block."""
@@ -107,7 +110,7 @@ class BodyTransfer:
         if (
             expected_digest not in (None, digest)
             or len(signed.operations) > self._channel.local.plan.body_bytes
-            or (signed.view > MAX_UNNAMED_VIEW and digest != self._named_digest)
+            or (signed.view > self._max_unnamed_view and digest != self._named_digest)
         ):
             return False
         if not self._channel.local.verifier.verify_vote([leader], topic, digest, signed.signature):

@@ -30,7 +30,7 @@ from loom_mesh.chain.records import (
     Record,
     Steering,
 )
-from loom_mesh.chain.registry import MIN_REGISTRY_SIZE
+from loom_mesh.chain.registry import MIN_REGISTRY_SIZE, verify_departure
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
 from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
@@ -48,7 +48,7 @@ from loom_mesh.membership.relay import (
 )
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import AdmissionRefusal, Claim, LeaveRequest, MembershipMessage, Submission
-from loom_mesh.overlay.effects import Effect, Outbox
+from loom_mesh.overlay.effects import Effect, IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 
@@ -268,8 +268,15 @@ class Membership:
         self.has_left = True
 
     def _submit_departures(self) -> None:
-        departures, self._departures = self._departures, {}
-        self.submit_operations(merge_departures(self._local.rules, self._local.state, departures.values()))
+        local, senders = self._local, {departure: sender for sender, departure in self._departures.items()}
+        self._departures = {}
+
+        def check_departure(departure: Departure) -> bool:
+            if not (is_valid := verify_departure(local.verifier, local.state, departure)):
+                self._outbox.emit(IgnoreSender(senders[departure]))
+            return is_valid
+
+        self.submit_operations(merge_departures(local.rules, local.state, senders, check_departure))
 
     def _forward_registration(self, sender_key: bytes, operation: Join | Presence) -> None:
         self._filter, leaders = (

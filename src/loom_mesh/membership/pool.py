@@ -1,7 +1,8 @@
 """The operations that an upcoming leader has been sent, and their selection into a block body."""
 
+import functools
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -20,12 +21,12 @@ from loom_mesh.chain.records import (
     Steering,
 )
 from loom_mesh.chain.registry import list_leaving_nodes, verify_departure
+from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 
 MAX_OPERATIONS_PER_SENDER = 12
 MAX_SENDER_COUNT = 1024
-MAX_INVALID_COUNT = 256  # Selection ends after this many failed signatures, and ignores a sender after its first.
 ARRAY_HEADER_BYTES = 5
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
 _KIND_RANKS: dict[type[Operation], int] = {Attendance: 0, Departure: 1, Steering: 2, Receipt: 3}
@@ -43,18 +44,15 @@ def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
     )
 
 
-def merge_departures(rules: ChainRules, state: ChainState, departures: Iterable[Departure]) -> list[Departure]:
+def merge_departures(
+    rules: ChainRules, state: ChainState, departures: Iterable[Departure], is_valid: Callable[[Departure], bool]
+) -> list[Departure]:
     """Return one aggregate per epoch, the latest first, of the `departures` that are valid and disjoint."""
     merged: dict[int, Aggregate] = {}
-    verifier = rules.create_verifier(state)
     for departure in sorted(departures, key=lambda item: (-item.epoch, -_count_covered_nodes(item))):
         added, known = departure.aggregate, merged.get(departure.epoch)
         mask, known_mask = decode_mask(added.signers), decode_mask(known.signers) if known else 0
-        if (
-            not mask & known_mask
-            and list_leaving_nodes(state, departure)
-            and verify_departure(verifier, state, departure)
-        ):
+        if not mask & known_mask and list_leaving_nodes(state, departure) and is_valid(departure):
             signature = rules.scheme.combine_signatures([item.signature for item in (added, known) if item])
             merged[departure.epoch] = Aggregate(encode_mask(mask | known_mask), signature)
     return [Departure(epoch, aggregate) for epoch, aggregate in merged.items()]
@@ -129,27 +127,39 @@ class OperationPool:
         self._operations.clear()
 
     def select_body(self, rules: ChainRules, state: ChainState) -> Body:
-        """Return the operations that apply to `state`, as far as they fit a body."""
+        """Return the operations that apply to `state`, as far as they fit a body.
+
+        A sender is ignored after its first invalid signature. A limit on all of them would let hostile nodes empty it.
+        """
         senders: dict[Operation, set[bytes]] = {}
         for sender_key, operations in self._operations.items():
             for operation in operations.values():
                 senders.setdefault(operation, set()).add(sender_key)
-        departures = merge_departures(rules, state, (item for item in senders if isinstance(item, Departure)))
-        candidates = [*departures, *(item for item in senders if not isinstance(item, Departure))]
         scheme, free_bytes = _FailureCounter(rules), rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
         editor = StateEditor(rules.genesis, scheme, state)
         body: dict[object, Operation] = {}
         ignored_senders: set[bytes] = set()
+
+        def check_operation(operation: Operation, is_valid: Callable[[], bool]) -> bool:
+            if operation in senders and senders[operation] <= ignored_senders:
+                return False
+            failure_count = scheme.failure_count
+            if not (is_accepted := is_valid()) and scheme.failure_count > failure_count:
+                ignored_senders.update(senders.get(operation, ()))
+            return is_accepted
+
+        def check_departure(departure: Departure) -> bool:
+            verifier = Verifier(rules.genesis.run_id, scheme, state.accounts)
+            return check_operation(departure, functools.partial(verify_departure, verifier, state, departure))
+
+        departures = (item for item in senders if isinstance(item, Departure))
+        others = (item for item in senders if not isinstance(item, Departure))
+        candidates = [*merge_departures(rules, state, departures, check_departure), *others]
         for operation in sort_by_priority(state, candidates):
             # Each repetition of a Presence is valid after the previous one.
             key = get_subject(operation) if isinstance(operation, Presence) else operation
-            size, failure_count = len(msgspec.msgpack.encode(operation)), scheme.failure_count
-            is_ignored = operation in senders and senders[operation] <= ignored_senders
-            if size > free_bytes or key in body or is_ignored or failure_count >= MAX_INVALID_COUNT:
-                continue
-            if editor.apply_operation(operation):
+            size, apply = len(msgspec.msgpack.encode(operation)), functools.partial(editor.apply_operation, operation)
+            if size <= free_bytes and key not in body and check_operation(operation, apply):
                 body[key] = operation
                 free_bytes -= size
-            elif scheme.failure_count > failure_count:
-                ignored_senders |= senders.get(operation, set())
         return tuple(body.values())

@@ -13,6 +13,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.peers import insert_bounded
 
 MAX_PEER_COUNT = 1024
+MAX_KEYS_PER_CREDENTIAL = 2  # An invitation or an expired account can sign any number of transport keys.
 MAX_VERIFICATIONS_PER_SECOND = 50  # Each takes about 2 ms of the event loop.
 
 
@@ -20,6 +21,7 @@ class TicketExchange:
     def __init__(self, outbox: Outbox, transport: Transport, local: LocalState, ticket: Ticket | None) -> None:
         self._outbox, self.local = outbox, local  # The owner replaces `local` at each finalization.
         self._holders: dict[bytes, bytes] = {}  # Transport keys by prefix.
+        self._credential_keys: dict[bytes, set[bytes]] = {}  # Transport keys, by the key that has signed them.
         self._verification_second = self._verification_count = 0
         key, credential = local.key, (ticket.admission, ticket.invitation) if ticket else (b"", None)
         signature = key.sign_message(
@@ -57,7 +59,10 @@ class TicketExchange:
             is_valid = verify_admission(
                 rules.genesis, rules.scheme, local.state, identity, proof.admission, proof.invitation
             )
-        if is_valid:
+        credential = proof.invitation.public_key if proof.invitation and not expired else proof.public_key
+        keys = self._credential_keys.get(credential, set()) | {key}
+        if is_valid and len(keys) <= MAX_KEYS_PER_CREDENTIAL:
+            insert_bounded(self._credential_keys, credential, keys, MAX_PEER_COUNT)
             insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], key, MAX_PEER_COUNT)
         else:
             self._outbox.send_to_peer(peer, AdmissionRefusal(), TrafficAccount.SYNC)

@@ -70,6 +70,8 @@ class Poller:
         self._peers = PeerSelector(local.key.transport_key, bootstrap_peers, self._random)
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
+        self._prompted_poll = b"", 0  # The latest one that its receiver has caused.
+        self._unprompted_reply_count = CLAIM_COUNT  # Since the latest reply to such a poll.
         self._estimates: dict[bytes, float] = {}  # The epoch durations of the latest distinct peers that replied.
         self._confirmations: dict[bytes, Observation] = {}
         self._unpolled_peers: list[Peer] = []  # The rest of the current round.
@@ -129,7 +131,7 @@ class Poller:
     def schedule_poll(self, peer: Peer) -> None:
         """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
         delay = 2 * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
-        self._timers.schedule("behind", delay, functools.partial(self._send_poll, peer))
+        self._timers.schedule("behind", delay, functools.partial(self._send_prompted_poll, peer))
 
     def handle_poll(self, peer: Peer, poll: Poll) -> None:
         state, timing, counts = self._ledger.state, self._local.timing, self._reply_counts
@@ -154,6 +156,8 @@ class Poller:
         if (send_time := self._send_times.pop((key, reply.nonce), None)) is None:
             return
         self._claims.append(reply.latest_epoch)
+        is_prompted = (key, reply.nonce) == self._prompted_poll
+        self._unprompted_reply_count = 0 if is_prompted else self._unprompted_reply_count + 1
         self._record_estimate(key, reply.epoch_milliseconds / 1000)
         ledger.record_claims(statistics.median_low(self._claims), max(self._claims))
         if reply.latest_epoch >= max(ledger.reported_epoch, ledger.state.epoch):
@@ -295,6 +299,16 @@ class Poller:
         peers, self._unpolled_peers = self._unpolled_peers[:count], self._unpolled_peers[count:]
         for peer in peers:
             self._send_poll(peer)
+
+    def _send_prompted_poll(self, peer: Peer) -> None:
+        """Peers that cause their own polls must stay a minority of the claims, so random ones are asked in between."""
+        if self._unprompted_reply_count < CLAIM_COUNT - 1:
+            for other in self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, 1):
+                self._send_poll(other)
+        else:
+            self._send_times.pop(self._prompted_poll, None)
+            self._send_poll(peer)
+            self._prompted_poll = next(reversed(self._send_times))
 
     def _send_poll(self, peer: Peer) -> None:
         nonce = self._random.randrange(2**16)

@@ -1,0 +1,43 @@
+"""What hostile members achieve with false profiles and invalid operations."""
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
+from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
+
+
+def test_classes_that_only_hostile_nodes_declare_do_not_shrink_the_exchange(create_chain):
+    chain = create_chain(node_count=200)
+    first_era = chain.state.assignments[0].era
+    levels = enumerate([PUBLIC] + [OUTBOUND_ONLY] * 19)
+    chain.append_block(*(chain.create_presence(node, reachability=combine_levels(0, level)) for node, level in levels))
+    while (era := chain.state.assignments[-1].era) is first_era:
+        chain.append_block()
+    assert era.exchange == first_era.exchange
+
+
+def test_invalid_operations_of_many_senders_exclude_no_valid_one(chain):
+    chain.append_block()
+    pool, attendance = OperationPool(), chain.create_attendance([3])
+    for index in range(400):
+        aggregate = replace(chain.create_attendance([]).aggregate, signature=index.to_bytes(48))
+        pool.add_operation(index.to_bytes(2), replace(attendance, aggregate=aggregate))
+    pool.add_operation(b"honest", attendance)
+    assert pool.select_body(chain.rules, chain.state) == (attendance,)
+
+
+def test_pool_verifies_one_invalid_departure_per_sender(chain, monkeypatch):
+    pool, departure, results = OperationPool(), chain.create_departure(3), []
+    for index in range(MAX_OPERATIONS_PER_SENDER):
+        aggregate = replace(chain.create_departure(4, 5).aggregate, signature=index.to_bytes(48))
+        pool.add_operation(b"hostile", replace(departure, aggregate=aggregate))
+    pool.add_operation(b"honest", departure)
+    verify_signature = chain.scheme.verify_signature
+
+    def record_result(*arguments):
+        results.append(verify_signature(*arguments))
+        return results[-1]
+
+    monkeypatch.setattr(chain.scheme, "verify_signature", record_result)
+    assert pool.select_body(chain.rules, chain.state) == (departure,)
+    assert results.count(False) == 1

@@ -1,0 +1,118 @@
+"""Attacks that consist of valid messages. journal/adversarial-review.md gives the effect that each had."""
+
+import functools
+
+import pytest
+
+from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.records import Identity, Kind, Presence, Topic
+from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Poll, PollReply, TicketProof
+from loom_mesh.overlay.aggregation_tree import MAX_FLAT_SIZE, AggregationTree
+from loom_mesh.sync.admission import MAX_KEYS_PER_CREDENTIAL
+from loom_mesh.testbed.adversaries.behavior import Behavior
+from loom_mesh.testbed.adversaries.catalog import BEHAVIORS
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+FALSE_EPOCH = 10**6
+
+
+@pytest.fixture
+def start_attack(monkeypatch):
+    def replace_nodes(simulation, behavior_type, node_ids):
+        monkeypatch.setitem(BEHAVIORS, "scripted", behavior_type)
+        for node_id in node_ids:
+            simulation.hosts[node_id].link.uplink_bytes_per_second *= 50
+            simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("scripted",)))
+
+    return replace_nodes
+
+
+class VoteForUnusedTopic(Behavior):
+    def handle_tick(self):
+        state, topic = self.context.state, Topic(Kind.TIMEOUT, 1, 3)
+        tree = AggregationTree(len(state.registry), self.core.consensus._aggregators.relays, topic)
+        self.context.send_message(tree.list_aggregators(1, 0, 0), self.create_vote(topic, b"", self.context.node_id))
+
+
+def test_votes_of_keys_that_cancel_get_no_honest_aggregator_ignored(monkeypatch, start_attack):
+    create_key, verify_signature = Simulation._create_key, functools.cache(BLS.verify_signature)
+    signer_counts = set()
+
+    def create_opposite_key(simulation, name):
+        key = create_key(simulation, name)
+        if scalar := {"node0": 5, "node1": GROUP_ORDER - 5}.get(name):
+            key._signing_secret = (scalar - 1).to_bytes(32)
+            key.public_key = BLS.derive_public_key(key._signing_secret)
+        return key
+
+    def record_verification(public_keys, message, signature):
+        signer_counts.add(len(public_keys))
+        return verify_signature(tuple(public_keys), message, signature)
+
+    monkeypatch.setattr(Simulation, "_create_key", create_opposite_key)
+    monkeypatch.setattr(BLS, "verify_signature", record_verification)
+    config = create_small_config(node_count=MAX_FLAT_SIZE + 1, real_signatures=True, training_seconds=600)
+    start_attack(simulation := Simulation(config), VoteForUnusedTopic, (0, 1))
+    assert simulation.run_until(lambda: 2 in signer_counts, 100)
+    simulation.advance_time(5)
+    assert not any(host.process.core._ignored_keys for host in simulation.hosts)
+
+
+class PublishBodyEarly(Behavior):
+    def alter_body(self, epoch, body):
+        return (Presence(self.context.node_id, FALSE_EPOCH, bytes(48)),)
+
+    def handle_tick(self):
+        exchange = self.core.exchange.epochs.get(self.context.state.assignments[-1].epoch)
+        if exchange and exchange.assignment.get_leader(1) == self.context.node_id:
+            self.context.clock.call_later(2, lambda: exchange.bodies.provide_body(1, self.core.membership.select_body))
+
+
+def test_leader_of_a_later_view_does_not_select_the_body_of_an_honest_leader(start_attack):
+    simulation = Simulation(create_small_config(node_count=8, training_seconds=10))
+    assignment = simulation.monitor.latest_state.assignments[-1]
+    start_attack(simulation, PublishBodyEarly, [assignment.get_leader(1)])
+    assert simulation.run_to_epoch(assignment.epoch)
+    entry = simulation.monitor.chain[assignment.epoch].entry
+    assert entry.block.view == 0
+    assert not any(isinstance(operation, Presence) and operation.epoch == FALSE_EPOCH for operation in entry.body)
+
+
+class PromptPolls(Behavior):
+    def accept_inbound(self, peer, message):
+        if isinstance(message, Poll):
+            self.context.send_to_peer(peer, PollReply(message.nonce, FALSE_EPOCH, 0))
+        return not isinstance(message, Poll)
+
+    def handle_tick(self):
+        if self.context.random.random() < 0.1:  # More would exceed its quota at the receiver.
+            self.context.send_message([1], self.create_vote(Topic(Kind.COMMIT, FALSE_EPOCH), b"", 0))
+
+
+def test_peer_that_prompts_its_own_polls_does_not_decide_the_reported_epoch(start_attack):
+    simulation = Simulation(create_small_config(training_seconds=60))
+    assert simulation.run_to_epoch(3)
+    start_attack(simulation, PromptPolls, [0])
+    misled_seconds = 0
+    for _ in range(300):
+        simulation.advance_time(1)
+        misled_seconds += simulation.hosts[1].process.core.ledger.reported_epoch == FALSE_EPOCH
+    assert misled_seconds < 30
+
+
+def test_one_invitation_makes_peers_admit_few_transport_keys():
+    simulation = Simulation(create_small_config(node_count=4))
+    run_id, tickets = simulation.genesis.run_id, simulation.hosts[0].process.core._tickets
+
+    def is_admitted(name, secret):
+        key, invitation = simulation._create_key(name), create_invitation(run_id, simulation._admission_key, secret, 9)
+        proof = invitation.sign_identity(run_id, Identity(key.public_key, key.transport_key, ""))
+        tickets.handle_proof(Peer(key.transport_key), TicketProof(key.public_key, invitation.admission, proof))
+        return tickets.is_admitted(key.transport_key)
+
+    assert sum(is_admitted(f"hostile{index}", bytes(32)) for index in range(20)) == MAX_KEYS_PER_CREDENTIAL
+    assert is_admitted("volunteer", b"\1" * 32)
