@@ -33,7 +33,7 @@ def main():
     ]
     print(
         f"{arguments}: {len(chain)} epochs of {simulation.scheduler.now / len(chain):.1f} s; hostile share of the",
-        f"candidates {compute_share(assignments[0].candidates.public_nodes):.3f}, blocks {compute_share(leaders):.3f},",
+        f"candidates {compute_share(assignments[0].candidates.nodes):.3f}, blocks {compute_share(leaders):.3f},",
         f"first relays {compute_share(node for item in assignments for node in item.relays[:RELAY_COUNT]):.3f},",
         f"registry at most {max(compute_share(item.state.registry) for item in chain):.3f};",
         f"most misses {max(max(item.state.missed_heartbeats.values(), default=0) for item in chain)},",

@@ -71,7 +71,7 @@ class CpuConfig(Table, frozen=True):
     task_seconds: PositiveFloat | None = None  # At that speed. By default a quarter of the nominal epoch duration.
     slowdown_sigma: Sigma = 0.0  # Without `tokens_per_second`, a slowdown below 1 gives the machine's speed.
     max_slowdown: Annotated[float, Meta(ge=1, le=1000)] = 10.0
-    # The nodes of a machine compute each checkpoint and signature check once, which about halves their CPU time. It is
+    # The nodes of a machine compute each checkpoint, update and signature check once, saving 60% of CPU. It is
     # off because the nodes are then less independent; turn it on when cores limit a large run. See journal/testbed.md.
     shares_results: bool = False
 

@@ -64,7 +64,7 @@ def run_machine(scenario: Scenario, options: LaunchOptions) -> None:
         options.output_directory.mkdir(parents=True, exist_ok=True)
         history = stack.enter_context(contextlib.closing(HistoryFile(options.output_directory, index)))
         options.log("Loading the model and compiling its kernels")
-        image = NodeImage(population, network, history)
+        image = stack.enter_context(contextlib.closing(NodeImage(population, network, history)))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(image, node_directory, options.resume)))
         gc.collect()
         gc.freeze()  # A collection in a child would otherwise write to, and so copy, every shared page.

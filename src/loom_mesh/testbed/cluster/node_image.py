@@ -35,7 +35,7 @@ from loom_mesh.testbed.checker.history import (
 )
 from loom_mesh.testbed.cluster.mirror import start_mirror
 from loom_mesh.testbed.cluster.population import Population
-from loom_mesh.testbed.cluster.shared_work import SharedScheme, create_sharing_learner
+from loom_mesh.testbed.cluster.shared_work import SharedResults, SharedScheme
 from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner, create_slow_learner
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 
@@ -51,6 +51,11 @@ class NodeImage:
         self.mirror_outages = RawArray("B", population.slot_count)
         scenario = population.scenario
         scheme = SharedScheme(scenario.time_compression) if scenario.cpu.shares_results else BLS
+        self._results = (
+            SharedResults(population.genesis.plan.group_count, scenario.time_compression)
+            if scenario.cpu.shares_results
+            else None
+        )
         self.rules = ChainRules(population.genesis, scheme)  # Creating the genesis has cached every public key.
         self.learner = create_learner(population.genesis.config, device="cpu", thread_count=1)
         # Both values are immutable, so all nodes can share the pages of one copy.
@@ -58,6 +63,10 @@ class NodeImage:
         self.rules.create_initial_state = lambda: state  # type: ignore[method-assign]
         self.learner.create_initial_checkpoint = lambda: checkpoint  # type: ignore[method-assign]
         self.task_seconds = min(self._run_first_epoch() for _ in range(2))
+
+    def close(self) -> None:
+        if self._results:
+            self._results.close()
 
     def _run_first_epoch(self) -> float:
         """Compile every kernel before the fork, and return the CPU seconds of one task."""
@@ -75,7 +84,7 @@ class NodeImage:
         self.network.close_descriptors(kept_slot=slot)
 
         def create_core(settings: NodeSettings, environment: Environment) -> NodeCore:
-            environment = self._emulate_processor(slot, options, environment)
+            environment = self._emulate_processor(slot, environment)
             if adversary := population.profiles[slot].adversary:
                 adversary = replace(adversary, colluder_names=population.colluder_names)
                 core = create_hostile_core(settings, environment, adversary)
@@ -97,11 +106,10 @@ class NodeImage:
                 options = dataclasses.replace(options, data_location=url, device="cpu", thread_count=1)
             run_node(options, components)
 
-    def _emulate_processor(self, slot: int, options: NodeOptions, environment: Environment) -> Environment:
+    def _emulate_processor(self, slot: int, environment: Environment) -> Environment:
         learner, task_seconds = environment.learner, self.population.task_seconds
-        if (scenario := self.population.scenario).cpu.shares_results:
-            directory = options.data_directory.with_name("shared-checkpoints")
-            learner = create_sharing_learner(learner, directory, scenario.time_compression)
+        if self._results:
+            learner = self._results.wrap_learner(learner)
         if task_seconds:
             learner = create_slow_learner(learner, lambda: task_seconds * self.slowdowns[slot])
         jobs = SlowJobRunner(

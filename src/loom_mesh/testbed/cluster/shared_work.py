@@ -1,4 +1,4 @@
-"""Lets the nodes of one machine reuse the results that all of them would compute: checkpoints and signature checks.
+"""Lets the nodes of one machine reuse each other's checkpoints, updates and signature checks.
 
 A node that reuses a result still waits for the CPU time that it took, divided by the time compression.
 """
@@ -6,24 +6,29 @@ A node that reuses a result still waits for the CPU time that it took, divided b
 import contextlib
 import fcntl
 import os
+import pickle
 import struct
 import time
-from collections.abc import Sequence
+import weakref
+from collections.abc import Callable, Sequence
 from multiprocessing.sharedctypes import RawArray
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar, cast
 
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.signatures import BlsScheme
 from loom_mesh.learning.epoch_settings import EpochSettings
-from loom_mesh.learning.interface import Arrays, Checkpoint, Delta, Learner
+from loom_mesh.learning.interface import Arrays, Checkpoint, Delta, Learner, Residual, Task, Update
 from loom_mesh.testbed.proxy import create_proxy
 
-CHECKPOINT_FILE_COUNT = 64
+FILES_PER_GROUP = 5
+MIN_FILE_COUNT = 64
 SIGNATURE_COUNT = 2**16
 FILE_HEADER = struct.Struct("32sd")  # The hash of the inputs, and the CPU seconds.
 LOCK_POLL_SECONDS = 0.02
 LOCK_TIMEOUT_SECONDS = 3.0  # The holder may be paused.
+
+Result = TypeVar("Result")
 
 
 class SharedScheme(BlsScheme):
@@ -55,26 +60,59 @@ def _try_lock_file(file: BinaryIO) -> bool:
     return False
 
 
-def create_sharing_learner(learner: Learner, directory: Path, time_compression: float) -> Learner:
-    def apply_delta(
-        parent: Checkpoint, settings: EpochSettings, delta: Delta, factors: Arrays | None = None
-    ) -> Checkpoint:
-        start_time, path = time.monotonic(), directory / str(parent.epoch % CHECKPOINT_FILE_COUNT)
-        digest = hash_values("delta", hash_bytes(b"".join(learner.serialize_checkpoint(parent))), settings, delta)
-        with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o644), "r+b", buffering=0) as file:
-            if not _try_lock_file(file):
-                return learner.apply_delta(parent, settings, delta, factors)
-            if not (content := file.read()).startswith(digest):
-                cpu_start_time = time.thread_time()
-                checkpoint = learner.apply_delta(parent, settings, delta, factors)
-                header = FILE_HEADER.pack(digest, time.thread_time() - cpu_start_time)
-                # The header is written last, because this process can be killed at any time.
-                os.pwrite(file.fileno(), b"".join([bytes(len(header)), *learner.serialize_checkpoint(checkpoint)]), 0)
-                os.pwrite(file.fileno(), header, 0)
-                return checkpoint
-        checkpoint = learner.deserialize_checkpoint([content[FILE_HEADER.size :]])
-        time.sleep(max(0, start_time + FILE_HEADER.unpack_from(content)[1] / time_compression - time.monotonic()))
-        return checkpoint
+class SharedResults:
+    """A direct-mapped cache of files in memory. Create it before the fork."""
 
-    directory.mkdir(exist_ok=True)
-    return create_proxy(learner, apply_delta=apply_delta)
+    def __init__(self, group_count: int, time_compression: float) -> None:
+        self._time_compression = time_compression
+        self._descriptors = [os.memfd_create("result") for _ in range(MIN_FILE_COUNT + FILES_PER_GROUP * group_count)]
+        # The hash of a checkpoint's encoding, or of the inputs that gave a residual.
+        self._digests = weakref.WeakKeyDictionary[Checkpoint | Residual, bytes]()
+
+    def close(self) -> None:
+        for descriptor in self._descriptors:
+            os.close(descriptor)
+
+    def wrap_learner(self, learner: Learner) -> Learner:
+        def hash_checkpoint(checkpoint: Checkpoint) -> bytes:
+            if checkpoint not in self._digests:
+                self._digests[checkpoint] = hash_bytes(b"".join(learner.serialize_checkpoint(checkpoint)))
+            return self._digests[checkpoint]
+
+        def apply_delta(
+            parent: Checkpoint, settings: EpochSettings, delta: Delta, factors: Arrays | None = None
+        ) -> Checkpoint:
+            digest = hash_values("delta", hash_checkpoint(parent), settings, delta)
+            return self._get_result(digest, lambda: learner.apply_delta(parent, settings, delta, factors))
+
+        def compute_update(base: Checkpoint, task: Task, residual: Residual | None) -> Update:
+            if residual and residual not in self._digests:
+                return learner.compute_update(base, task, residual)
+            inputs = (
+                [value for value in vars(task).values() if not callable(value)],
+                residual and self._digests[residual],
+            )
+            digest = hash_values("update", hash_checkpoint(base), *inputs)
+            update = self._get_result(digest, lambda: learner.compute_update(base, task, residual))
+            self._digests[update.residual] = digest
+            return update
+
+        return create_proxy(learner, apply_delta=apply_delta, compute_update=compute_update)
+
+    def _get_result(self, digest: bytes, compute: Callable[[], Result]) -> Result:
+        descriptor, start_time = self._descriptors[int.from_bytes(digest) % len(self._descriptors)], time.monotonic()
+        with Path(f"/proc/self/fd/{descriptor}").open("r+b", buffering=0) as file:  # A lock belongs to one opening.
+            if not _try_lock_file(file):
+                return compute()
+            if not (header := file.read(FILE_HEADER.size)).startswith(digest):
+                cpu_start_time = time.thread_time()
+                result = compute()
+                header = FILE_HEADER.pack(digest, time.thread_time() - cpu_start_time)
+                # The header is valid last, because this process can be killed at any time.
+                for content, offset in (bytes(len(header)), 0), (pickle.dumps(result, 5), len(header)), (header, 0):
+                    os.pwrite(descriptor, content, offset)
+                return result
+            content = file.read()
+        result = cast(Result, pickle.loads(content))
+        time.sleep(max(0, start_time + FILE_HEADER.unpack(header)[1] / self._time_compression - time.monotonic()))
+        return result
