@@ -160,7 +160,8 @@ def test_unregistered_node_does_not_count_for_p1(history):
 
 @pytest.mark.parametrize(("excess_bytes", "flood_bytes", "expected"), [(-1, 0, []), (0, 0, ["P5"]), (0, 1, [])])
 def test_traffic_at_the_cap_breaks_p5(history, excess_bytes, flood_bytes, expected):
-    start = history.select_all(WindowStarted)[-1]
+    history = History(item for item in history.observations if not isinstance(item, WindowStarted))
+    start = history.select_all(Finalized)[-1]
     stop = [event for event in history.select_all(NodeStopped) if event.node == start.node][-1]
     received_bytes = start.counters.received_bytes + history.genesis.plan.traffic_cap_bytes + excess_bytes
     counters = replace(start.counters, received_bytes=received_bytes, flood_bytes=flood_bytes)
