@@ -29,6 +29,7 @@ class Connectivity:
     def __init__(self, paths: PathManager) -> None:
         self.tester = ReachabilityTester(paths)
         self._paths, self._directory = paths, Directory(paths)
+        self.neighbor_keys: list[bytes] = []
         self._timer: Timer | None = None
 
     def run_maintenance(self) -> None:
@@ -36,7 +37,8 @@ class Connectivity:
         self._timer = self._paths.clock.call_later(_MAINTENANCE_INTERVAL_SECONDS, self.run_maintenance)
         self.tester.continue_test()
         self._directory.publish_record()
-        self._paths.maintain_neighbors()
+        for session in filter(None, map(self._paths.sessions.open_session, self.neighbor_keys)):
+            self._paths.keep_open(session)
         self._paths.continue_tests()
 
     def close(self) -> None:

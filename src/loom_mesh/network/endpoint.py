@@ -107,8 +107,8 @@ class Endpoint:
             )
         )
 
-    def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
-        self._paths.set_neighbors(transport_keys, tag)
+    def set_neighbors(self, transport_keys: Iterable[bytes]) -> None:
+        self._connectivity.neighbor_keys = [key for key in dict.fromkeys(transport_keys) if key != self.transport_key]
 
     def is_connected(self, transport_key: bytes) -> bool:
         session = self._sessions.get_session(transport_key)

@@ -82,8 +82,8 @@ class Transport(Protocol):
     ) -> None:
         """Queue a message. `introduce` adds the sender's whole key, for a receiver that may not know it."""
 
-    def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable = None) -> None:
-        """Connect to these peers ahead of need, and keep the paths open for 80 s. It replaces the last set of `tag`."""
+    def set_neighbors(self, transport_keys: Iterable[bytes]) -> None:
+        """Connect to these peers ahead of need, and keep the paths open until the next call."""
 
     def is_connected(self, transport_key: bytes) -> bool:
         """Return whether a message needs no lookup, which costs round trips and about 250 bytes at a public node."""

@@ -43,7 +43,6 @@ MAPPING_SECONDS = 28.0  # Few routers drop an idle UDP mapping in less than 30 s
 MAX_WAIT_SECONDS = 20.0
 _MAX_CREDIT_BYTES = 4096
 _CHALLENGE_BYTES = 96  # Messages leave this much credit, so that their address can still be validated.
-_NEIGHBOR_SECONDS = 80.0  # By then, keepalives have cost as much as a new connection.
 _SILENT_COUNT = 3  # Of unanswered messages before an attempt, and of unanswered attempts before a peer is avoided.
 _MAX_IDLE_SECONDS = 120.0
 _MAX_PENDING_LOOKUPS = 32
@@ -76,13 +75,12 @@ class PathManager:
         # At the start of a run, every public node has several datagrams' worth of replies in its queue.
         self._max_reply_seconds = self._reply_seconds = 3 * limits.datagram_bytes / limits.uplink_bytes_per_second
         self._retry_times = [-math.inf, -math.inf]  # Token buckets, by whether a message waits.
-        self._window_start = -1, 0.0  # The index of the budget's window, and when it was first seen.
+        self._window_index, self._window_time = -1, clock.time()  # Of the budget.
         self.mtu = PathMtu()
         self.waiting_bytes = self.dropped_count = 0
         self._limits = limits
         self._token_key = hmac.digest(book.key.transport_secret, b"token %f" % sender.get_sequence_time(), "sha256")
         self._waiting: dict[Session, deque[tuple[float, OutboundMessage]]] = {}  # With expiry times.
-        self._neighbors: dict[Hashable, tuple[float, list[bytes]]] = {}  # By tag, an expiry time and transport keys.
         self._sessions_by_source: OrderedDict[Address, Session] = OrderedDict()
         self._tested_sessions: dict[Session, None] = {}
         self._blocked_session: Session | None = None  # The latest peer whose large datagrams did not arrive.
@@ -93,9 +91,7 @@ class PathManager:
 
     def _get_idle_seconds(self) -> float:
         """Return the least time between two tests of a silent path. It grows while no epoch renews the budgets."""
-        if self._window_start[0] != self.sender.budget.window_index:
-            self._window_start = self.sender.budget.window_index, self.clock.time()
-        return min(max(KEEPALIVE_SECONDS, (self.clock.time() - self._window_start[1]) / 2), _MAX_IDLE_SECONDS)
+        return min(max(KEEPALIVE_SECONDS, (self.clock.time() - self._window_time) / 2), _MAX_IDLE_SECONDS)
 
     def try_count_retry(self, is_awaited: bool = False) -> bool:
         """Limit the retries towards all peers together, since overloaded public nodes would cause ever more."""
@@ -122,25 +118,19 @@ class PathManager:
                 messages.remove(entry)
                 self.waiting_bytes -= len(entry[1].payload) + 1
 
-    def set_neighbors(self, transport_keys: Iterable[bytes], tag: Hashable) -> None:
-        keys = [key for key in transport_keys if key != self.book.key.transport_key]
-        self._neighbors[tag] = self.clock.time() + _NEIGHBOR_SECONDS, keys
-
-    def maintain_neighbors(self) -> None:
-        now, own_key = self.clock.time(), self.book.key.transport_key
-        self._neighbors = {tag: entry for tag, entry in self._neighbors.items() if now < entry[0]}
-        keys = dict.fromkeys(key for _, keys in self._neighbors.values() for key in keys)
-        for session in filter(None, map(self.sessions.open_session, keys)):
-            path, idle_time = session.path, now - KEEPALIVE_SECONDS
-            if min(path.send_time, path.receive_time) > idle_time:
-                continue
-            address = self.find_address(session)
-            is_known = address and path.receive_time > -math.inf  # The peer knows this node's address.
-            if not (address and is_known and self.book.is_public_address(session.transport_key, address)):
-                if not address or max(path.send_time, path.receive_time) <= idle_time or is_known:
-                    self.attempt_connection(session)
-            elif path.send_time <= idle_time and not self.book.get_peer_table().is_public_node(own_key):
+    def keep_open(self, session: Session) -> None:
+        """Call regularly for a neighbor. A peer behind NAT has to send too, so it gets a challenge."""
+        path, idle_time = session.path, self.clock.time() - KEEPALIVE_SECONDS
+        if min(path.send_time, path.receive_time) > idle_time:
+            return
+        address, table = self.find_address(session), self.book.get_peer_table()
+        if not (address and self.book.is_public_address(session.transport_key, address)):
+            self.attempt_connection(session)
+        elif path.send_time <= idle_time and not table.is_public_node(self.book.key.transport_key):
+            if path.receive_time > -math.inf:
                 self.send_keepalive(session, address)
+            else:
+                self.attempt_connection(session)
 
     def send_keepalive(self, session: Session, address: Address) -> None:
         session.path.send_time = self.clock.time()
@@ -156,6 +146,11 @@ class PathManager:
 
     def continue_tests(self) -> None:
         """Finish the attempts that unanswered messages have started, even if no more messages follow."""
+        if self._window_index != self.sender.budget.window_index:
+            if self._get_idle_seconds() > KEEPALIVE_SECONDS:  # A stall has ended, so silent peers may be back.
+                for session in self.sessions:
+                    session.path.next_attempt_time = -math.inf
+            self._window_index, self._window_time = self.sender.budget.window_index, self.clock.time()
         for session in list(self._tested_sessions):
             if 0 < session.path.attempt_count <= _SILENT_COUNT:
                 self.attempt_connection(session)
@@ -230,7 +225,7 @@ class PathManager:
             self._challenge_source(session, address)
 
     def attempt_connection(self, session: Session) -> None:
-        """Challenge the known addresses, and from the second attempt on ask a directory node too. Attempts back off."""
+        """Challenge the known addresses, and ask a directory node if there is none or they fail. Attempts back off."""
         path, now = session.path, self.clock.time()
         if now < path.next_attempt_time:
             return
@@ -244,9 +239,8 @@ class PathManager:
         if not can_start or (path.attempt_count and not self.try_count_retry(session in self._waiting)):
             path.next_attempt_time = now + _MIN_TIMEOUT_SECONDS * 2 ** min(path.attempt_count, 5)
             return
-        path.next_attempt_time = now + min(
-            2 ** min(max(0, path.attempt_count - 2), 6) * self.timeout_seconds, self._get_idle_seconds()
-        )
+        backoff_seconds = 2 ** min(max(0, path.attempt_count - 2), 6) * self.timeout_seconds
+        path.next_attempt_time = now + min(backoff_seconds, self._get_idle_seconds())
         path.attempt_count += 1
         if path.address and is_active:
             self._challenge_source(session, path.address)
@@ -256,7 +250,8 @@ class PathManager:
                 other for other in addresses if other != path.address and is_validated and path.attempt_count > 1
             ]
         self.challenge_addresses(session, addresses)
-        if path.attempt_count > bool(addresses) + (is_active or bool(addresses)):
+        direct_attempt_count = 2 if addresses else int(is_active)
+        if path.attempt_count > direct_attempt_count:
             self._send_lookup(session, self._select_directory_key(session))
 
     def record_arrival(self, session: Session, address: Address, udp_bytes: int, is_newest: bool) -> None:
@@ -284,9 +279,8 @@ class PathManager:
     def record_departure(self, message: OutboundMessage, udp_bytes: int) -> None:
         session, path, now = message.session, message.session.path, self.clock.time()
         path.send_time = now
-        if (
-            probed_bytes := path.mtu.record_sent(udp_bytes + IPV6_UDP_HEADER_BYTES)
-        ) and now >= path.next_mtu_probe_time:
+        probed_bytes = path.mtu.record_sent(udp_bytes + IPV6_UDP_HEADER_BYTES)
+        if probed_bytes and now >= path.next_mtu_probe_time:
             path.next_mtu_probe_time = now + self.timeout_seconds
             self.send_reply(session, message.address, self._create_challenge(session, message.address, probed_bytes))
 
