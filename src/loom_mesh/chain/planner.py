@@ -38,6 +38,7 @@ JOIN_BYTES = 265
 CHURN_PER_HOUR = 0.3
 MAX_FLAT_COMMITTEE_SIZE = 72  # A root then receives about as many bytes as a lower aggregator would exchange.
 MIN_SLICE_BYTES = 128
+MIN_RELAYED_PAYLOAD_BYTES = 1000  # Where few nodes supply all others, the payload shrinks, down to this size.
 MAX_SLICE_COUNT = 32
 TARGET_PART_BYTES = 2**18  # A relay forwards only whole parts, so larger ones lengthen every hop.
 MAX_PART_CAP_SHARE = 1 / 32
@@ -255,7 +256,9 @@ def _fit_exchange(config: RunConfig, group_count: int, free_bytes: int, relay_fa
     if group_count == 1 and not mesh.payload_bytes:
         payload_bytes //= 2  # Late members download the whole sketch, as all do with two groups.
     share = 1 if mesh.payload_bytes else mesh.payload_share
-    payload_bytes = min(payload_bytes, free_bytes)
+    payload_bytes = max(
+        int(min(payload_bytes, free_bytes) / relay_factor), min(payload_bytes, MIN_RELAYED_PAYLOAD_BYTES)
+    )
     while payload_bytes >= MIN_SLICE_BYTES:
         plan = _select_topology(config, group_count, payload_bytes, relay_factor)
         if plan and plan.max_traffic_bytes <= share * free_bytes:

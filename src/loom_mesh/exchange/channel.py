@@ -127,9 +127,9 @@ class Channel:
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
 
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
-        """A receiver that the schedule lacks, such as a newcomer, starts with one of its backups."""
+        """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
-        if parent is None and self.node_id not in tree.sources:
+        if (parent is None or not self._can_reach(parent)) and self.node_id not in tree.sources:
             backups = self.select_peers(tree.receivers, BACKUP_COUNT)
             parent = backups[route.key.stream // 2 % len(backups)] if backups else None
         self.resolver.expect_chunk(route.key, route.max_bytes, parent, accept)
@@ -207,16 +207,16 @@ class Channel:
     def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
         """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""
         state, min_rate = self.local.state, MIN_RELAY_WEIGHT * self.local.plan.uplink_bytes_per_second
-        own = state.accounts[self.node_id].profile.reachability
-        keys = {
-            node: (
+        keys = {}
+        for node in filter(
+            self._can_reach, random.Random(self.node_id).sample(nodes, min(len(nodes), BACKUP_SAMPLE_SIZE))
+        ):
+            profile, has_failed = (
+                state.accounts[node].profile,
                 node in state.missed_heartbeats or self.resolver.has_failed(node),
-                0 < profile.uplink_bytes_per_second < min_rate,
-                is_public(profile.reachability),  # Those have the least traffic to spare.
             )
-            for node in random.Random(self.node_id).sample(nodes, min(len(nodes), BACKUP_SAMPLE_SIZE))
-            if node != self.node_id and can_connect(own, (profile := state.accounts[node].profile).reachability)
-        }
+            # Public nodes have the least traffic to spare.
+            keys[node] = has_failed, 0 < profile.uplink_bytes_per_second < min_rate, is_public(profile.reachability)
         return sorted(keys, key=keys.__getitem__)[:count]
 
     def _list_holders(self, route: Route) -> list[int]:
@@ -236,7 +236,11 @@ class Channel:
             *backups,
             *self.select_peers(route.tree.sources, 2),
         )
-        return [node for node in holders if node is not None]
+        return [node for node in holders if node is not None and self._can_reach(node)]
+
+    def _can_reach(self, node_id: int) -> bool:
+        first, second = (self.local.state.accounts[node].profile.reachability for node in (self.node_id, node_id))
+        return node_id != self.node_id and can_connect(first, second)
 
     def _find_leader(self, epoch: int) -> int | None:
         return next((item.leader for item in self.local.state.assignments if item.epoch == epoch), None)
