@@ -112,15 +112,8 @@ def test_group_count_and_rounds_follow_a_growing_registry(start_mesh):
 
 @pytest.mark.parametrize("pipeline_depth", [2, 3])
 def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, pipeline_depth):
-    request_counts = Counter()
-
-    def count_requests(assignment, receiver, message):
-        if isinstance(message, ChunkRequest) and message.action == ChunkAction.SEND:
-            request_counts[message.key.index] += 1
-
-    simulation = start_mesh(count_requests, era_epochs=4, pipeline_depth=pipeline_depth)
-    assert list_contributor_masks(simulation, 10) == [0b1111] * 2
-    assert max(request_counts.values(), default=0) < 12  # Of about 130 chunks an epoch.
+    simulation = start_mesh(lambda *arguments: isinstance(arguments[-1], ChunkRequest), era_epochs=4, pipeline_depth=pipeline_depth)
+    assert [list_contributor_masks(simulation, epoch) for epoch in range(1, 11)] == [[0b1111] * 2] * 10
 
 
 def test_daily_traffic_limit_slows_the_epochs(start_mesh):

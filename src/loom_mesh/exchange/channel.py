@@ -88,7 +88,7 @@ class Channel:
         self.max_early_bytes = self.max_usual_bytes = 0.0
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
-        self.delta_time = -math.inf  # When the latest delta became ready.
+        self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
         self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
         self.collector_ranks: dict[int, int] = {}  # By role: the collector of its latest attestation.
         self.attestation_seconds: dict[int, float] = {}  # By role: from this node's vote to that attestation.
@@ -120,11 +120,19 @@ class Channel:
         return tree_time * max(route.max_bytes / timing.uplink_bytes_per_second, timing.hop_seconds / 2)
 
     def estimate_overdue_seconds(self, route: Route) -> float:
-        has_grace = (
-            self.resolver.is_parent_working(route.key.stream) and self._find_leader(route.key.index) != self.node_id
-        )
-        grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds * has_grace
+        grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds * self._has_grace(route)
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
+
+    def estimate_queueing_seconds(self, route: Route) -> float:
+        """Return how much longer a working parent may need, because it sends the previous delta first."""
+        if not self._has_grace(route):
+            return 0
+        seconds = self.estimate_arrival_seconds(route) + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
+        is_ready = route.key.index - 1 <= max(self.delta_epoch, self.local.state.epoch)
+        return seconds + min(0, self.delta_time - self.outbox.time()) * is_ready
+
+    def _has_grace(self, route: Route) -> bool:
+        return self.resolver.is_parent_working(route.key.stream) and self._find_leader(route.key.index) != self.node_id
 
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""

@@ -61,7 +61,14 @@ class InputSet:
         """Request `output` unless it arrives on schedule from sources that had it at `source_time`."""
         if route := self._missing.get(output):
             delay = source_time + self._channel.estimate_overdue_seconds(route) - self._channel.outbox.time()
-            self._timers.schedule(output, max(0, delay), functools.partial(self._request_output, output))
+            handler = self._handle_overdue_output if math.isfinite(delay) else self._request_output
+            self._timers.schedule(output, max(0, delay), functools.partial(handler, output))
+
+    def _handle_overdue_output(self, output: int) -> None:
+        if (delay := self._channel.estimate_queueing_seconds(self._missing[output])) > self._channel.local.timing.hop_seconds:
+            self._timers.schedule(output, delay, functools.partial(self._handle_overdue_output, output))
+        else:
+            self._request_output(output)
 
     def start_deadline(self) -> None:
         """An output of the inputs' stage exists."""

@@ -24,7 +24,7 @@ RETAINED_EPOCH_COUNT = 2  # Finalized epochs whose chunks are still served, and 
 MAX_EARLY_MESSAGE_COUNT = 256
 MAX_EARLY_MESSAGES_PER_PEER = 32
 CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and leases.
-EPOCHS_PER_WINDOW = 1.25  # What a node sends, and so what its children receive. The excess over 1 fills the pipeline.
+EPOCHS_PER_WINDOW = 1.4  # What a node sends, and so what its children receive. The excess over 1 fills the pipeline.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
 
@@ -185,11 +185,11 @@ class Exchange:
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
         epochs = (self.epochs[assignment.epoch] for assignment in channel.local.state.assignments)
         inbound_bytes = sum(exchange.count_missing_bytes() for exchange in epochs if exchange.is_released)
-        channel.set_quota(Quota(int(EPOCHS_PER_WINDOW * outbound_bytes) + channel.repair_bytes, inbound_bytes))
+        channel.set_quota(Quota(outbound_bytes + plan.part_bytes[-1] + channel.repair_bytes, inbound_bytes))
         channel.max_early_bytes = (
             channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes + plan.part_bytes[-1]
         )
-        channel.max_usual_bytes = channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * self._count_max_upload_bytes()
+        channel.max_usual_bytes = channel.server.sent_data_bytes + self._count_max_upload_bytes()
         channel.server.max_peer_bytes = DELTAS_PER_WINDOW * plan.delta_inbound_bytes
 
     def _check_activity(self) -> None:
