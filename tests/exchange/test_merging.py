@@ -1,14 +1,12 @@
 """Scripted schedules for gossip rounds. Each withholds chosen messages from chosen nodes."""
 
-from collections import Counter
-
 import pytest
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.exchange.channel import get_output_stream
 from loom_mesh.exchange.service import Exchange
-from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkRequest
+from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -112,7 +110,12 @@ def test_group_count_and_rounds_follow_a_growing_registry(start_mesh):
 
 @pytest.mark.parametrize("pipeline_depth", [2, 3])
 def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, pipeline_depth):
-    simulation = start_mesh(lambda *arguments: isinstance(arguments[-1], ChunkRequest), era_epochs=4, pipeline_depth=pipeline_depth)
+    simulation = start_mesh(
+        lambda *arguments: isinstance(arguments[-1], ChunkRequest),
+        era_epochs=4,
+        pipeline_depth=pipeline_depth,
+        uplink_bits_per_second=1e6,
+    )
     assert [list_contributor_masks(simulation, epoch) for epoch in range(1, 11)] == [[0b1111] * 2] * 10
 
 

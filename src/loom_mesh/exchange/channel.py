@@ -138,7 +138,7 @@ class Channel:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
         if (parent is None or not self._can_reach(parent)) and self.node_id not in tree.sources:
-            backups = self.select_peers(tree.receivers, BACKUP_COUNT)
+            backups = self._list_backups(route)
             parent = backups[route.key.stream // 2 % len(backups)] if backups else None
         self.resolver.expect_chunk(route.key, route.max_bytes, parent, accept)
 
@@ -227,6 +227,13 @@ class Channel:
             keys[node] = has_failed, 0 < profile.uplink_bytes_per_second < min_rate, is_public(profile.reachability)
         return sorted(keys, key=keys.__getitem__)[:count]
 
+    def _list_backups(self, route: Route) -> list[int]:
+        """A newcomer also uses the newcomers with lower ids, since they may outnumber the era's nodes."""
+        nodes, times = route.tree.receivers, route.tree.arrival_times
+        if self.node_id not in times:
+            nodes = [*nodes, *(node for node in self.local.state.registry if node < self.node_id and node not in times)]
+        return self.select_peers(nodes, BACKUP_COUNT)
+
     def _list_holders(self, route: Route) -> list[int]:
         """A first contact costs as much as ten queries, so neighbors come first and all streams share their backups.
 
@@ -235,7 +242,7 @@ class Channel:
         times, epoch = route.tree.arrival_times, route.key.index
         neighbors = {parent for parent, _ in self.list_parents()}
         neighbors.update(*(self.server.list_subscribers(other, epoch) for other in self._routes))
-        backups = self.select_peers(route.tree.receivers, BACKUP_COUNT)
+        backups = self._list_backups(route)
         neighbors.update(node for node in backups if self._is_connected(node))
         known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
         holders = (

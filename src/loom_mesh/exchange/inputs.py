@@ -65,7 +65,9 @@ class InputSet:
             self._timers.schedule(output, max(0, delay), functools.partial(handler, output))
 
     def _handle_overdue_output(self, output: int) -> None:
-        if (delay := self._channel.estimate_queueing_seconds(self._missing[output])) > self._channel.local.timing.hop_seconds:
+        if (
+            delay := self._channel.estimate_queueing_seconds(self._missing[output])
+        ) > self._channel.local.timing.hop_seconds:
             self._timers.schedule(output, delay, functools.partial(self._handle_overdue_output, output))
         else:
             self._request_output(output)
