@@ -25,6 +25,7 @@ MAX_PUBLIC_SLOWDOWN = 4
 ROOT_COUNT = 4
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
+MIN_USUAL_COLLECTOR_COUNT = 4
 
 
 @dataclass
@@ -70,8 +71,17 @@ class TrafficSchedule:
     def list_collectors(self, role: int) -> list[int]:
         """Return the nodes that aggregate the votes of `role`. They are drawn without weights."""
         hubs = self._hubs
-        first = role * max(1, len(hubs) // self._topology.role_count)
+        first = role * len(hubs) // self._topology.role_count
         return [hubs[(first + offset) % len(hubs)] for offset in range(min(COLLECTOR_COUNT, len(hubs)))]
+
+    @property
+    def usual_collector_count(self) -> int:
+        """A role's first collectors get its votes unless they fail. They have no other role, if possible."""
+        return min(
+            COLLECTOR_COUNT,
+            len(self._hubs),
+            max(MIN_USUAL_COLLECTOR_COUNT, len(self._hubs) // self._topology.role_count),
+        )
 
     def get_attestation_tree(self, group: int) -> Tree:
         if group not in self._attestation_trees:

@@ -40,6 +40,20 @@ def create_topic(assignment: Assignment, schedule: TrafficSchedule, role: int) -
     )
 
 
+def _list_ranks(schedule: TrafficSchedule, topic: Topic, preferred_rank: int | None, attempt: int) -> list[int]:
+    """Return the collectors that get a vote."""
+    count = schedule.usual_collector_count
+    rotating_rank = topic.epoch // (1 if topic.index else ROTATION_EPOCHS) % count
+    if attempt == 1:
+        others = ((rotating_rank + offset) % count for offset in range(1, count + 1))
+        return [rank for rank in others if rank != preferred_rank][:2] or [0]
+    if attempt:
+        return [rotating_rank + attempt + 1]
+    if topic.index or preferred_rank is None or (topic.epoch + topic.group) % ROTATION_EPOCHS == 0:
+        return [preferred_rank or 0, rotating_rank]
+    return [preferred_rank]  # Training is attested ahead of its transfers, so a timeout costs little.
+
+
 class VoteCollector:
     """One role's votes in one epoch, at one of its collectors."""
 
@@ -109,7 +123,7 @@ class RoleVoter:
         on_attested: Callable[[], None],
     ) -> None:
         """`on_vote` receives the votes whose collector is this node."""
-        self._channel, self._assignment, self._role = channel, assignment, role
+        self._channel, self._assignment, self._schedule, self._role = channel, assignment, schedule, role
         self._on_vote, self._on_attested = on_vote, on_attested
         self._topic, self._collectors = create_topic(assignment, schedule, role), schedule.list_collectors(role)
         tree, stream = schedule.get_attestation_tree(self._topic.group), get_attestation_stream(role)
@@ -155,12 +169,9 @@ class RoleVoter:
         return True
 
     def _send_vote(self, vote: ResultVote, attempt: int) -> None:
-        channel, epoch, count = self._channel, vote.epoch, len(self._collectors)
-        preferred_rank = channel.collector_ranks.get(self._role, 0)
-        ranks = {0: (preferred_rank, epoch), 1: (epoch + 1, epoch + 2)}.get(attempt, (epoch + attempt + 1,))
-        if not (attempt or self._topic.index or epoch % ROTATION_EPOCHS == 0) and self._role in channel.collector_ranks:
-            ranks = (preferred_rank,)  # Training is attested ahead of its transfers, so a timeout costs little.
-        collectors = [self._collectors[rank % count] for rank in ranks]
+        channel = self._channel
+        ranks = _list_ranks(self._schedule, self._topic, channel.collector_ranks.get(self._role), attempt)
+        collectors = list(dict.fromkeys(self._collectors[rank % len(self._collectors)] for rank in ranks))
 
         def retry_vote() -> None:
             self._send_vote(msgspec.structs.replace(vote, is_retry=True), attempt + 1)

@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from loom_mesh.chain.planner import BODY_COPY_COUNT
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, Tree
@@ -27,7 +28,7 @@ BODY_STREAM = FIRST_EXCHANGE_STREAM
 MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
 BACKUP_COUNT = 4
 BACKUP_SAMPLE_SIZE = 48
-PARENT_GRACE = 0.6  # Share of the roofline epoch time by which a parent that has been delivering may be late.
+PARENT_GRACE = 1.5  # Roofline epoch times by which a parent that has been delivering may be late.
 ORIGIN_CLIENT_COUNT = 12
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
@@ -44,15 +45,6 @@ def is_attestation_stream(stream: int) -> bool:
 
 def get_output_stream(output: int) -> int:
     return BODY_STREAM + 2 + 2 * output
-
-
-def _get_account(key: ChunkKey) -> TrafficAccount:
-    """Parts can use up their account. Attestations and bodies, which have few holders, must still pass."""
-    return (
-        TrafficAccount.CONSENSUS
-        if key.stream == BODY_STREAM or is_attestation_stream(key.stream)
-        else TrafficAccount.EXCHANGE
-    )
 
 
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
@@ -78,7 +70,7 @@ class Channel:
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
-        self.server.get_push_account = _get_account
+        self.server.get_push_account = self._get_account
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
@@ -179,7 +171,7 @@ class Channel:
     def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record) -> None:
         """Send `record` without a lease, as the origin of a chunk does to the roots of its tree."""
         self.outbox.send_message(
-            receivers, Chunk(key, msgspec.msgpack.encode(record)), _get_account(key), self._get_priority(key)
+            receivers, Chunk(key, msgspec.msgpack.encode(record)), TrafficAccount.CONSENSUS, self._get_priority(key)
         )
 
     def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
@@ -188,6 +180,7 @@ class Channel:
         if (route := self._routes.get(stream)) is None:
             return
         subscribers = self.server.list_subscribers(stream, state.epoch + 1)
+        max_count = BODY_COPY_COUNT if stream == BODY_STREAM else MAX_SUBSCRIBER_COUNT
         relay_factor = state.assignments[-1].era.exchange.relay_factor
         if (
             route.tree.parents.get(sender) == self.node_id
@@ -195,7 +188,7 @@ class Channel:
             or sender in subscribers
             or (
                 self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
-                and len(subscribers) < MAX_SUBSCRIBER_COUNT * relay_factor
+                and len(subscribers) < max_count * relay_factor
             )
         ):
             self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
@@ -211,6 +204,10 @@ class Channel:
     def list_parents(self) -> list[tuple[int, Route]]:
         parents = ((self.resolver.get_parent(stream), route) for stream, route in self._routes.items())
         return [(parent, route) for parent, route in parents if parent is not None]
+
+    def list_neighbors(self, epoch: int) -> set[int]:
+        neighbors = {parent for parent, _ in self.list_parents()}
+        return neighbors.union(*(self.server.list_subscribers(stream, epoch) for stream in self._routes))
 
     def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
         """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""
@@ -239,9 +236,7 @@ class Channel:
 
         Neighbors that are scheduled earlier come before later ones, so that adopting one delays no subtree.
         """
-        times, epoch = route.tree.arrival_times, route.key.index
-        neighbors = {parent for parent, _ in self.list_parents()}
-        neighbors.update(*(self.server.list_subscribers(other, epoch) for other in self._routes))
+        times, neighbors = route.tree.arrival_times, self.list_neighbors(route.key.index)
         backups = self._list_backups(route)
         neighbors.update(node for node in backups if self._is_connected(node))
         known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
@@ -270,6 +265,13 @@ class Channel:
     def _read_chunk(self, node_id: int, key: ChunkKey) -> bytes | None:
         return self._chunks.get(key)
 
+    def _get_account(self, key: ChunkKey) -> TrafficAccount:
+        """Parts can use up their account. Attestations and the next body, which have few holders, must still pass."""
+        is_next_body = key.stream == BODY_STREAM and key.index <= self.local.state.epoch + 1
+        return (
+            TrafficAccount.CONSENSUS if is_next_body or is_attestation_stream(key.stream) else TrafficAccount.EXCHANGE
+        )
+
     def _get_priority(self, key: ChunkKey) -> Priority:
         """The oldest epoch goes first."""
         lead = 0 if key.stream == BODY_STREAM else max(1, key.index - self.local.state.epoch)
@@ -285,7 +287,7 @@ class Channel:
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return the bytes that this node needs for its own repairs, and for the parts of an earlier epoch."""
         next_epoch = self.local.state.epoch + 1
-        if _get_account(key) is not TrafficAccount.EXCHANGE:
+        if key.stream == BODY_STREAM or is_attestation_stream(key.stream):
             return 0
         own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= next_epoch:

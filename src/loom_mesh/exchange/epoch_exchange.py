@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from loom_mesh.chain.planner import SIGNED_MESSAGE_BYTES
 from loom_mesh.chain.records import Certificate, Commitment, FalseResult, Forgery, hash_statement
 from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.chain.state import Assignment
@@ -81,7 +82,7 @@ class EpochExchange:
         self._valid_attestations: set[Certificate] = set()
         self._training_attestations: dict[int, Forgery] = {}
         group = assignment.find_group(channel.node_id)
-        is_member = group is not None and channel.node_id in assignment.era.groups[group]
+        is_member = assignment.has_task and group is not None and channel.node_id in assignment.era.groups[group]
         self._voters = {role: self._create_voter(role) for role in schedule.list_roles(group) if is_member}
         self._merge_inputs = {
             role: self._create_input_set(self._topology.list_inputs(role), functools.partial(self._start_merge, role))
@@ -90,9 +91,6 @@ class EpochExchange:
         self._delta_inputs = self._create_input_set(self._topology.delta_outputs, self._handle_delta_due)
         for role in self._merge_inputs:
             self._expect_outputs(self._topology.list_inputs(role))
-        # The edges of a new era are opened in two traffic windows.
-        if not (self._topology.row_count and self._epoch == assignment.era.start_epoch):
-            self.expect_delta()
 
     def close(self) -> None:
         """Stop all downloads and votes. What this node holds is still served."""
@@ -146,12 +144,15 @@ class EpochExchange:
         for inputs in (self._delta_inputs, *self._merge_inputs.values()):
             inputs.resume_transfers()
 
-    def count_missing_bytes(self) -> int:
-        """Return the bytes of the parts and the body that this node has yet to receive."""
-        body_bytes = self._channel.local.plan.body_bytes * (self.bodies.body is None)
-        return body_bytes + sum(
-            inputs.count_missing_bytes() for inputs in (self._delta_inputs, *self._merge_inputs.values())
-        )
+    def count_missing_bytes(self, delta_share: float) -> int:
+        """Return the bytes of the parts, the body and the votes that this node has yet to receive."""
+        channel, schedule = self._channel, self.schedule
+        byte_count = channel.local.plan.body_bytes * (self.bodies.body is None)
+        byte_count += sum(inputs.count_missing_bytes() for inputs in self._merge_inputs.values())
+        for role in range(self._topology.role_count):
+            if channel.node_id in schedule.list_collectors(role)[: schedule.usual_collector_count]:
+                byte_count += SIGNED_MESSAGE_BYTES * len(self.assignment.era.get_attesters(schedule.get_group(role)))
+        return byte_count + int(delta_share * self._delta_inputs.count_missing_bytes())
 
     def handle_vote(self, sender: int, vote: ResultVote) -> None:
         channel, role = self._channel, vote.role
@@ -231,7 +232,7 @@ class EpochExchange:
 
     def expect_delta(self) -> None:
         """The leader gets it first, so that its proposal travels while the others still receive."""
-        if self._is_delta_expected or self._timers.is_closed:
+        if self._is_delta_expected or self._timers.is_closed or not self.assignment.has_task:
             return
         self._is_delta_expected, channel, outputs = True, self._channel, self._topology.delta_outputs
         self._expect_outputs(outputs)

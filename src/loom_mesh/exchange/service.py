@@ -24,6 +24,8 @@ RETAINED_EPOCH_COUNT = 2  # Finalized epochs whose chunks are still served, and 
 MAX_EARLY_MESSAGE_COUNT = 256
 MAX_EARLY_MESSAGES_PER_PEER = 32
 CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and leases.
+CONTROL_BYTES_PER_NEIGHBOR = 250  # Received in a window: queries, leases and the upkeep of the path.
+EARLY_DELTA_SHARE = 0.7  # Of the delta after the next, what is expected to arrive in the same window.
 EPOCHS_PER_WINDOW = 1.4  # What a node sends, and so what its children receive. The excess over 1 fills the pipeline.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
@@ -100,9 +102,11 @@ class Exchange:
                 if previous := self.epochs.get(assignment.epoch - 1):
                     previous.expect_delta()  # A lease starts with its first epoch.
                 self._idle_epoch = self._idle_epoch if assignment.has_task else assignment.epoch
-                self.epochs[assignment.epoch] = EpochExchange(
-                    channel, self._learner, assignment, self._schedule_release
-                )
+                exchange = EpochExchange(channel, self._learner, assignment, self._schedule_release)
+                self.epochs[assignment.epoch] = exchange
+                # The edges of a new era are opened in two traffic windows.
+                if self._get_era_age(exchange) or not assignment.era.exchange.topology.row_count:
+                    exchange.expect_delta()
         messages = list(self._early_messages)
         self._early_messages.clear()
         for sender, message in messages:
@@ -133,7 +137,7 @@ class Exchange:
                 exchange.submit_sketch(*self._held_updates.pop(epoch))
             lead, previous = epoch - local.state.epoch, self.epochs.get(epoch - 1)
             if lead > 1 and previous and not exchange.is_released:
-                era_age = epoch - max(exchange.assignment.era.start_epoch, self._idle_epoch + 1)
+                era_age = self._get_era_age(exchange)
                 delay = previous.start_time + local.plan.roofline_epoch_seconds - now
                 if lead > DELTAS_PER_WINDOW or era_age == 1 or (era_age == 2 and not previous.is_delta_ready):
                     return
@@ -142,6 +146,10 @@ class Exchange:
                         self._timers.schedule("release", delay + local.timing.hop_seconds, self._release_updates)
                     return
             exchange.release_sketches()
+
+    def _get_era_age(self, exchange: EpochExchange) -> int:
+        """Return the number of consecutive earlier epochs of the era that had tasks."""
+        return exchange.assignment.epoch - max(exchange.assignment.era.start_epoch, self._idle_epoch + 1)
 
     def handle_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
         channel, last_epoch = self._channel, max(self.epochs, default=-1)
@@ -183,8 +191,11 @@ class Exchange:
             max(scheduled.outbound_bytes, channel.count_leased_bytes()), self._count_max_upload_bytes()
         )
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
-        epochs = (self.epochs[assignment.epoch] for assignment in channel.local.state.assignments)
-        inbound_bytes = sum(exchange.count_missing_bytes() for exchange in epochs if exchange.is_released)
+        next_epoch = channel.local.state.epoch + 1
+        inbound_bytes = self.epochs[next_epoch].count_missing_bytes(1)
+        inbound_bytes += CONTROL_BYTES_PER_NEIGHBOR * len(channel.list_neighbors(next_epoch))
+        if (later := self.epochs.get(next_epoch + 1)) and self._get_era_age(later) != 1:
+            inbound_bytes += later.count_missing_bytes(EARLY_DELTA_SHARE)
         channel.set_quota(Quota(outbound_bytes + plan.part_bytes[-1] + channel.repair_bytes, inbound_bytes))
         channel.max_early_bytes = (
             channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes + plan.part_bytes[-1]

@@ -23,7 +23,7 @@ from loom_mesh.network.chunks import (
     ChunkRequest,
     ChunkStatus,
 )
-from loom_mesh.network.interface import Peer, Transport
+from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.chunk_server import MAX_QUEUED_CHUNK_COUNT, PeerId, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.timers import Timers
@@ -262,6 +262,9 @@ class Resolver(Generic[PeerId]):
         waiting = [item for item in stream.fetches.items() if item[1].sources and item[1].requested_source is None]
         if not waiting:
             return
+        if (delay := self._estimate_backlog_seconds()) > QUERY_TIMEOUT_HOPS * self.timing.hop_seconds / 2:
+            self._timers.schedule(stream_id, delay, functools.partial(self._send_queries, stream_id))
+            return
         key, fetch = min(waiting, key=lambda item: item[1].query_counts.total())
         parent = self.get_parent(stream_id)  # Its push or the lease may have been lost.
         now, interval = self._outbox.time(), self.query_interval_seconds
@@ -269,9 +272,9 @@ class Resolver(Generic[PeerId]):
         skipped = stream.ready_sources.keys() | stream.query_times.keys()
         sources = [source for source in dict.fromkeys(fetch.sources) if source not in skipped]
         sources.sort(key=lambda source: (fetch.query_counts[source], source != parent, self._penalties[source]))
-        count = max(1, QUERIES_PER_ROUND - stream.backoff_exponent * fetch.is_speculative) * self._can_afford(
-            key, fetch
-        )
+        count = max(1, QUERIES_PER_ROUND - stream.backoff_exponent * fetch.is_speculative)
+        if not self._can_afford(key, fetch):
+            count = 0
         for source in sources[:count]:
             fetch.query_counts[source] += 1
             self._add_penalty(source, 1)
@@ -316,6 +319,10 @@ class Resolver(Generic[PeerId]):
     def _get_progress(self, source: PeerId) -> int:
         return self._transport.get_inbound_progress(self._get_peer(source).transport_key)
 
+    def _estimate_backlog_seconds(self) -> float:
+        """Return how long a request waits for this node's own uplink. Retries would only lengthen that."""
+        return self._transport.get_queued_bytes(Priority.CONTROL) / self._transport.uplink_bytes_per_second
+
     def _get_timeout_seconds(self, fetch: _Fetch[PeerId]) -> float:
         seconds = self.timing.estimate_transfer_seconds((MAX_QUEUED_CHUNK_COUNT + 1) * fetch.max_bytes)
         return (2 * self.timing.hop_seconds + seconds) * 2.0 ** min(fetch.timeout_count, MAX_BACKOFF_EXPONENT)
@@ -333,7 +340,7 @@ class Resolver(Generic[PeerId]):
             fetch.timeout_count += 1
             self._send_requests(key.stream)
 
-        self._timers.schedule(key, self._get_timeout_seconds(fetch), handle_timeout)
+        self._timers.schedule(key, self._estimate_backlog_seconds() + self._get_timeout_seconds(fetch), handle_timeout)
 
     def _cancel_request(self, key: ChunkKey, fetch: _Fetch[PeerId]) -> None:
         """The reply may be under way, so its bytes stay reserved for one more timeout."""
