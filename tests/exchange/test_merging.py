@@ -97,8 +97,9 @@ def test_block_that_omits_held_parts_is_refused(start_mesh, monkeypatch):
 
 def test_group_count_and_rounds_follow_a_growing_registry(start_mesh):
     simulation = start_mesh(node_count=4, group_count=None, max_direct_group_count=2, era_epochs=4)
-    for _ in range(10):
+    for epoch in range(2, 22, 2):
         simulation.admit_host()
+        assert simulation.run_to_epoch(epoch)
     assert simulation.run_until(lambda: simulation.monitor.latest_state.assignments[0].era.group_count > 2)
     assert list_contributor_masks(simulation, simulation.monitor.latest_state.epoch + 3)
     items = list(simulation.monitor.chain.values())

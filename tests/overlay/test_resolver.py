@@ -26,7 +26,12 @@ class Node(Outbox):
     """Its own outbox and transport."""
 
     def __init__(self, scheduler, nodes, uplink=UPLINK, limit_bytes=10**9, chunk_count=0, rewrite=lambda item: item):
-        self.clock, self.nodes, self.uplink, self.rewrite = ProcessClock(scheduler), nodes, uplink, rewrite
+        self.clock, self.nodes, self.uplink_bytes_per_second, self.rewrite = (
+            ProcessClock(scheduler),
+            nodes,
+            uplink,
+            rewrite,
+        )
         super().__init__(self.clock.time)
         self.key = len(nodes).to_bytes(32)
         nodes[self.key] = self
@@ -71,11 +76,11 @@ class Node(Outbox):
             effect, size = self.queue.pop(0)
             self.sent_bytes += size
             self.sent_counts[type(effect.message)] += 1
-            self.clock.call_later(size / self.uplink, self.send_next_message)
+            self.clock.call_later(size / self.uplink_bytes_per_second, self.send_next_message)
             if message := self.rewrite(effect.message):
                 receiver = self.nodes[effect.receivers[0].transport_key]
                 deliver = functools.partial(receiver.handle_message, self.key, message, size)
-                self.clock.call_later(size / self.uplink + LATENCY_SECONDS, deliver)
+                self.clock.call_later(size / self.uplink_bytes_per_second + LATENCY_SECONDS, deliver)
 
     def handle_message(self, sender, message, size):
         self.received_bytes += size

@@ -30,6 +30,7 @@ BACKUP_COUNT = 4
 BACKUP_SAMPLE_SIZE = 48
 PARENT_GRACE = 1.5  # Roofline epoch times by which a parent that has been delivering may be late.
 ORIGIN_CLIENT_COUNT = 12
+CLIENTS_PER_SOURCE = 5
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -78,6 +79,7 @@ class Channel:
         self.repair_bytes, self._quota = 0, Quota(0, 0)
         # Totals of sent bytes. Beyond the first, a later epoch waits. Beyond the second, failed views get more room.
         self.max_early_bytes = self.max_usual_bytes = 0.0
+        self.later_inbound_bytes = 0  # Expected besides the quota. Only the next epoch's usual transfers ignore them.
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
@@ -149,7 +151,7 @@ class Channel:
             byte_count = min(self._repaired_bytes[route.key], self._quota.inbound_bytes)
             self.set_quota(Quota(self._quota.outbound_bytes + byte_count, self._quota.inbound_bytes - byte_count))
         holders = self._list_holders(route)
-        if origin is not None and self.node_id in itertools.islice(route.tree.arrival_times, ORIGIN_CLIENT_COUNT):
+        if origin is not None and self._is_among_first(route, ORIGIN_CLIENT_COUNT):
             holders.insert(0, origin)
         self.resolver.fetch_chunk(
             msgspec.structs.replace(route.key, digest=version),
@@ -240,13 +242,14 @@ class Channel:
         backups = self._list_backups(route)
         neighbors.update(node for node in backups if self._is_connected(node))
         known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
-        holders = (
-            self.resolver.get_parent(route.key.stream),
-            *known,
-            *backups,
-            *self.select_peers(route.tree.sources, 2),
-        )
+        is_near_sources = self._is_among_first(route, CLIENTS_PER_SOURCE * len(route.tree.sources))
+        sources = self.select_peers(route.tree.sources, 2 * is_near_sources)
+        holders = self.resolver.get_parent(route.key.stream), *known, *backups, *sources
         return [node for node in holders if node is not None and self._can_reach(node)]
+
+    def _is_among_first(self, route: Route, count: int) -> bool:
+        """If all nodes asked the few sources of a missing chunk, the new paths alone would exceed their cap."""
+        return self.node_id in itertools.islice(route.tree.arrival_times, count)
 
     def _can_reach(self, node_id: int) -> bool:
         first, second = (self.local.state.accounts[node].profile.reachability for node in (self.node_id, node_id))
@@ -274,7 +277,7 @@ class Channel:
 
     def _get_priority(self, key: ChunkKey) -> Priority:
         """The oldest epoch goes first."""
-        lead = 0 if key.stream == BODY_STREAM else max(1, key.index - self.local.state.epoch)
+        lead = 0 if key.stream == BODY_STREAM else max(0, key.index - self.local.state.epoch)
         return (
             Priority.CONTROL
             if is_attestation_stream(key.stream)
@@ -292,12 +295,13 @@ class Channel:
         own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= next_epoch:
             is_usual = self.server.sent_data_bytes < self.max_usual_bytes
-            return own_bytes + (self.repair_bytes // 2 if is_usual else 2 * self.repair_bytes)
+            return own_bytes + (self.repair_bytes // 2 if is_usual else self.repair_bytes + self.later_inbound_bytes)
         if self.server.sent_data_bytes > self.max_early_bytes:
             return sys.maxsize
         return (
             own_bytes
             + self.repair_bytes
+            + self.later_inbound_bytes
             + sum(
                 route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
                 for stream, route in self._routes.items()

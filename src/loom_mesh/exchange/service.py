@@ -193,9 +193,9 @@ class Exchange:
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
         next_epoch = channel.local.state.epoch + 1
         inbound_bytes = self.epochs[next_epoch].count_missing_bytes(1)
-        inbound_bytes += CONTROL_BYTES_PER_NEIGHBOR * len(channel.list_neighbors(next_epoch))
+        channel.later_inbound_bytes = CONTROL_BYTES_PER_NEIGHBOR * len(channel.list_neighbors(next_epoch))
         if (later := self.epochs.get(next_epoch + 1)) and self._get_era_age(later) != 1:
-            inbound_bytes += later.count_missing_bytes(EARLY_DELTA_SHARE)
+            channel.later_inbound_bytes += later.count_missing_bytes(EARLY_DELTA_SHARE)
         channel.set_quota(Quota(outbound_bytes + plan.part_bytes[-1] + channel.repair_bytes, inbound_bytes))
         channel.max_early_bytes = (
             channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes + plan.part_bytes[-1]

@@ -13,6 +13,7 @@ from loom_mesh.overlay.effects import Outbox
 MAX_OPEN_QUERY_COUNT = 64
 MAX_QUEUED_CHUNK_COUNT = 2  # A request that would wait for more chunks of its size is refused...
 MIN_QUEUE_BYTES = 2000  # ...unless the queue is this short.
+URGENT_PEER_SHARE = 1 / 8  # Of `max_peer_bytes`. Further replies do not overtake bulk data.
 STATUS_BYTES = 100  # Upper bound on a ChunkStatus at IP level.
 OFFERS_PER_CHUNK = 3  # For queries that precede the chunk. More would draw requests that must be refused.
 
@@ -70,7 +71,7 @@ class ChunkServer(Generic[PeerId]):
         indices = (index for index in range(first, first + lease.length) if index not in previous)
         for key in (ChunkKey(stream, index) for index in indices):
             if (data := self._read_chunk(peer, key)) is not None:
-                self._send_reply(peer, Chunk(key, data), self._get_priority(key))
+                self._send_reply(peer, Chunk(key, data), self._get_reply_priority(peer, key))
 
     def refuse_lease(self, peer: PeerId, lease: ChunkLease) -> None:
         self._send_reply(peer, ChunkStatus(lease.key, False), Priority.CONTROL)
@@ -106,7 +107,7 @@ class ChunkServer(Generic[PeerId]):
         if request.action == ChunkAction.CANCEL:
             self._outbox.cancel_messages((peer, key))
             return
-        data, priority = self._read_chunk(peer, key), self._get_priority(key)
+        data, priority = self._read_chunk(peer, key), self._get_reply_priority(peer, key)
         if request.action == ChunkAction.SEND:
             if data is not None and self._transport.get_queued_bytes(priority) <= max(
                 MIN_QUEUE_BYTES, MAX_QUEUED_CHUNK_COUNT * len(data)
@@ -123,7 +124,11 @@ class ChunkServer(Generic[PeerId]):
 
     def _offer_chunk(self, peer: PeerId, key: ChunkKey) -> None:
         """The offer waits behind the queued chunks, so the holder whose link is idle first gets the request."""
-        self._send_reply(peer, ChunkStatus(key, True), self._get_priority(key))
+        self._send_reply(peer, ChunkStatus(key, True), self._get_reply_priority(peer, key))
+
+    def _get_reply_priority(self, peer: PeerId, key: ChunkKey) -> Priority:
+        is_heavy_user = self._served_bytes[peer] > URGENT_PEER_SHARE * self.max_peer_bytes
+        return max(self._get_priority(key), Priority.BULK if is_heavy_user else Priority.CONTROL)
 
     def _can_reply(self, peer: PeerId, key: ChunkKey, byte_count: int) -> bool:
         available_bytes = self._transport.budget.get_available_bytes(self._account) - self._count_reserved_bytes(key)
