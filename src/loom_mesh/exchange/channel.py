@@ -28,7 +28,7 @@ BODY_STREAM = FIRST_EXCHANGE_STREAM
 MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
 BACKUP_COUNT = 4
 BACKUP_SAMPLE_SIZE = 48
-PARENT_GRACE = 1.5  # Roofline epoch times by which a parent that has been delivering may be late.
+PARENT_GRACE = 1.5  # Roofline times of a stage by which a parent that has been delivering may be late.
 ORIGIN_CLIENT_COUNT = 12
 CLIENTS_PER_SOURCE = 5
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
@@ -114,7 +114,8 @@ class Channel:
         return tree_time * max(route.max_bytes / timing.uplink_bytes_per_second, timing.hop_seconds / 2)
 
     def estimate_overdue_seconds(self, route: Route) -> float:
-        grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds * self._has_grace(route)
+        stage_count = 1 + self.local.state.assignments[0].era.exchange.topology.round_count
+        grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds / stage_count * self._has_grace(route)
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
 
     def estimate_queueing_seconds(self, route: Route) -> float:
@@ -245,7 +246,10 @@ class Channel:
         is_near_sources = self._is_among_first(route, CLIENTS_PER_SOURCE * len(route.tree.sources))
         sources = self.select_peers(route.tree.sources, 2 * is_near_sources)
         holders = self.resolver.get_parent(route.key.stream), *known, *backups, *sources
-        return [node for node in holders if node is not None and self._can_reach(node)]
+        children = self.server.list_subscribers(route.key.stream, route.key.index)
+        reachable = [node for node in holders if node is not None and self._can_reach(node)]
+        others = [node for node in reachable if node not in children or node in route.tree.sources]
+        return others if len(set(others)) >= BACKUP_COUNT else reachable
 
     def _is_among_first(self, route: Route, count: int) -> bool:
         """If all nodes asked the few sources of a missing chunk, the new paths alone would exceed their cap."""

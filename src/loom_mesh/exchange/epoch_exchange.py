@@ -209,6 +209,12 @@ class EpochExchange:
                 self._requested_versions.add(msgspec.structs.replace(route.key, digest=version))
                 self._channel.fetch_chunk(route, functools.partial(self._accept_part, output, version), version)
 
+    def handle_later_chunk(self, stream: int) -> None:
+        """Parents push in the order of epochs, so a part that `stream` still lacks in this epoch is lost."""
+        for output, route in self._routes.items():
+            if route.key.stream == stream and (inputs := self._find_input_set(output)):
+                inputs.expect_output(output, -math.inf)
+
     def _get_route(self, output: int) -> Route:
         if output not in self._routes:
             self._routes[output] = self._channel.add_route(

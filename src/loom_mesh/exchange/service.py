@@ -171,6 +171,9 @@ class Exchange:
                 channel.handle_lease(sender, message, min(link_bytes, self._count_max_upload_bytes()))
             case _:
                 channel.resolver.handle_message(sender, message)
+                is_push = isinstance(message, Chunk) and sender == channel.resolver.get_parent(message.key.stream)
+                if is_push and (previous := self.epochs.get(epoch - 1)):
+                    previous.handle_later_chunk(message.key.stream)
 
     def _keep_early_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
         messages = [*self._early_messages, (sender, message)]
