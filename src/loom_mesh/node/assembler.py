@@ -124,7 +124,7 @@ class BlockAssembler:
         missing = {output: b"" for output, is_held in exchange.list_omitted_outputs({}).items() if not is_held}
         is_certified = bool(self._target and self._target.is_certified)
         if is_certified:
-            exchange.request_slices(missing, is_overdue=False)
+            exchange.request_slices(missing, is_overdue=True)
         if (body := exchange.bodies.find_body(template.body_digest)) is None:
             if is_certified or exchange.is_delta_ready:
                 exchange.bodies.request_body(template.body_digest, 0, is_certified)
