@@ -12,7 +12,7 @@ from pathlib import Path
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.learning.offline import merge_sketches
 from loom_mesh.node.learner_setup import create_learner
-from loom_mesh.testbed.checker.history import ChainEvaluated, read_history
+from loom_mesh.testbed.checker.history import read_history
 from loom_mesh.testbed.checker.recorded_chain import build_chain
 
 AVERAGED_EPOCH_COUNT = 5
@@ -40,7 +40,7 @@ def main():
     parser.add_argument("--interval-epochs", type=int, default=50)
     arguments = parser.parse_args()
     history = read_history(arguments.histories)
-    chain, recorded_losses = build_chain(history), history.select_all(ChainEvaluated)[-1].validation_losses
+    chain, recorded_losses = build_chain(history), history.collect_losses()
     learner, reference_losses = create_learner(history.genesis.config, device="cpu", thread_count=1), {}
     for epoch, checkpoint in iterate_fault_free_checkpoints(history.genesis, learner, chain.states):
         remaining_count = min(-epoch % arguments.interval_epochs, chain.last_epoch - epoch)

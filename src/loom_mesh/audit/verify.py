@@ -62,11 +62,15 @@ def verify_chain(
     create_learner: LearnerFactory,
     *,
     last_epoch: int | None = None,
+    replayed_epochs: range | None = None,
     worker_count: int = 1,
     stop_at_failure: bool = True,
     on_epoch: Callable[[int], object] = lambda epoch: None,
 ) -> Verification:
-    """The chain is valid if the result has no `failures`. An invalid or missing record always ends the verification."""
+    """The chain is valid if the result has no `failures`. An invalid or missing record always ends the verification.
+
+    `replayed_epochs` limits the replay to whole eras, so that several machines can share the work.
+    """
     genesis = source.rules.genesis
     last_epoch = source.read_latest_epoch() if last_epoch is None else last_epoch
     result = Verification(0, genesis.run_id)
@@ -74,10 +78,11 @@ def verify_chain(
     try:
         _check_records(source, last_epoch)
         learner = create_learner()
-        tip = source.read_nearest_snapshot(learner, 0)
-        parent = tip.state
+        epochs = replayed_epochs or range(1, last_epoch + 1)
+        tip = load_verified_tip(source, learner, get_base_epoch(genesis, epochs.start), lambda _, items: items)
+        parent = load_verified_state(source, epochs.start - 1)
         with open_update_pool(learner, create_learner, worker_count) as submit_update:
-            pending_epochs = _submit_epochs(source, learner, tip, range(1, last_epoch + 1), submit_update)
+            pending_epochs = _submit_epochs(source, learner, tip, epochs, submit_update)
             for pending in _read_ahead(pending_epochs, worker_count):
                 entry, updates = pending.entry, pending.wait_for_updates()
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
@@ -85,11 +90,14 @@ def verify_chain(
                 result.slice_count += len(entry.manifest)
                 result.failures += _compare_epoch(learner, parent.assignments[0], entry, updates)
                 change_hashes[result.last_epoch] = {group: update.change_hash for group, update in updates.items()}
-                result.failures += _compare_credit(parent, pending.state, change_hashes)
+                result.failures += _compare_credit(parent, pending.state, epochs, change_hashes)
                 parent = pending.state
                 if result.failures and stop_at_failure:
-                    break
+                    return result
                 on_epoch(result.last_epoch)
+        for _, state in iterate_ledger(source, last_epoch, parent):
+            result.failures += _compare_credit(parent, state, epochs, change_hashes)
+            parent = state
     except ChainError as error:
         result.failures.append(Failure(error.epoch, None, error.reason))
     return result
@@ -176,8 +184,10 @@ def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> I
     yield from queue
 
 
-def _compare_credit(parent: ChainState, state: ChainState, change_hashes: dict[int, dict[int, bytes]]) -> list[Failure]:
-    """Check the periods that the block of `state` credits first. `change_hashes` is by epoch and group."""
+def _compare_credit(
+    parent: ChainState, state: ChainState, epochs: range, change_hashes: dict[int, dict[int, bytes]]
+) -> list[Failure]:
+    """Check the periods in `epochs` that the block of `state` credits first. Hashes are by epoch and group."""
     first_epoch = min([state.epoch - MAX_OMITTED_EPOCHS, *(period.first_epoch for period in state.credit_periods)])
     for epoch in [epoch for epoch in change_hashes if epoch < first_epoch]:
         del change_hashes[epoch]
@@ -188,6 +198,7 @@ def _compare_credit(parent: ChainState, state: ChainState, change_hashes: dict[i
             f"the credited updates of group {period.group} up to epoch {period.last_epoch} do not replay",
         )
         for period in list_attested_periods(parent, state)
+        if period.first_epoch in epochs
         if not is_valid_period_key(period, {epoch: change_hashes[epoch][period.group] for epoch in period.epochs})
     ]
 

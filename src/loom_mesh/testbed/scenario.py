@@ -149,6 +149,7 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     time_compression: PositiveFloat = 1.0
     target_losses: tuple[float, ...] = (0.76, 0.574, 0.512)  # Those of the default model and data in docs/baselines.md.
     validation_sequence_count: Annotated[int, Meta(gt=0, le=2**16)] = VALIDATION_SEQUENCE_COUNT
+    validation_interval_epochs: PositiveInt = 1  # The other epochs have no loss in the report.
     # The run fails if no epoch is finalized for this long outside a timed fault. By default derived from the plan.
     stall_timeout_seconds: PositiveFloat | None = None
     network: NetworkConfig = field(default_factory=NetworkConfig)

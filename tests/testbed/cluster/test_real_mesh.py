@@ -329,7 +329,15 @@ def is_running(process):
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux ends the children of a killed process")
 def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, tmp_path):
-    arguments = ["--hosts", ",".join(find_free_addresses(2)), "--set", 'network.mode="auto"', "--machine-index"]
+    arguments = [
+        "--hosts",
+        ",".join(find_free_addresses(2)),
+        "--set",
+        'network.mode="auto"',
+        "--set",
+        "mesh.era_epochs=4",
+        "--machine-index",
+    ]
     with start_launcher(scenario_path, tmp_path / "first", *arguments, "0") as first:
         with start_launcher(scenario_path, tmp_path / "second", *arguments, "1") as second:
             assert any("fault: partition" in line for line in second.stdout)
@@ -344,3 +352,4 @@ def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, 
     report = json.loads((tmp_path / "report.json").read_text())
     assert (report["machine_count"], report["unfinished_machines"]) == (2, [])
     assert report["finalized_epoch_count"] > 8
+    assert len(read_history([tmp_path]).select_all(ChainEvaluated)) == 2

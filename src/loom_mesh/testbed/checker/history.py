@@ -32,7 +32,7 @@ class MachineStarted(Observation, frozen=True):
     run_id: str
     scenario: Scenario
     genesis: Genesis | None  # Only from machine 0.
-    version: Literal[1]
+    version: Literal[2]
 
 
 class MachineFinished(Observation, frozen=True):
@@ -153,11 +153,12 @@ class ResourcesSampled(Observation, frozen=True):
 
 
 class ChainEvaluated(Observation, frozen=True):
-    validation_losses: tuple[float, ...]  # From epoch 0, as far as weights could be fetched.
+    validation_losses: dict[int, float]  # By epoch, as far as weights could be fetched.
     bigram_loss: float
     task_seconds: float  # One task on an idle core.
     weights_failure: str | None
-    replayed_epoch_count: int
+    first_epoch: int
+    last_replayed_epoch: int
     replayed_update_count: int
     replay_failures: tuple[str, ...]
 
@@ -214,6 +215,9 @@ class History:
     def select_honest(self, observation_type: type[Selected]) -> list[Selected]:
         selected = self.select_all(observation_type)
         return [item for item in selected if getattr(item, "node", None) not in self.hostile_nodes]
+
+    def collect_losses(self) -> dict[int, float]:
+        return dict(sorted(pair for item in self.select_all(ChainEvaluated) for pair in item.validation_losses.items()))
 
     def find_nodes(self, slots: Iterable[int]) -> set[str]:
         """Return every identity that ran on one of `slots`."""

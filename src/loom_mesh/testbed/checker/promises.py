@@ -83,7 +83,9 @@ def check_replay(history: History, chain: RecordedChain) -> Iterator[str]:
     evaluations = history.select_all(ChainEvaluated)
     for evaluation in evaluations:
         yield from evaluation.replay_failures
-    replayed_epoch_count = max((evaluation.replayed_epoch_count for evaluation in evaluations), default=0)
+    replayed_epoch_count = len(
+        {epoch for item in evaluations for epoch in range(item.first_epoch, item.last_replayed_epoch + 1)}
+    )
     if replayed_epoch_count < chain.last_epoch:
         yield f"only {replayed_epoch_count} of {chain.last_epoch} epochs were replayed"
 

@@ -94,8 +94,8 @@ def _compute_ratio(numerator: float, denominator: float) -> float | None:
 
 def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     times = chain.finalization_times
-    evaluation = next(reversed(history.select_all(ChainEvaluated)), None)
-    losses = evaluation.validation_losses if evaluation else ()
+    evaluations, losses = history.select_all(ChainEvaluated), history.collect_losses()
+    evaluation = next(iter(evaluations), None)
     update_counts = [len(list_merged_groups(entry.manifest)) for entry in chain.entries]
     assignments = (state.recent[-1].assignment for state in chain.states[1:])
     task_count = sum(assignment.era.group_count for assignment in assignments if assignment.has_task)
@@ -104,17 +104,17 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
         "merged_token_count": token_count,
         "merged_tokens_per_second": _compute_ratio(token_count, max(times.values())),
         "merged_update_share": _compute_ratio(sum(update_counts), task_count),
-        "replayed_update_count": evaluation.replayed_update_count if evaluation else 0,
-        "invalid_merged_count": len(evaluation.replay_failures) if evaluation else None,
+        "replayed_update_count": sum(item.replayed_update_count for item in evaluations),
+        "invalid_merged_count": sum(len(item.replay_failures) for item in evaluations) if evaluation else None,
         "compute_roofline_seconds": history.hosts.task_seconds or (evaluation.task_seconds if evaluation else 0.0),
         "median_task_seconds": _compute_median([task.seconds for task in history.select_honest(TaskFinished)]),
         "bigram_loss": evaluation.bigram_loss if evaluation else None,
         "time_to_target_seconds": {
-            str(target): next((times.get(epoch) for epoch, loss in enumerate(losses) if loss <= target), None)
+            str(target): next((times.get(epoch) for epoch, loss in losses.items() if loss <= target), None)
             for target in history.scenario.target_losses
         },
         "initial_validation_loss": losses[0] if losses else None,
-        "validation_losses": list(losses[1:]),
+        "validation_losses": [losses.get(epoch) for epoch in range(1, max(losses, default=0) + 1)],
     }
 
 

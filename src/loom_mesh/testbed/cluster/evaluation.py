@@ -1,6 +1,8 @@
 """After the run, when it takes no CPU from the mesh: the loss of every epoch's served weights, and a full replay."""
 
 import functools
+import itertools
+import math
 import multiprocessing
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
@@ -19,44 +21,61 @@ from loom_mesh.testbed.cluster.node_image import NodeImage
 _worker_image: NodeImage
 
 
-def evaluate_chain(image: NodeImage, url: str, last_epoch: int, worker_count: int) -> ChainEvaluated:
+def divide_eras(era_starts: list[int], last_epoch: int, machine_count: int) -> list[range]:
+    """Return at most `machine_count` ranges of whole eras that cover the chain."""
+    starts = era_starts[:: math.ceil(len(era_starts) / machine_count)]
+    return list(itertools.starmap(range, itertools.pairwise([*starts, last_epoch + 1])))
+
+
+def evaluate_chain(image: NodeImage, url: str, epochs: range, last_epoch: int, worker_count: int) -> ChainEvaluated:
     genesis = image.population.genesis
     model = genesis.config.model
-    losses, weights_failure = _compute_losses(image, url, last_epoch, worker_count)
+    losses, weights_failure = _compute_losses(image, url, epochs, worker_count)
     learner_factory = functools.partial(create_learner, genesis.config, device="cpu", thread_count=1)
     verification = verify_chain(
-        RemoteArchive(url), learner_factory, last_epoch=last_epoch, worker_count=worker_count, stop_at_failure=False
+        RemoteArchive(url),
+        learner_factory,
+        last_epoch=last_epoch,
+        replayed_epochs=epochs,
+        worker_count=worker_count,
+        stop_at_failure=False,
     )
     dataset = open_dataset(genesis.config.data, model.vocabulary_size)
     return ChainEvaluated(
         time=image.history.get_time(),
-        validation_losses=tuple(round(loss, 5) for loss in losses),
+        validation_losses=losses,
         bigram_loss=round(compute_bigram_loss(dataset, model.vocabulary_size, model.sequence_length), 5),
         task_seconds=image.task_seconds,
         weights_failure=weights_failure,
-        replayed_epoch_count=verification.last_epoch,
+        first_epoch=epochs.start,
+        last_replayed_epoch=verification.last_epoch,
         replayed_update_count=verification.update_count,
         replay_failures=tuple(f"epoch {failure.epoch}: {failure.reason}" for failure in verification.failures),
     )
 
 
-def _compute_losses(image: NodeImage, url: str, last_epoch: int, worker_count: int) -> tuple[list[float], str | None]:
+def _compute_losses(
+    image: NodeImage, url: str, epochs: range, worker_count: int
+) -> tuple[dict[int, float], str | None]:
+    scenario = image.population.scenario
     client, failure = MeshClient(url, image.population.genesis.run_id.hex()), None
     with (
         tempfile.TemporaryDirectory() as directory,
         ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork"), _start_worker, (image,)) as pool,
     ):
-        futures = [pool.submit(_compute_loss, None)]
-        for epoch in range(1, last_epoch + 1):
+        futures = {0: pool.submit(_compute_loss, None)}
+        for epoch in epochs:
+            if (epoch - scenario.duration_epochs) % scenario.validation_interval_epochs and epoch != epochs[-1]:
+                continue
             path = Path(directory) / f"{epoch}.safetensors"
             try:
                 client.download_weights(path, epoch)
             except (ApiError, ChainError) as error:
                 failure = f"the weights of epoch {epoch} were not served: {error}"
                 break
-            futures.append(pool.submit(_compute_loss, path))
-            futures[max(0, epoch - 2 * worker_count)].result()  # Bounds the files that wait on disk.
-        return [future.result() for future in futures], failure
+            futures[epoch] = pool.submit(_compute_loss, path)
+            list(futures.values())[-2 * worker_count :][0].result()  # Bounds the files that wait on disk.
+        return {epoch: round(future.result(), 5) for epoch, future in futures.items()}, failure
 
 
 def _start_worker(image: NodeImage) -> None:

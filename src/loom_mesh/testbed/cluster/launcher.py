@@ -23,7 +23,7 @@ from loom_mesh.testbed.checker.history import (
     NodeStarted,
     NodeStopped,
 )
-from loom_mesh.testbed.cluster.evaluation import evaluate_chain
+from loom_mesh.testbed.cluster.evaluation import divide_eras, evaluate_chain
 from loom_mesh.testbed.cluster.faults import FaultInjector
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.observer import Observer
@@ -36,6 +36,8 @@ from loom_mesh.testbed.scenario import Scenario
 
 POLL_INTERVAL_SECONDS = 0.05
 LOGGED_STATUS_COUNT = 4
+PROBE_REDUNDANCY = 1.2  # All machines but one ask this many times the f + 1 nodes that P1 requires.
+PROBE_TIMEOUT_SECONDS_PER_EPOCH = 0.25
 
 
 @dataclass(frozen=True)
@@ -148,7 +150,7 @@ class Launcher:
             run_id=genesis.run_id.hex(),
             scenario=self._scenario,
             genesis=None if self._index else genesis,
-            version=1,
+            version=2,
         )
         self._history.append_observation(started)
         self.log_event(
@@ -233,7 +235,7 @@ class Launcher:
         return not epochs or min(self.observer.state.epoch, *epochs) >= max(self._progress.epochs)
 
     def _inspect_mesh(self) -> None:
-        """Let the nodes reach the last epoch, ask what they serve, and on machine 0 replay the chain."""
+        """Let the nodes reach the last epoch, ask what they serve, and replay this machine's share of the eras."""
         progress, observer = self._progress, self.observer
         progress.phases[self._index] = Phase.SETTLING
         for node in self.supervisor.nodes.values():
@@ -241,16 +243,24 @@ class Launcher:
         self._wait_until(self._has_settled, self._stall_timeout_seconds / 4)
         lagging = [node for node in self.supervisor.list_honest_nodes() if node.finalized_epoch < observer.state.epoch]
         self._log_statuses("behind at the end", lagging)
-        source = observer.probe_holdings(observer.max_registry_size // 3 + 1)
+        server_share = min(1, PROBE_REDUNDANCY / max(1, self.image.network.machine_count - 1))
+        source = observer.probe_holdings(math.ceil(server_share * (observer.max_registry_size // 3 + 1)))
         progress.phases[self._index] = Phase.SETTLED
         if self.image.network.machine_count > 1:
-            self._wait_until(lambda: min(progress.phases) == Phase.SETTLED, self._stall_timeout_seconds / 4)
+            self._wait_until(
+                lambda: min(progress.phases) == Phase.SETTLED,
+                self._stall_timeout_seconds / 4 + PROBE_TIMEOUT_SECONDS_PER_EPOCH * observer.state.epoch,
+            )
             time.sleep(3 * PROGRESS_INTERVAL_SECONDS)  # The other machines wait for this one's report too.
         self.supervisor.kill_nodes([node for node in self.supervisor.nodes.values() if node is not source], "run_ended")
-        if source and self._index == 0:
-            self.log_event(f"fetching the weights of {observer.state.epoch} epochs and replaying every update")
+        machines = [index for index, phase in enumerate(progress.phases) if phase == Phase.SETTLED]
+        shares = dict(
+            zip(machines, divide_eras(observer.era_starts, observer.state.epoch, len(machines)), strict=False)
+        )
+        if source and (epochs := shares.get(self._index)):
+            self.log_event(f"fetching the weights of epochs {epochs[0]} to {epochs[-1]} and replaying every update")
             with observer.connect_node(source) as url:
-                evaluation = evaluate_chain(self.image, url, observer.state.epoch, self._core_count)
+                evaluation = evaluate_chain(self.image, url, epochs, observer.state.epoch, self._core_count)
             self._history.append_observation(evaluation)
         lag_seconds = round(self.image.network.state.max_lag_seconds.value, 4)
         self._history.append_observation(MachineFinished(self._history.get_time(), self._index, lag_seconds))

@@ -34,6 +34,7 @@ class Observer:
         self.entries: list[LedgerEntry] = []
         self.on_state: Callable[[ChainState], None] = lambda state: None
         self.max_registry_size = 0
+        self.era_starts = [1]
         self._set_state(image.rules.create_initial_state())
 
     @contextlib.contextmanager
@@ -122,6 +123,8 @@ class Observer:
     def _set_state(self, state: ChainState) -> None:
         self.state = state
         self.max_registry_size = max(self.max_registry_size, len(state.registry))
+        if state.epoch > 1 and state.recent[-1].assignment.era.start_epoch == state.epoch:
+            self.era_starts.append(state.epoch)
         self.on_state(state)
 
     def _record_hash(self, node: Node, epoch: int, checkpoint_hash: str) -> None:
