@@ -2,6 +2,7 @@
 
 import os
 import threading
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,10 @@ from loom_mesh.api.client import MeshClient
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import Ban
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.modelled_learner import HashLearner
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
 
 MARKUP_NAME = "<img src=x onerror=alert(1)>"
 
@@ -63,6 +68,19 @@ def test_dashboard_follows_the_chain_and_shows_names_as_text(create_stored_chain
 
     chain.status_fields = {"unknown_field": "makes get_status raise"}
     wait_for_text(browser, "stale", "The data below is stale")
+
+
+def test_alarm_of_a_real_audit_reaches_the_dashboard(start_api, browser):
+    simulation = Simulation(create_small_config({"audit_fraction": 1, "audit_run_epochs": 1}))
+    for node_id in simulation.monitor.latest_state.assignments[0].era.groups[0]:
+        simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("forge", "stall_audits")))
+    core = next(host.process.core for host in simulation.hosts if not host.adversary)
+    assert simulation.run_until(lambda: "forgery" in dict(core.tip.state.banned.values()))
+    node = SimpleNamespace(tip=core.tip, archive=core.archive, get_status=core.get_status, fetch_epoch=None)
+    node.learner = HashLearner(simulation.config.checkpoint_bytes)
+    browser.get(start_api(node))
+    wait_for_text(browser, "alerts", f"epoch {core.tip.state.audits.alarms[0].epoch} failed replay")
+    wait_for_text(browser, "bans", "attested a forged update")
 
 
 def test_own_state_and_rank_are_shown_on_a_narrow_screen(create_stored_chain, start_api, browser, monkeypatch):

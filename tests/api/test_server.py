@@ -70,6 +70,14 @@ def test_node_that_is_catching_up_serves_only_numbered_epochs(stored_chain, star
         assert send_request(url, path)[0] == 200
 
 
+def test_client_waits_for_a_node_that_catches_up(create_stored_chain, start_api, monkeypatch):
+    chain = create_stored_chain()
+    chain.status_fields = {"phase": "syncing", "is_caught_up": False}
+    clock = SimpleNamespace(monotonic=lambda: 0, sleep=lambda seconds: chain.status_fields.clear())
+    monkeypatch.setattr(http_client, "time", clock)
+    assert http_client.fetch_json(start_api(chain), "/v1/checkpoints/latest", dict)["epoch"] == 0
+
+
 def test_missing_deltas_are_recomputed(stored_chain, start_api):
     archive, url = stored_chain.archive, start_api(stored_chain)
     digests = {epoch: archive.read_entry(epoch).manifest[0].digest for epoch in (2, 3, 6)}

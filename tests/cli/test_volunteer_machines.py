@@ -15,6 +15,7 @@ from loom_mesh.cli import node
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.main import expand_wildcards
 from loom_mesh.cli.node_files import PeerList, RunFiles, store_run_files
+from loom_mesh.cli.status import list_refusal_ranges
 from loom_mesh.node import machine_limits
 from loom_mesh.node.data_directory import RuntimeInfo
 
@@ -73,6 +74,11 @@ def test_genesis_that_is_already_stored_is_not_rewritten(create_stored_chain):
     path.write_bytes(content)
     store_run_files(RunFiles(read_json(path, type(chain.genesis)), None, PeerList()), chain.directory)
     assert path.read_bytes() == content
+
+
+def test_consecutive_epochs_without_credit_share_a_line():
+    refusals = {1: "offline", 2: "offline", 4: "offline", 5: "banned"}
+    assert list_refusal_ranges(refusals) == ["epochs 1 to 2: offline", "epoch 4: offline", "epoch 5: banned"]
 
 
 def test_wildcards_expand_as_in_a_posix_shell(run_loom):

@@ -48,3 +48,14 @@ def test_download_of_blocks_is_no_stall():
         assert simulation.run_until(lambda state=state: core.ledger.state is not state)
         reasons.append(core.get_status().stall_reason)
     assert set(reasons) == {None}
+
+
+def test_paused_node_still_lists_its_missed_epochs_much_later():
+    simulation = create_simulation(Fault(20, "pause", (0,), duration_seconds=90))
+    simulation.advance_time(110)
+    core, resume_epoch = simulation.hosts[0].process.core, simulation.monitor.latest_state.epoch
+    pause_epoch = core.tip.state.epoch
+    assert simulation.run_to_epoch(resume_epoch + 40)
+    status = core.get_status()
+    assert min(status.credit_refusals) > pause_epoch - 5 and resume_epoch - 5 in status.credit_refusals
+    assert len(status.credit_refusals) == core.tip.state.credits[1] - status.credit

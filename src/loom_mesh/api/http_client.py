@@ -28,7 +28,7 @@ class MissingDataError(ApiError):
 
 
 class NodeBusyError(ApiError):
-    """The node has too many requests, or is still restoring the requested data."""
+    """The node has too many requests, is catching up, or is still restoring the requested data."""
 
 
 _ERROR_TYPES: dict[int, type[ApiError]] = {
@@ -64,6 +64,7 @@ def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -
             with connection.getresponse() as response:
                 if response.status != http.HTTPStatus.OK:
                     error_type = _ERROR_TYPES.get(response.status, ApiError)
+                    error_type = NodeBusyError if response.getheader("Retry-After") else error_type
                     raise OSError(f"status {response.status}{_describe_failure(response.read(1024))}")
                 byte_count = 0
                 while chunk := response.read(_READ_CHUNK_BYTES):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http import HTTPStatus
 from typing import NamedTuple, TypeAlias
 
@@ -40,13 +40,14 @@ class Response:
     body: bytes | BodyStream
     content_type: str = "application/octet-stream"
     status: HTTPStatus = HTTPStatus.OK
+    is_temporary: bool = False  # Asks the client to repeat the request.
     file_name: str | None = None  # Under which a browser saves the body.
 
 
 class HttpError(Exception):
-    def __init__(self, status: HTTPStatus, message: str) -> None:
+    def __init__(self, status: HTTPStatus, message: str, is_temporary: bool = False) -> None:
         super().__init__(message)
-        self.status = status
+        self.status, self.is_temporary = status, is_temporary or status == HTTPStatus.TOO_MANY_REQUESTS
 
 
 # Receives the path with its query, and a stack that is closed once the response has been sent.
@@ -96,7 +97,9 @@ async def _serve_connection(
             async with _cancel_on_disconnect(reader):
                 response = await handle_request(request.target.decode("ascii"), resources)
         except HttpError as error:
-            response = create_json_response({"error": str(error)}, error.status)
+            response = replace(
+                create_json_response({"error": str(error)}, error.status), is_temporary=error.is_temporary
+            )
         except Exception:  # A failed request must not stop the node.
             logger.exception("an HTTP request failed")
             response = create_json_response({"error": "see the node's log"}, HTTPStatus.INTERNAL_SERVER_ERROR)
@@ -147,7 +150,7 @@ async def _write_response(
         headers.append(("Content-Disposition", f'attachment; filename="{response.file_name}"'))
     if response.status == HTTPStatus.METHOD_NOT_ALLOWED:
         headers.append(("Allow", "GET, HEAD"))
-    if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+    if response.is_temporary:
         headers.append(("Retry-After", str(RETRY_AFTER_SECONDS)))
     head = h11.Response(status_code=response.status.value, reason=response.status.phrase, headers=headers)
     writer.transport.set_write_buffer_limits(0)  # `drain` then waits until the kernel has every byte.

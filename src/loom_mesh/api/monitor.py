@@ -21,6 +21,7 @@ from loom_mesh.learning.interface import Learner
 SAMPLE_INTERVAL_SECONDS = 0.25
 RATE_SAMPLE_COUNT = 32
 MAX_EVALUATION_TIME_SHARE = 0.05  # Of the periodic evaluations; a slow machine evaluates less often.
+MAX_CURVE_TIME_SHARE = 0.25  # Tasks wait during an evaluation, since both need the memory of the activations.
 VALIDATION_TOKEN_COUNT = 128 * 128
 MAX_VALIDATION_SEQUENCE_COUNT = 128
 MAX_LOSS_POINT_COUNT = 48
@@ -149,14 +150,15 @@ class Monitor:
 
     async def _evaluate_missing_epochs(self, history: History) -> None:
         for epoch in self._list_missing_epochs():
+            if (start_time := time.monotonic()) > self._curve_deadline:
+                return
             try:
-                if time.monotonic() > self._curve_deadline:
-                    return
                 await self._evaluate_tip(await history.load_tip(epoch, may_restore=False))
             except ChainError:
                 self._first_curve_epoch = epoch + 1
             except OSError as error:
                 self._error = str(error)
+            await asyncio.sleep((time.monotonic() - start_time) * (1 / MAX_CURVE_TIME_SHARE - 1))
 
     async def _evaluate_tip(self, tip: Tip) -> None:
         sequence_count = max(1, VALIDATION_TOKEN_COUNT // self._config.model.sequence_length)

@@ -72,7 +72,11 @@ class _Routes:
         match path.split("/")[1:] + arguments:
             case ["v1", "credits" | "checkpoints", "latest", *_] if not self._node.get_status().is_caught_up:
                 message = f"this node is catching up, so its finalized_epoch={state.epoch} may not be the latest"
-                raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{message}; retry, name an epoch or ask another node")
+                raise HttpError(
+                    HTTPStatus.SERVICE_UNAVAILABLE,
+                    f"{message}; retry, name an epoch or ask another node",
+                    is_temporary=True,
+                )
             case ["v1", "status"]:
                 return create_json_response(self._monitor.get_status())
             case ["v1", "genesis"]:

@@ -6,6 +6,7 @@ whoever signs under that key has therefore run every task of the period. See jou
 
 import math
 from collections.abc import Container, Iterator, Mapping
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -138,13 +139,14 @@ def iterate_credited_updates(state: ChainState) -> Iterator[tuple[int, int]]:
                 yield epoch, node_id
 
 
-def is_credit_on_schedule(state: ChainState, epoch: int, node_id: int | None) -> bool:
-    """Return whether the node's update of `epoch` is credited, or the first attempt to claim it has not ended."""
+def get_credit_status(state: ChainState, epoch: int, node_id: int) -> Literal["credited", "pending", "overdue"] | None:
+    """It is pending until the first attempt to claim it has ended, and None if `state` holds no period with it."""
     for period in state.credit_periods:
         if epoch in period.epochs and node_id in period.members:
-            is_credited = period.credited[period.members.index(node_id)] >> epoch - period.first_epoch & 1
-            return bool(is_credited) or locate_attempt(period, state.epoch)[0] < 1
-    return False
+            if period.credited[period.members.index(node_id)] >> epoch - period.first_epoch & 1:
+                return "credited"
+            return "pending" if locate_attempt(period, state.epoch)[0] < 1 else "overdue"
+    return None
 
 
 def list_attested_periods(parent: ChainState, state: ChainState) -> list[CreditPeriod]:

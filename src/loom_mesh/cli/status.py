@@ -12,6 +12,7 @@ from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.node.data_directory import DataDirectory
 
 TIMEOUT_SECONDS = 10.0
+MAX_REFUSAL_LINE_COUNT = 8
 LEVEL_DESCRIPTIONS = {
     "public": "public (any peer can connect)",
     "punchable": "punchable (behind a NAT or firewall; most peers can connect)",
@@ -82,6 +83,18 @@ def describe_reachability(network: NetworkStatus) -> str:
     return "; ".join(f"{family} {LEVEL_DESCRIPTIONS[level]}" for family, level in levels.items() if level != "none")
 
 
+def list_refusal_ranges(refusals: dict[int, str]) -> list[str]:
+    lines, first_epoch = [], 0
+    for epoch, reason in sorted(refusals.items()):
+        if refusals.get(epoch - 1) != reason:
+            first_epoch = epoch
+        if refusals.get(epoch + 1) != reason:
+            lines.append(
+                f"epochs {first_epoch} to {epoch}: {reason}" if first_epoch < epoch else f"epoch {epoch}: {reason}"
+            )
+    return lines
+
+
 def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
     registration = f"node {status.node_id}, registered" if status.is_registered else "not registered"
     idle_time = format_duration(status.seconds_since_finalization)
@@ -100,5 +113,5 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
         ("Stall", f"for {idle_time}: {status.stall_reason}" if status.stall_reason else "none"),
         ("Traffic", f"{format_bytes(traffic)} of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"),
         ("Credited updates", status.credit),
-        *(("Not credited", f"epoch {epoch}: {reason}") for epoch, reason in sorted(status.credit_refusals.items())),
+        *(("Not credited", text) for text in list_refusal_ranges(status.credit_refusals)[-MAX_REFUSAL_LINE_COUNT:]),
     ]

@@ -1,10 +1,11 @@
 """Remembers the epochs in which this node earned no credit, each with the reason."""
 
-from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, is_credit_on_schedule
+from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, get_credit_status
 from loom_mesh.chain.records import Commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, MergedEpoch
 
 MAX_REFUSAL_COUNT = 256
+_NO_RECEIPT_REASON = "no receipt that lists this node has reached the chain"
 _NO_TASK_REASON = "this node did not run the task: it was offline, behind or too slow, or it had just joined"
 
 
@@ -17,6 +18,8 @@ class CreditLog:
 
     def record_result(self, epoch: int, commitment: Commitment | None) -> None:
         self._results[epoch] = commitment
+        if self._open_reasons.get(epoch) == _NO_TASK_REASON:
+            self._open_reasons[epoch] = _NO_RECEIPT_REASON
 
     def handle_finalization(self, state: ChainState, node_id: int | None) -> None:
         if node_id is None:
@@ -30,12 +33,12 @@ class CreditLog:
             elif merged.assignment.has_task:
                 self._open_reasons[epoch] = self._explain_refusal(state, merged, node_id)
         for epoch, reason in list(self._open_reasons.items()):
-            is_open = any(epoch in period.epochs and node_id in period.members for period in state.credit_periods)
-            if is_credit_on_schedule(state, epoch, node_id):
+            status = get_credit_status(state, epoch, node_id)
+            if status in ("credited", "pending"):
                 self.refusals.pop(epoch, None)
-            elif is_open or epoch > previous_epoch:
+            elif status or epoch > previous_epoch or reason != _NO_RECEIPT_REASON:  # A snapshot can skip a receipt.
                 self.refusals[epoch] = reason
-            if not is_open and state.epoch - epoch > MAX_OMITTED_EPOCHS:
+            if status == "credited" or (status is None and state.epoch - epoch > MAX_OMITTED_EPOCHS):
                 del self._open_reasons[epoch]
         self.refusals = dict(sorted(self.refusals.items())[-MAX_REFUSAL_COUNT:])
         self._results = {key: item for key, item in self._results.items() if state.epoch - key < RECENT_EPOCH_COUNT}
@@ -52,4 +55,4 @@ class CreditLog:
             return f"the update of group {group} was not merged, nor was a later one that builds on it"
         if self._results[assignment.epoch] not in (None, merged.commitments[group]):
             return "this node's result differs from its group's; check the hardware with `loom doctor`"
-        return "no receipt that lists this node has reached the chain"
+        return _NO_RECEIPT_REASON

@@ -49,11 +49,13 @@ class ThreadJobRunner:
                 os.nice(_AUDIT_NICENESS)
         while not self._closed.is_set():
             run_job = self._queues[queue].get()
-            start_time = time.monotonic()
+            start_times = time.monotonic(), time.process_time()
             run_job()
             del run_job  # An idle thread must not keep the job's checkpoint alive.
             if queue in _THROTTLED_QUEUES:
-                self._closed.wait((time.monotonic() - start_time) * (1 / self._cpu_share - 1))
+                # A stopped process uses no processor time, so a suspension is not paid for as work.
+                work_seconds = min(time.monotonic() - start_times[0], time.process_time() - start_times[1])
+                self._closed.wait(work_seconds * (1 / self._cpu_share - 1))
 
     def _run_job(self, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
         try:
