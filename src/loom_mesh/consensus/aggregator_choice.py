@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Sequence
 
+from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
@@ -13,6 +14,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.ranking import remove_slow_relays
 
 CERTIFICATE_COUNT = 4
+ORDER_EPOCH_COUNT = 32  # Each new aggregator costs its voters a lookup and a challenge, so the order lasts this long.
 REDUNDANT_EPOCH_COUNT = 8  # After a commit phase that needed the later copies of its votes.
 MAX_ATTENDANCE_AGE_EPOCHS = 6
 
@@ -31,7 +33,8 @@ class AggregatorChoice:
     def draw_relays(self, local: LocalState) -> None:
         assignment = local.state.assignments[0]
         (relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
-        self.relays = remove_slow_relays(local, relays)
+        order = shuffle_nodes(relays, "aggregators", assignment.era.seed, assignment.epoch // ORDER_EPOCH_COUNT)
+        self.relays = remove_slow_relays(local, order)
 
     def record_certificate(self, local: LocalState, certificate: Certificate) -> None:
         self._signers.append((certificate.aggregate.signers, local.state.registry))
@@ -45,7 +48,7 @@ class AggregatorChoice:
     ) -> Aggregation:
         registry = local.state.registry
         # A hostile leader can leave its votes short of a quorum, and the next view repeats them anyway.
-        is_repeated = topic.kind == Kind.PREPARE and topic.index < 2 * VIEWS_PER_ROUND
+        is_repeated = topic.kind == Kind.PREPARE and 0 < topic.index < 2 * VIEWS_PER_ROUND
         return Aggregation(
             self._outbox,
             local,

@@ -310,7 +310,7 @@ class Consensus:
         elif self._has_latest_block(view):
             seconds = 1.5 * timing.spread_seconds + 3.5 * phase_seconds
         else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
-            seconds = timing.spread_seconds / (1 if self._held_share else 4) + phase_seconds
+            seconds = timing.spread_seconds / (1 if self._held_share else 2) + phase_seconds
         return seconds * TIMEOUT_GROWTH ** min(view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
 
     def _restart_view_timer(self) -> None:

@@ -5,6 +5,7 @@ that sees no certificate repeats its contribution, with exponential backoff, to 
 """
 
 import functools
+import itertools
 from collections import Counter
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
@@ -190,15 +191,27 @@ class Aggregation:
             report = Contribution(self._topic, digest, level, index, self._combine_pool(pool))
             self._send_contribution(report, self._list_parents(report))
 
+    def _list_aggregators(self, level: int, index: int, set_index: int) -> list[int]:
+        """A set with too few active nodes is completed from the following sets."""
+        nodes = self.tree.list_aggregators(level, index, set_index)
+        missing_count = max(0, FIRST_COPY_COUNT - sum(node in self._active_nodes for node in nodes))
+        substitutes = (
+            node
+            for later_index in range(set_index + 1, min(SET_COUNT, set_index + RECURRING_SET_COUNT))
+            for node in self.tree.list_aggregators(level, index, later_index)
+            if node in self._active_nodes and node not in nodes
+        )
+        return [*nodes, *itertools.islice(substitutes, missing_count)]
+
     def _list_parents(self, child: Contribution) -> list[int]:
         tree, node_id, set_indices = self.tree, self._local.node_id, [select_set_index(self._attempt)]
         list_set = functools.partial(
-            tree.list_aggregators, child.level + 1, tree.get_parent_index(child.level, child.index)
+            self._list_aggregators, child.level + 1, tree.get_parent_index(child.level, child.index)
         )
         parents = []
         if child.level and self._on_certificate:
             sets = {
-                index: tree.list_aggregators(child.level, child.index, index)
+                index: self._list_aggregators(child.level, child.index, index)
                 for index in [*set_indices, *range(SET_COUNT)]
             }
             set_indices = [next(index for index, nodes in sets.items() if node_id in nodes)]
@@ -247,7 +260,7 @@ class Aggregation:
             if level < self.tree.root_level:
                 for pool in pools.values():
                     pool.reported_signer_count = 0
-                if self._local.node_id in self.tree.list_aggregators(level, index, set_index):
+                if self._local.node_id in self._list_aggregators(level, index, set_index):
                     delay = 2 * self._local.timing.hop_seconds
                     self._timers.schedule((level, index), delay, functools.partial(self._report_range, level, index))
         if self._own_vote:
