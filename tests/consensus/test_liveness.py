@@ -36,7 +36,7 @@ def test_outage_without_a_quorum_costs_only_time(action, node_count):
             max(
                 event.fields["epoch"]
                 for event in events
-                if event.name == "proposed" and event.time < 20 and event.fields["epoch"] <= epoch + 1
+                if event.name == "applied" and event.time < 20 and event.fields["epoch"] <= epoch + 1
             )
         )
     simulation.advance_time(57)

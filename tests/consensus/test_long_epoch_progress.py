@@ -77,7 +77,7 @@ def test_new_node_helps_a_bare_quorum_to_replace_a_leader():
     assert measure_epoch_seconds(simulation, state.epoch + 1) < 2 * TASK_SECONDS
 
 
-@pytest.mark.parametrize(("cap_share", "max_view"), [(0.8, 4), (0.88, 8)])
+@pytest.mark.parametrize(("cap_share", "max_view"), [(0.8, 5), (0.88, 8)])
 def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(monkeypatch, cap_share, max_view):
     cast_vote = Aggregation.cast_vote
     monkeypatch.setattr(
@@ -88,7 +88,7 @@ def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(monke
     first, second = ([node for node in group if node != assignment.leader] for group in assignment.groups)
     for node_id in (first[0], first[1], second[0]):
         simulation.stop_process(simulation.hosts[node_id])
-    assert simulation.run_until(lambda: any(item.name == "proposed" and item.fields["epoch"] == 4 for item in events))
+    assert simulation.run_until(lambda: any(item.name == "applied" and item.fields["epoch"] == 4 for item in events))
     while not any(item.name == "locked" and item.fields["epoch"] == 4 for item in events[-20:]):
         simulation.advance_time(0.005)
     voter = next(

@@ -309,8 +309,11 @@ class Consensus:
             seconds = 0
         elif self._has_latest_block(view):
             seconds = 1.5 * timing.spread_seconds + 3.5 * phase_seconds
-        else:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
-            seconds = timing.spread_seconds / (1 if self._held_share else 2) + phase_seconds
+        elif self._held_share:  # The leader is silent, or was so late that some nodes have voted for a later proposal.
+            seconds = timing.spread_seconds + phase_seconds
+        else:  # The mesh has just started or resumed, so a proposal may need new paths through NAT.
+            is_mostly_public = 2 * len(self._aggregators.relays) > len(self._registry)
+            seconds = timing.spread_seconds / 5 + (1 if is_mostly_public else 2) * phase_seconds
         return seconds * TIMEOUT_GROWTH ** min(view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
 
     def _restart_view_timer(self) -> None:

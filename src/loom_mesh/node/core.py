@@ -295,7 +295,7 @@ class NodeCore:
         self._check_account(timing.epoch_seconds)
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
         self._poller.neighbors = list(map(self.local.get_peer, dict.fromkeys(neighbors)))
-        self.transport.set_neighbors(peer.transport_key for peer in self._poller.neighbors)
+        self._keep_paths_open(self.consensus.broadcast.sources, "broadcast")
         is_in_first_round = (
             instance and instance.may_sign and instance.view < VIEWS_PER_ROUND and not instance.has_timed_out
         )
@@ -303,6 +303,9 @@ class NodeCore:
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)
         self.apply_stored_entries()
+
+    def _keep_paths_open(self, node_ids: Sequence[int], tag: str) -> None:
+        self.transport.set_neighbors([self.local.get_peer(node_id).transport_key for node_id in node_ids], tag)
 
     def _check_account(self, epoch_seconds: float) -> None:
         """Peers ignore a node whose account has expired, until it introduces itself."""
@@ -540,6 +543,7 @@ class NodeCore:
         if not is_latest:
             self.apply_stored_entries()
             return
+        self._keep_paths_open(self.exchange.list_neighbors(), "exchange")
         self.consensus.open_epoch(self._votes.get_log(state.epoch + 1))
         self.transport.budget.set_headroom(self.consensus.estimate_headroom())
         self.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
@@ -569,4 +573,5 @@ class NodeCore:
             self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
+        self._keep_paths_open(self.exchange.list_neighbors(), "exchange")
         self.exchange.submit_update(epoch, group, update)
