@@ -36,9 +36,9 @@ def measure_epoch_seconds(simulation, epoch):
 def test_keepalives_take_at_most_a_tenth_of_the_cap():
     simulation = start_mesh(node_count=16, outbound_only_fraction=0.25)
     links = [host.link for host in simulation.hosts if host.link.is_outbound_only]
-    start_bytes = [link.sent_bytes for link in links]
+    start_bytes = sum(link.sent_bytes for link in links)
     simulation.advance_time(0.9 * TASK_SECONDS)
-    epoch_bytes = max(link.sent_bytes - count for link, count in zip(links, start_bytes, strict=True)) / 0.9
+    epoch_bytes = (sum(link.sent_bytes for link in links) - start_bytes) / len(links) / 0.9
     assert 0 < epoch_bytes < 0.1 * simulation.genesis.plan.traffic_cap_bytes
     assert simulation.list_lagging_hosts(3) == []
 

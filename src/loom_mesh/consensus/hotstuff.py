@@ -141,6 +141,7 @@ class Consensus:
         if self._template is None:
             self._template = template
             self._outbox.emit(DeriveBlock(template, self._accept_derived_block))
+            self._propose_block()
         elif template != self._template:
             self._report_equivocation(self._template, template)
 
@@ -353,7 +354,9 @@ class Consensus:
     def _propose_block(self) -> None:
         view, log = self.view, self.log
         is_leader = self._assignment.get_leader(view) == self.local.node_id
-        is_leader &= not (view == 0 and self._template and self._held_share == 1)  # Every node derives that block.
+        if view == 0 and log.template_epoch >= log.epoch:
+            # The others derive the block of a complete delta, and may have voted for it before this node restarted.
+            is_leader &= self._template is not None and self._held_share < 1
         if is_leader and self.is_ready and self._is_current(view) and max(log.proposed_view, log.lock_view) < view:
             send = functools.partial(self._send_proposal, view)
             is_empty = max(view // VIEWS_PER_ROUND, len(self._prepared_views)) >= MAX_FAILED_DELTA_COUNT

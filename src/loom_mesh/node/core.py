@@ -88,6 +88,7 @@ from loom_mesh.sync.service import SyncService
 from loom_mesh.sync.weights import SnapshotLoaded
 
 MAX_TICK_SECONDS = 20
+MAX_KEEPALIVE_SECONDS = 80  # A path that is used less often is cheaper to open again.
 SUBMISSION_HOPS = 6  # By then a new body has arrived, which shows what needs no repeat.
 MEMBERSHIP_LOG_KEY = "membership_log"
 
@@ -295,7 +296,8 @@ class NodeCore:
         self._check_account(timing.epoch_seconds)
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
         self._poller.neighbors = list(map(self.local.get_peer, dict.fromkeys(neighbors)))
-        self._keep_paths_open(self.consensus.broadcast.sources, "broadcast")
+        kept_nodes = neighbors if timing.epoch_seconds < MAX_KEEPALIVE_SECONDS else self.consensus.broadcast.sources
+        self.transport.set_neighbors(self.local.get_peer(node_id).transport_key for node_id in kept_nodes)
         is_in_first_round = (
             instance and instance.may_sign and instance.view < VIEWS_PER_ROUND and not instance.has_timed_out
         )
@@ -303,9 +305,6 @@ class NodeCore:
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)
         self.apply_stored_entries()
-
-    def _keep_paths_open(self, node_ids: Sequence[int], tag: str) -> None:
-        self.transport.set_neighbors([self.local.get_peer(node_id).transport_key for node_id in node_ids], tag)
 
     def _check_account(self, epoch_seconds: float) -> None:
         """Peers ignore a node whose account has expired, until it introduces itself."""
@@ -543,7 +542,6 @@ class NodeCore:
         if not is_latest:
             self.apply_stored_entries()
             return
-        self._keep_paths_open(self.exchange.list_neighbors(), "exchange")
         self.consensus.open_epoch(self._votes.get_log(state.epoch + 1))
         self.transport.budget.set_headroom(self.consensus.estimate_headroom())
         self.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
@@ -573,5 +571,4 @@ class NodeCore:
             self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
-        self._keep_paths_open(self.exchange.list_neighbors(), "exchange")
         self.exchange.submit_update(epoch, group, update)
