@@ -125,7 +125,8 @@ def run_mesh(arguments, cleanup):
     later_epochs = set(range(reboot_epoch + 1, reboot_epoch + REBOOT_EPOCHS + 1))
     histories = [read_events(index, "finalized") for index in range(node_count)]
     totals = [
-        {epoch: item["sent_bytes"] + item["received_bytes"] for epoch, item in events.items()} for events in histories
+        {epoch: item["sent_bytes"] + item["received_bytes"] for epoch, item in events.items() if item["is_live"]}
+        for events in histories
     ]
     return {
         "median_epoch_seconds": round(statistics.median(seconds), 2),
@@ -138,7 +139,7 @@ def run_mesh(arguments, cleanup):
                 epoch for epoch, _ in {(e, item["hash"]) for events in histories for e, item in events.items()}
             ).values()
         ),
-        "max_bytes_between_finalizations": max(
+        "max_bytes_between_live_epochs": max(
             total[epoch] - total[epoch - 1] for total in totals for epoch in total if epoch - 1 in total
         ),
         "epochs_missed_after_reboot": [
