@@ -1,8 +1,8 @@
 """Runs this node's tasks in order, and keeps or recomputes its group's private state.
 
 A task may start on a proposed block, so that training overlaps consensus. Its result is used only once a block with the
-same task id is final. A task whose epoch is already final is a replay: it keeps the private state and can earn credit,
-but its sketch is never signed. See journal/private-state.md.
+same task id is final. A late task is a replay: it keeps the private state and can earn credit, but its sketch is never
+signed. See journal/private-state.md.
 """
 
 import math
@@ -24,6 +24,7 @@ from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS
 
 MAX_UNCONDITIONAL_BACKLOG = 4  # So few replays run even without spare time, since one slow epoch makes up for them.
 DURATION_SAMPLE_COUNT = 5
@@ -60,6 +61,7 @@ class _Computation:
 
     step: _Step
     tentative_task_id: bytes | None  # None once the base is finalized.
+    is_late: bool
     start_time: float
     cancellation: threading.Event = field(default_factory=threading.Event)
     update: Update | None = None
@@ -93,7 +95,9 @@ class Trainer:
 
     @property
     def is_replaying(self) -> bool:
-        return self._current is not None and self._current.step.epoch <= self._local.state.epoch
+        return (current := self._current) is not None and (
+            current.is_late or current.step.epoch <= self._local.state.epoch
+        )
 
     def stop(self) -> None:
         self._is_stopped = True
@@ -101,7 +105,9 @@ class Trainer:
             self._current.cancellation.set()
 
     def is_training(self, epoch: int) -> bool:
-        return self._current is not None and self._local.state.epoch < self._current.step.epoch <= epoch
+        return (
+            current := self._current
+        ) is not None and self._local.state.epoch < current.step.epoch <= epoch - current.is_late
 
     def update_local_state(self, local: LocalState) -> None:
         self._local = local
@@ -132,16 +138,18 @@ class Trainer:
         if (step := self._select_step()) is None:
             return
         tip_epoch, base_epoch = self._local.state.epoch, max(0, step.epoch - self._local.config.pipeline_depth)
-        if not self._is_base_current(base_epoch if step.epoch > tip_epoch else tip_epoch):
+        # The mesh may be finalizing the tip's successor at this moment, and no evidence can exclude that.
+        is_late = step.epoch <= tip_epoch or base_epoch + MAX_BASE_LAG_EPOCHS <= tip_epoch
+        if not self._is_base_current(tip_epoch if is_late else base_epoch):
             return
-        if step.epoch > tip_epoch:
+        if not is_late:
             self._outbox.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
         if step.epoch == step.first_epoch:
             self._residual = None
         self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= min(base_epoch, tip_epoch)}
         tip, residual = self._tips.get(base_epoch), self._residual
         task_id = tip.state.get_assignment(step.epoch).task_id if tip and base_epoch > tip_epoch else None
-        computation = self._current = _Computation(step, task_id, self._outbox.time())
+        computation = self._current = _Computation(step, task_id, is_late, self._outbox.time())
 
         def run_job() -> Update | Exception:
             try:
