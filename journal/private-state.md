@@ -2,7 +2,7 @@
 
 ## Problem
 
-A sketch depends on up to 96 earlier tasks of its group: 64 through the residual, and 32 more through the offset. A member
+A sketch depends on up to 128 earlier tasks of its group: 64 through the residual, and 64 more through the offset. A member
 that signs a sketch from incomplete state is banned for a false result. The released trainer knew one remedy, a replay from
 the era's start, and tried it only with spare time. Tasks now fill the epoch and eras last 256 epochs, so a member that missed
 one task would have been idle until the next era. It also compared a proposed base with the final one by weights and batch
@@ -17,17 +17,17 @@ early enough for the credit secret, and for the sketch. It then takes the first 
 |---|---|---|
 | Continue, replaying late tasks | Whatever the sequence already had | The backlog is at most 4, or spare time clears it within 64 epochs and the era |
 | Replay the sketch's window (attesters only) | Signatures and credit | The same |
-| Start at the group's last or next offset reset | Credit at once, signatures 63 epochs later | Always, after at most 31 idle epochs |
+| Start at the group's last or next offset reset | Credit at once, signatures 63 epochs later | Always, after at most 63 idle epochs |
 
 Every sequence starts at an offset reset, so no task is ever run whose result is worthless. A proposed base is compared by
 task id. `tests/node/test_private_state.py` scripts each case.
 
-Rejected without a run: training along from any epoch, which spends up to 31 tasks on results that earn nothing; and copying the
+Rejected without a run: training along from any epoch, which spends up to 63 tasks on results that earn nothing; and copying the
 residual from a member, which is two model-sized arrays and cannot be verified without the replay.
 
 ## Audits
 
-Sampling single updates at 1% would cost 64 to 96 tasks each, or about 80% of all groups' tasks per auditor drawn (calculated).
+Sampling single updates at 1% would cost 64 to 128 tasks each, or about as much as all groups' tasks per auditor drawn (calculated).
 With 64 groups, 0.64 cases an epoch of that length also overflow the 32 pending cases. A case is now a run of up to 256 updates,
 sampled when it ends. Its auditor compares every commitment on the way, and a jury must name the same first mismatch. With the
 default era, a run starts at a residual reset, so 1% of the updates cost 1% of the tasks per auditor. The price is latency: a
