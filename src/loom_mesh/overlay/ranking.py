@@ -39,7 +39,8 @@ class Ranking:
                 not can_connect(reachability, reachability),
                 _is_slower(profile, MIN_RELAY_UPLINK_SHARE * planned_bytes_per_second),
                 is_public(reachability),
-                _is_slower(profile, FAST_UPLINK_SHARE * planned_bytes_per_second),
+                # Hostile nodes could fill the core by declaring fast uplinks.
+                not is_public(reachability) and _is_slower(profile, FAST_UPLINK_SHARE * planned_bytes_per_second),
             )
 
         order = sorted(shuffle_nodes(list(profiles), "broadcast", seed), key=classify_node)
