@@ -32,7 +32,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Most groups that one gossip round joins.
     max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 16
     # Epochs in flight. With 3, one trains while the previous one is exchanged and the one before it is finalized.
-    pipeline_depth: Annotated[int, Meta(ge=1, le=3)] = 2
+    pipeline_depth: Annotated[int, Meta(ge=1, le=3)] = 3
     # Epochs between two draws of the groups, each of which resets the residuals.
     era_epochs: Annotated[int, Meta(ge=4, lt=2**31)] = 256
     # Consecutive missed heartbeats, under distinct leaders, that evict a node. Use 4 if epochs take minutes.
