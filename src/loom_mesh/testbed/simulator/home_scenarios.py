@@ -34,7 +34,7 @@ def _draw_fault(generator: random.Random, node_count: int, at_epoch: int, task_s
     else:
         spare_count = fault_bound - round(HOSTILE_SHARE * node_count)
         count = generator.choice((1, node_count // 10, spare_count, fault_bound + 1, node_count // 2, node_count))
-    if kind in ("partition", "one_way_partition"):
+    if kind in ("partition", "one_way_partition", "change_address"):  # Some known address must remain.
         count = min(count, node_count // 2)
     return Fault(
         kind,
