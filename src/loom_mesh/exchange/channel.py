@@ -119,8 +119,11 @@ class Channel:
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
 
     def estimate_queueing_seconds(self, route: Route) -> float:
-        """Return how much longer a working parent may need, because it sends the previous delta first."""
-        if not self._has_grace(route):
+        """Return how much longer a working parent may need, because it sends the previous delta first.
+
+        With merges, few parents relay much of the delta.
+        """
+        if self.local.state.assignments[0].era.exchange.topology.round_count or not self._has_grace(route):
             return 0
         seconds = self.estimate_arrival_seconds(route) + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
         is_ready = route.key.index - 1 <= max(self.delta_epoch, self.local.state.epoch)
