@@ -48,6 +48,10 @@ def get_output_stream(output: int) -> int:
     return BODY_STREAM + 2 + 2 * output
 
 
+def is_output_stream(stream: int) -> bool:
+    return stream != BODY_STREAM and not is_attestation_stream(stream)
+
+
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
     try:
         return msgspec.msgpack.decode(data, type=record_type)
@@ -297,7 +301,7 @@ class Channel:
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return the bytes that this node needs for its own repairs, and for the parts of an earlier epoch."""
         next_epoch = self.local.state.epoch + 1
-        if key.stream == BODY_STREAM or is_attestation_stream(key.stream):
+        if not is_output_stream(key.stream):
             return 0
         own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= next_epoch:

@@ -34,7 +34,7 @@ class InputSet:
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
         self._first_time = self._half_time = math.inf
-        self.is_due = self._is_stalled = False
+        self.is_due = False
 
     def close(self) -> None:
         self._timers.close()
@@ -93,17 +93,17 @@ class InputSet:
 
     def resume_transfers(self) -> None:
         """The previous epoch is final, so senders can afford what they have deferred."""
-        if self._is_stalled:
-            self._first_time = self._half_time = self._channel.outbox.time()
+        if self._first_time < math.inf and self._missing.keys() - self._unlikely_outputs:
+            self._first_time = self._channel.outbox.time()
+            self._half_time = max(self._half_time, self._first_time)
             self.start_deadline()
         for route in self._missing.values():
             self._channel.resolver.reset_backoff(route.key.stream)
 
     def _handle_deadline(self) -> None:
-        """If several likely inputs of a later epoch are missing, the cause is congestion rather than failed groups."""
+        """A likely input is awaited until the previous epoch is final, since it may only be deferred or slow."""
         epochs = [route.key.index for output, route in self._missing.items() if output not in self._unlikely_outputs]
-        self._is_stalled = len(epochs) > 1 and epochs[0] > self._channel.local.state.epoch + 1
-        if not self._is_stalled:
+        if not epochs or epochs[0] <= self._channel.local.state.epoch + 1:
             self.end_wait()
 
     def end_wait(self) -> None:

@@ -9,7 +9,7 @@ from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Commitment, Operation
-from loom_mesh.exchange.channel import Channel
+from loom_mesh.exchange.channel import Channel, is_output_stream
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.network.budget import Quota
@@ -169,11 +169,13 @@ class Exchange:
                 )
                 link_bytes = self._transport.uplink_bytes_per_second * seconds
                 channel.handle_lease(sender, message, min(link_bytes, self._count_max_upload_bytes()))
+            case Chunk(key) if is_output_stream(key.stream):
+                channel.resolver.end_stray_lease(sender, key)
+                channel.resolver.handle_message(sender, message)
+                if sender == channel.resolver.get_parent(key.stream) and (previous := self.epochs.get(epoch - 1)):
+                    previous.handle_later_chunk(key.stream)
             case _:
                 channel.resolver.handle_message(sender, message)
-                is_push = isinstance(message, Chunk) and sender == channel.resolver.get_parent(message.key.stream)
-                if is_push and (previous := self.epochs.get(epoch - 1)):
-                    previous.handle_later_chunk(message.key.stream)
 
     def _keep_early_message(self, sender: int, message: ChunkMessage | ResultVote) -> None:
         messages = [*self._early_messages, (sender, message)]

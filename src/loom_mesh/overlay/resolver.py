@@ -148,6 +148,14 @@ class Resolver(Generic[PeerId]):
         if self._remove_fetch(key, None) and is_computed:
             self._update_parent(key, None)
 
+    def end_stray_lease(self, sender: PeerId, key: ChunkKey) -> None:
+        """`sender` has sent `key`. Unless it was asked to, it has a lease from before a restart or a lost message."""
+        subscription, stream = self._subscriptions.get(key.stream), self._streams.get(key.stream, _Stream())
+        if not subscription or key.index < subscription.first_index:
+            return
+        if sender != subscription.parent and sender not in stream.queried_sources:
+            self._send_message(sender, ChunkLease(ChunkKey(key.stream, key.index + 1), 0))
+
     def expire_subscriptions(self, first_index: int) -> None:
         """Forget the parents whose leases end before `first_index`."""
         items = self._subscriptions.items()
