@@ -6,7 +6,6 @@ A stream has one chunk per epoch: the body, a role's attestation or one of its o
 import itertools
 import math
 import random
-import sys
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -81,8 +80,7 @@ class Channel:
         self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
         self.deadline_factor = 1.0
         self.repair_bytes, self._quota = 0, Quota(0, 0)
-        # Totals of sent bytes. Beyond the first, a later epoch waits. Beyond the second, failed views get more room.
-        self.max_early_bytes = self.max_usual_bytes = 0.0
+        self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
         self.later_inbound_bytes = 0  # Expected besides the quota. Only the next epoch's usual transfers ignore them.
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
@@ -296,7 +294,8 @@ class Channel:
         )
 
     def _count_download_reserve(self, key: ChunkKey) -> int:
-        return self._count_reserved_bytes(key) if key.index > self.local.state.epoch + 1 else 0
+        is_later = key.index > self.local.state.epoch + 1
+        return max(0, self._count_reserved_bytes(key) - self.later_inbound_bytes) if is_later else 0
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return the bytes that this node needs for its own repairs, and for the parts of an earlier epoch."""
@@ -307,8 +306,6 @@ class Channel:
         if key.index <= next_epoch:
             is_usual = self.server.sent_data_bytes < self.max_usual_bytes
             return own_bytes + (self.repair_bytes // 2 if is_usual else self.repair_bytes + self.later_inbound_bytes)
-        if self.server.sent_data_bytes > self.max_early_bytes:
-            return sys.maxsize
         return (
             own_bytes
             + self.repair_bytes

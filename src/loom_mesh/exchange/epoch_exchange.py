@@ -13,7 +13,6 @@ from dataclasses import dataclass
 
 import msgspec
 
-from loom_mesh.chain.planner import SIGNED_MESSAGE_BYTES
 from loom_mesh.chain.records import Certificate, Commitment, FalseResult, Forgery, hash_statement
 from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.chain.state import Assignment
@@ -145,14 +144,10 @@ class EpochExchange:
             inputs.resume_transfers()
 
     def count_missing_bytes(self, delta_share: float) -> int:
-        """Return the bytes of the parts, the body and the votes that this node has yet to receive."""
-        channel, schedule = self._channel, self.schedule
-        byte_count = channel.local.plan.body_bytes * (self.bodies.body is None)
-        byte_count += sum(inputs.count_missing_bytes() for inputs in self._merge_inputs.values())
-        for role in range(self._topology.role_count):
-            if channel.node_id in schedule.list_collectors(role)[: schedule.usual_collector_count]:
-                byte_count += SIGNED_MESSAGE_BYTES * len(self.assignment.era.get_attesters(schedule.get_group(role)))
-        return byte_count + int(delta_share * self._delta_inputs.count_missing_bytes())
+        """Return the bytes of the parts and the body that this node has yet to receive."""
+        body_bytes = self._channel.local.plan.body_bytes * (self.bodies.body is None)
+        merge_bytes = sum(inputs.count_missing_bytes() for inputs in self._merge_inputs.values())
+        return body_bytes + merge_bytes + int(delta_share * self._delta_inputs.count_missing_bytes())
 
     def handle_vote(self, sender: int, vote: ResultVote) -> None:
         channel, role = self._channel, vote.role

@@ -26,7 +26,6 @@ MAX_EARLY_MESSAGES_PER_PEER = 32
 CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and leases.
 CONTROL_BYTES_PER_NEIGHBOR = 250  # Received in a window: queries, leases and the upkeep of the path.
 EARLY_DELTA_SHARE = 0.7  # Of the delta after the next, what is expected to arrive in the same window.
-EPOCHS_PER_WINDOW = 1.4  # What a node sends, and so what its children receive. The excess over 1 fills the pipeline.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
 
@@ -199,12 +198,10 @@ class Exchange:
         next_epoch = channel.local.state.epoch + 1
         inbound_bytes = self.epochs[next_epoch].count_missing_bytes(1)
         channel.later_inbound_bytes = CONTROL_BYTES_PER_NEIGHBOR * len(channel.list_neighbors(next_epoch))
+        channel.later_inbound_bytes += self.epochs[next_epoch].schedule.count_vote_bytes(channel.node_id)
         if (later := self.epochs.get(next_epoch + 1)) and self._get_era_age(later) != 1:
             channel.later_inbound_bytes += later.count_missing_bytes(EARLY_DELTA_SHARE)
         channel.set_quota(Quota(outbound_bytes + plan.part_bytes[-1] + channel.repair_bytes, inbound_bytes))
-        channel.max_early_bytes = (
-            channel.server.sent_data_bytes + EPOCHS_PER_WINDOW * outbound_bytes + plan.part_bytes[-1]
-        )
         channel.max_usual_bytes = channel.server.sent_data_bytes + self._count_max_upload_bytes()
         channel.server.max_peer_bytes = DELTAS_PER_WINDOW * plan.delta_inbound_bytes
 
