@@ -246,19 +246,26 @@ class EpochExchange:
         channel, routes = self._channel, {output: self._get_route(output) for output in outputs}
 
         def request_output(output: int) -> None:
+            # Each requested input may still be pushed. The merge needs only a threshold of the members.
+            if inputs is not self._delta_inputs and not channel.has_room(2 * inputs.count_missing_bytes()):
+                return
             is_named = any(other == output for other, _ in self._named_outputs)
             channel.fetch_chunk(routes[output], functools.partial(self._accept_part, output, None), is_named=is_named)
 
         stage = self._topology.get_stage(self._topology.get_role(outputs[0]))
-        unlikely_outputs = {output for output in outputs if self._is_failing(self._topology.get_role(output))}
-        return InputSet(
+        inputs = InputSet(
             channel,
             routes,
-            unlikely_outputs if len(unlikely_outputs) < len(outputs) else set(),
+            functools.partial(self._list_unlikely_outputs, outputs),
             functools.partial(self.estimate_wait_seconds, stage),
             request_output,
             on_due,
         )
+        return inputs
+
+    def _list_unlikely_outputs(self, outputs: range) -> set[int]:
+        failing_outputs = {output for output in outputs if self._is_failing(self._topology.get_role(output))}
+        return failing_outputs if len(failing_outputs) < len(outputs) else set()
 
     def _is_failing(self, role: int) -> bool:
         """Return whether `role` is the training of a group that the latest delta lacks, and has had no reset since."""

@@ -19,17 +19,17 @@ class InputSet:
         self,
         channel: Channel,
         routes: dict[int, Route],
-        unlikely_outputs: Set[int],
+        list_unlikely_outputs: Callable[[], Set[int]],
         estimate_wait_seconds: Callable[[], float],
         request_output: Callable[[int], None],
         on_due: Callable[[], None],
     ) -> None:
         """`routes` is by output. `on_due` is called once, when all have arrived or the deadline has passed.
 
-        `unlikely_outputs` get a shorter wait, and are requested only on evidence that they exist.
+        Unlikely outputs get a shorter wait, and are requested only on evidence that they exist.
         """
-        self._channel, self._missing, self._input_count = channel, dict(routes), len(routes.keys() - unlikely_outputs)
-        self._unlikely_outputs = unlikely_outputs
+        self._channel, self._missing, self._outputs = channel, dict(routes), routes.keys()
+        self._list_unlikely_outputs, self._unlikely_outputs = list_unlikely_outputs, list_unlikely_outputs()
         self._estimate_wait_seconds, self._request_output, self._on_due = estimate_wait_seconds, request_output, on_due
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
@@ -51,7 +51,7 @@ class InputSet:
         self._timers.cancel(output)
         channel.arrivals[route.key.stream] = max(channel.arrivals.get(route.key.stream, (0, 0)), (route.key.index, now))
         self._source_times.append(now - channel.estimate_arrival_seconds(route))
-        if 2 * len(self._source_times) >= self._input_count:
+        if 2 * len(self._source_times) >= len(self._outputs - self._unlikely_outputs):
             self._half_time = min(self._half_time, now)
             for other in self._missing.keys() - self._unlikely_outputs:
                 self.expect_output(other, statistics.median_high(self._source_times))
@@ -93,9 +93,11 @@ class InputSet:
 
     def resume_transfers(self) -> None:
         """The previous epoch is final, so senders can afford what they have deferred."""
-        if self._first_time < math.inf and self._missing.keys() - self._unlikely_outputs:
-            self._first_time = self._channel.outbox.time()
-            self._half_time = max(self._half_time, self._first_time)
+        self._unlikely_outputs = self._list_unlikely_outputs()
+        if self._first_time < math.inf:
+            if self._missing.keys() - self._unlikely_outputs:
+                self._first_time = self._channel.outbox.time()
+                self._half_time = max(self._half_time, self._first_time)
             self.start_deadline()
         for route in self._missing.values():
             self._channel.resolver.reset_backoff(route.key.stream)
