@@ -11,7 +11,9 @@ one aggregate removes any number. What failed on the way, in simulation:
   they then exited while still registered, and 21 of 30 leaving halted the mesh. They now train until their removal, and
   wait five epochs plus 128 message delays.
 - Operations sent to a view's leader when that view began arrived after its proposal, so such blocks were empty.
-  Heartbeats and departures now go to each leader one view ahead.
+  Heartbeats and departures now go to each leader two views ahead; one was too late for a sender whose view timer lagged.
+- On home links under `steer_draws`, live nodes with slow uplinks were evicted in 3 of 8 runs. A `Presence` needs up to
+  three blocks, and was first sent at the fourth miss. It now leaves at the third, to more leaders, and precedes receipts.
 
 ## Expiry
 

@@ -216,3 +216,12 @@ def test_pool_ignores_a_sender_after_one_invalid_signature(chain, verified_messa
     pool.add_operation(b"honest", presence)
     assert pool.select_body(chain.rules, chain.state) == (presence,)
     assert len(verified_messages) == 2
+
+
+def test_joiners_that_fill_a_body_do_not_displace_the_cancellation_of_an_eviction(create_chain):
+    chain = create_chain(64)
+    chain.append_block(chain.create_presence(3))
+    chain.append_block(chain.create_attendance([3]))
+    joins, presence = [chain.create_join(f"joiner{index}") for index in range(8)], chain.create_presence(3)
+    body = select_body(chain, *joins, presence)
+    assert body[0] == presence and len(body) <= len(joins)

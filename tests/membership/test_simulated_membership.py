@@ -143,7 +143,7 @@ def test_node_whose_heartbeats_are_all_lost_cancels_its_eviction(monkeypatch):
     simulation = start_mesh()
     monkeypatch.setattr(simulation.hosts[3].process.core.consensus, "_send_heartbeat", lambda epoch: None)
     states = [get_state(simulation, epoch) for epoch in range(3, 25)]
-    assert any(state.missed_heartbeats.get(3, 0) >= 4 for state in states)
+    assert any(state.missed_heartbeats.get(3, 0) >= 3 for state in states)
     assert all(3 in state.registry for state in states)
 
 

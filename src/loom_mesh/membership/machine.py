@@ -124,13 +124,14 @@ class Membership:
         return Quota(2 * (attendance_bytes + REGISTRATION_PAIR_BYTES + RECEIPT_BYTES + CLAIM_BYTES), inbound_bytes)
 
     def handle_view(self, view: int) -> None:
-        """Each view's leader gets the quorum's operations one view ahead, so that empty blocks carry them."""
-        self._view = view
+        """Each view's leader gets the quorum's operations in advance, so that empty blocks carry them."""
+        informed, self._view = self._list_backup_leaders(), view
+        receivers = [leader for leader in self._list_backup_leaders() if leader not in informed]
         if self._bodies.pop(self._local.state.epoch + 1, None):
             self._pending_state = None
         for operation in self._sent:
             if isinstance(operation, QuorumOperation):
-                self._send_message([self._get_backup_leader()], Submission(operation))
+                self._send_message(receivers, Submission(operation))
         self._send_held_operations()
 
     def handle_body(self, epoch: int, body: Body) -> None:
@@ -165,6 +166,8 @@ class Membership:
             receivers = self._random.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
             if is_direct:
                 receivers += self._select_leaders(registration.operation, state)
+                # On a slow uplink, it may arrive after the next two bodies are published.
+                receivers += [state.assignments[-1].leader, state.next_leader]
             known_receivers = [receiver for receiver in receivers if receiver < len(self._local.state.accounts)]
             self._send_message(known_receivers, Submission(registration.operation))
 
@@ -236,13 +239,14 @@ class Membership:
         ]
         return [leader for epoch, leader in enumerate(leaders, state.epoch + 1) if epoch not in self._bodies][:2]
 
-    def _get_backup_leader(self) -> int:
-        return self._local.state.assignments[0].get_leader(self._view + 1)
+    def _list_backup_leaders(self) -> list[int]:
+        """Views advance on local timers, so this node can be a view behind their leaders."""
+        return [self._local.state.assignments[0].get_leader(self._view + offset) for offset in (1, 2)]
 
     def _select_leaders(self, operation: Operation, state: ChainState) -> list[int]:
         """Return the receivers of `operation`, and mark it as sent."""
         self._sent[operation] = None
-        return self._list_leaders(state) + [self._get_backup_leader()] * isinstance(operation, QuorumOperation)
+        return self._list_leaders(state) + self._list_backup_leaders() * isinstance(operation, QuorumOperation)
 
     def _write_log(self, log: MembershipLog) -> None:
         self._log = log

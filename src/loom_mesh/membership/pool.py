@@ -1,6 +1,7 @@
 """The operations that an upcoming leader has been sent, and their selection into a block body."""
 
 import functools
+import heapq
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
@@ -27,6 +28,7 @@ from loom_mesh.chain.transition import ChainRules
 
 MAX_OPERATIONS_PER_SENDER = 12
 MAX_SENDER_COUNT = 1024
+MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
 ARRAY_HEADER_BYTES = 5
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
 _KIND_RANKS: dict[type[Operation], int] = {Attendance: 0, Departure: 1, Steering: 2, Receipt: 3}
@@ -85,14 +87,21 @@ def _get_order(state: ChainState, operation: Operation) -> int:
     return operation.last_epoch if isinstance(operation, Receipt) else -1
 
 
-def sort_by_priority(state: ChainState, operations: Iterable[Operation]) -> list[Operation]:
+def sort_by_priority(state: ChainState, operations: Sequence[Operation]) -> list[Operation]:
     """The fullest version of each subject precedes all further versions, and redundant presences come last."""
     # A receipt for a period that the chain has already credited counts as a further version.
     version_counts = Counter[object]((item.last_epoch, item.group) for item in state.credit_periods if item.key)
     ranks: dict[Operation, tuple[bool, int, int, int]] = {}
+    endangered = heapq.nlargest(
+        MAX_URGENT_PRESENCE_COUNT,
+        {item.node_id for item in operations if isinstance(item, Presence)} & state.missed_heartbeats.keys(),
+        key=state.missed_heartbeats.__getitem__,
+    )
     for operation in sorted(operations, key=_count_covered_nodes, reverse=True):
         version_counts[subject := get_subject(operation)] += 1
         kind_rank, order = _KIND_RANKS.get(type(operation), _DEFAULT_RANK), _get_order(state, operation)
+        if isinstance(operation, Presence) and operation.node_id in endangered:
+            kind_rank = _KIND_RANKS[Departure]
         ranks[operation] = is_redundant_presence(state, operation), version_counts[subject], kind_rank, order
     return sorted(ranks, key=ranks.__getitem__)
 

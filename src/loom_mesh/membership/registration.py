@@ -23,6 +23,8 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.state import ChainState
 from loom_mesh.overlay.local_state import LocalState
 
+CANCELLATION_EPOCHS = 5  # A Presence needs up to three blocks, so this leaves two more attempts before an eviction.
+
 
 class Applicant(NamedTuple):
     name: str
@@ -53,13 +55,13 @@ def create_registration(
         possession_proof = key.sign_message(build_possession_message(identity))
         join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
         return Registration(local.sign_operation(join), math.inf)
-    account, miss_limit = state.accounts[node_id], local.config.eviction_miss_count // 2
+    account, miss_limit = state.accounts[node_id], max(2, local.config.eviction_miss_count - CANCELLATION_EPOCHS)
     profile = replace(profile, tokens_per_second=profile.tokens_per_second or account.profile.tokens_per_second)
     departed = state.find_assignment(departure_epoch)
     if node_id not in state.registry:
         author_count = len(state.removal_epochs)
-    elif state.missed_heartbeats.get(node_id, 0) >= miss_limit:
-        author_count = sum(count >= miss_limit for count in state.missed_heartbeats.values())
+    elif (miss_count := state.missed_heartbeats.get(node_id, 0)) >= miss_limit:
+        author_count = sum(count == miss_count for count in state.missed_heartbeats.values())
     elif nonce or account.profile != profile or (departed and account.presence_epoch < departed.base_epoch):
         author_count = len(state.registry)
     else:

@@ -549,6 +549,7 @@ class NodeCore:
         if self.ledger.is_caught_up:
             self._enable_signing()
             self._trainer.start_next_task()
+            self._submit_registration(state)
             self.membership.start_epoch()
             self._timers.schedule("submit", SUBMISSION_HOPS * self.local.timing.hop_seconds, self._submit_operations)
         self._timers.schedule("delta", 0, lambda: self._handle_delta_progress(self.tip.state.epoch + 1))
@@ -559,7 +560,6 @@ class NodeCore:
             self.local, previous.list_training_attestations() if previous else []
         )
         self.membership.submit_operations(operations + self.exchange.list_evidence())
-        self._submit_registration(self.tip.state)
 
     def _submit_registration(self, state: ChainState) -> None:
         if reachability := self.transport.get_reachability():
