@@ -50,6 +50,7 @@ VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 TIMEOUT_GROWTH = 1.5  # Per round.
 MIN_DELAY_SECONDS = 0.001
 MAX_TIMEOUT_EXPONENT = 12
+MAX_NEWCOMER_SHARE = 0.08
 MAX_FAILED_DELTA_COUNT = 2  # After this many valid blocks or rounds have failed, new blocks are empty.
 
 
@@ -356,11 +357,16 @@ class Consensus:
         is_leader = self._assignment.get_leader(view) == self.local.node_id
         if view == 0 and log.template_epoch >= log.epoch:
             # The others derive the block of a complete delta, and may have voted for it before this node restarted.
-            is_leader &= self._template is not None and self._held_share < 1
+            is_leader &= self._template is not None and (self._held_share < 1 or self._has_many_newcomers())
         if is_leader and self.is_ready and self._is_current(view) and max(log.proposed_view, log.lock_view) < view:
             send = functools.partial(self._send_proposal, view)
             is_empty = max(view // VIEWS_PER_ROUND, len(self._prepared_views)) >= MAX_FAILED_DELTA_COUNT
             self._outbox.emit(FetchBlock(log.lock, send) if log.lock else BuildBlock(view, is_empty, send))
+
+    def _has_many_newcomers(self) -> bool:
+        """Nodes that joined during the era have no scheduled parents. A proposal makes them request the delta."""
+        newcomers = set(self._registry).difference(*self._assignment.era.groups)
+        return len(newcomers) > MAX_NEWCOMER_SHARE * len(self._registry)
 
     def _send_proposal(self, view: int, block: Block | None) -> None:
         if block and self._is_current(view) and self.log.proposed_view < view:

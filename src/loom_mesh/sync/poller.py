@@ -29,7 +29,7 @@ CONFIRMATION_COUNT = 3
 # The same holds after a pause or a partition, when the three fastest replies may all be lies.
 MAX_CONFIRMATION_COUNT = 12
 FOUNDER_CONFIRMATION_COUNT = 5  # For a founder whose vote log shows that it has lost no disk.
-POLLS_PER_CONFIRMATION = 1.4
+POLLS_PER_CONFIRMATION = 1.5  # Only the signers of the latest certificate have evidence of their own.
 CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
 PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful reply releases as many more.
@@ -173,8 +173,8 @@ class Poller:
                 age_seconds = 0  # Nodes start at different times, so checkpoint 0 has no age.
             self._confirmations[key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._count_confirmations()
-            if self._has_confirmed(key) and (not ledger.is_caught_up or self._needs_observation()):
-                self._continue_round(PROBE_COUNT)
+            if not ledger.is_caught_up or self._needs_observation():
+                self._continue_round(PROBE_COUNT if self._has_confirmed(key) else 1)
 
     def _record_observed_epoch(self, epoch: int) -> None:
         if self._is_current(epoch - 1) and not self._was_partitioned:
