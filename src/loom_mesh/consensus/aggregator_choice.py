@@ -26,6 +26,7 @@ class AggregatorChoice:
         self._outbox, self._late_epoch = outbox, -REDUNDANT_EPOCH_COUNT
         self._signers: deque[tuple[bytes, Sequence[int]]] = deque(maxlen=CERTIFICATE_COUNT)
         self.relays: Sequence[int] = ()
+        self.heartbeat_relays: Sequence[int] = ()  # Drawn for each epoch, or hostile ones could evict their voters.
 
     def __contains__(self, node_id: object) -> bool:
         return any(has_member(bitmap, registry, node_id) for bitmap, registry in self._signers)
@@ -34,7 +35,7 @@ class AggregatorChoice:
         assignment = local.state.assignments[0]
         (relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
         order = shuffle_nodes(relays, "aggregators", assignment.era.seed, assignment.epoch // ORDER_EPOCH_COUNT)
-        self.relays = remove_slow_relays(local, order)
+        self.relays, self.heartbeat_relays = remove_slow_relays(local, order), remove_slow_relays(local, relays)
 
     def record_certificate(self, local: LocalState, certificate: Certificate) -> None:
         self._signers.append((certificate.aggregate.signers, local.state.registry))
@@ -71,7 +72,7 @@ class AggregatorChoice:
             local,
             Topic(Kind.HEARTBEAT, assignment.epoch),
             assignment.registry,
-            self.relays,
+            self.heartbeat_relays,
             TrafficAccount.CONSENSUS,
             spread_seconds=local.timing.estimate_phase_seconds(len(state.registry)),
             # Near a bare quorum, heartbeats that are lost at silent aggregators would prevent every eviction.

@@ -124,9 +124,10 @@ class ConsensusService:
         """Return the bytes that this node's roles need in the current epoch."""
         epoch, registry = self._local.state.epoch + 1, self._local.state.registry
         view_count = RESERVED_VIEW_COUNT + (self.instance.view if self.instance else 0)
-        topics = [Topic(Kind.HEARTBEAT, epoch), Topic(Kind.COMMIT, epoch)]
+        topics = [Topic(Kind.COMMIT, epoch)]
         topics += [Topic(Kind.PREPARE, epoch, view) for view in range(min(view_count, MAX_RESERVED_VIEW_COUNT))]
-        trees = (AggregationTree(len(registry), self._aggregators.relays, topic) for topic in topics)
+        trees = [AggregationTree(len(registry), self._aggregators.relays, topic) for topic in topics]
+        trees.append(AggregationTree(len(registry), self._aggregators.heartbeat_relays, Topic(Kind.HEARTBEAT, epoch)))
         inbound_bytes = sum(tree.estimate_inbound_bytes(self._local.node_id) for tree in trees)
         outbound_bytes = (2 + view_count) * CONTRIBUTIONS_PER_PHASE * CONTRIBUTION_BYTES + inbound_bytes // 4
         for message_bytes in [PROPOSAL_BYTES, CONTRIBUTION_BYTES + len(registry) // 8] * view_count:

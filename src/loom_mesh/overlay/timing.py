@@ -71,10 +71,11 @@ class TimingEstimator:
         self._epoch_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._apply_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._peer_epoch_seconds: Sequence[float] = (0.0,)
-        self._task_seconds = 0.0
+        self._task_seconds, self._node_count = 0.0, plan.node_count
         self._transmission_seconds = (HOP_BYTES + plan.node_count / 8) / plan.uplink_bytes_per_second
 
     def record_phase(self, seconds: PhaseSeconds, node_count: int) -> None:
+        self._node_count = node_count
         ceiling = HOP_RANGE * self._transmission_seconds + MAX_PROPAGATION_SECONDS
         self._hop_samples.append(min(seconds.commit / count_phase_hops(node_count), ceiling))
         self._spread_samples.append(seconds.prepare - seconds.commit)
@@ -93,7 +94,8 @@ class TimingEstimator:
         self._peer_epoch_seconds = [min(seconds, MAX_ADOPTED_SECONDS) for seconds in epoch_seconds]
 
     def estimate_timing(self) -> Timing:
-        samples, network_seconds = sorted(self._epoch_samples), self._estimate_network_seconds()
+        hop_seconds = self._estimate_hop_seconds()
+        samples, network_seconds = sorted(self._epoch_samples), self._estimate_network_seconds(hop_seconds)
         work_seconds = self._task_seconds or min(self._peer_epoch_seconds)
         ceiling = CEILING_FACTOR * (network_seconds + work_seconds)
         if len(samples) < MIN_SAMPLE_COUNT:
@@ -114,11 +116,13 @@ class TimingEstimator:
             )
         # After a few empty blocks, the evidence for a base would otherwise expire before the running task has ended.
         task_seconds = min(self._task_seconds, statistics.median_low(self._peer_epoch_seconds))
-        floor_seconds = max(task_seconds, FLOOR_FACTOR * network_seconds)
+        # A measured hop includes the wait for voters with a slower pace, so it must not raise this node's pace.
+        min_hop_seconds = min(hop_seconds, self._transmission_seconds + PROPAGATION_SECONDS)
+        floor_seconds = max(task_seconds, FLOOR_FACTOR * self._estimate_network_seconds(min_hop_seconds))
         return Timing(
             epoch_seconds=max(epoch_seconds, task_seconds),
             task_seconds=self._task_seconds,
-            hop_seconds=self._estimate_hop_seconds(),
+            hop_seconds=hop_seconds,
             uplink_bytes_per_second=self._plan.uplink_bytes_per_second,
             spread_seconds=spread_seconds + statistics.median(self._apply_samples or [0]),
             min_epoch_seconds=max(min(min_seconds, epoch_seconds), floor_seconds),
@@ -132,9 +136,9 @@ class TimingEstimator:
             self._transmission_seconds / HOP_RANGE + MIN_HOP_SECONDS,
         )
 
-    def _estimate_network_seconds(self) -> float:
+    def _estimate_network_seconds(self, hop_seconds: float) -> float:
         """Return the least duration of an epoch without tasks."""
-        consensus_seconds = 2 * count_phase_hops(self._plan.node_count) * self._estimate_hop_seconds()
+        consensus_seconds = 2 * count_phase_hops(self._node_count) * hop_seconds
         return max(
             self._plan.roofline_epoch_seconds,
             self._plan.min_epoch_seconds,

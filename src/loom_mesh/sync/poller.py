@@ -248,12 +248,17 @@ class Poller:
 
     def _needs_observation(self) -> bool:
         state = self._local.state
-        is_needed = self._refused_base_epoch is not None or (state.epoch and self._local.node_id in state.registry)
+        timing = self._local.timing
+        has_stale_estimates = timing.min_epoch_seconds < timing.task_seconds and self._round_count == 0
+        is_refused = self._refused_base_epoch is not None
+        # Peers have no later observation of the same tip, but their estimates can extend the first ones.
+        is_observed = 0 < state.epoch <= self._observed_epoch and not (is_refused and has_stale_estimates)
+        is_needed = is_refused or (state.epoch and self._local.node_id in state.registry)
         return (
             bool(is_needed)
             and not (state.is_finished or self._is_current(self._get_needed_base_epoch()))
             and self._ledger.state.epoch == state.epoch
-            and not 0 < state.epoch <= self._observed_epoch  # Peers have no later observation of the same tip.
+            and not is_observed
         )
 
     def _handle_tick(self) -> None:
