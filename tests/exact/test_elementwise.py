@@ -44,3 +44,9 @@ def test_kernel_equals_the_reference(backend, shape):
 def test_rms_is_accurate_at_any_scale(backend, scale):
     values = (np.random.default_rng(0).standard_t(3, (9, 300)) * scale).astype(np.float32)
     assert measure_rms(backend, values) == pytest.approx(np.sqrt(np.mean(values.astype(float) ** 2)), rel=1e-3)
+
+
+def test_codes_saturate_and_nan_has_one_code(backend):
+    values = np.float32([[np.nan, np.inf, -np.inf, 1e9, -40_000, 2.5]])
+    (codes,) = map_elements(backend, lambda values: (round_to_codes(values, 32767.0),), (values,), "int16")
+    assert download_tensor(codes).tolist() == [[-32767, 32767, -32767, 32767, -32767, 2]]
