@@ -41,3 +41,29 @@ def test_pool_verifies_one_invalid_departure_per_sender(chain, monkeypatch):
     monkeypatch.setattr(chain.scheme, "verify_signature", record_result)
     assert pool.select_body(chain.rules, chain.state) == (departure,)
     assert results.count(False) == 1
+
+
+def select_body(chain, operations):
+    pool = OperationPool()
+    for index, operation in enumerate(operations):
+        pool.add_operation(bytes([index]), operation)
+    return pool.select_body(chain.rules, chain.state)
+
+
+def test_late_heartbeats_of_colluders_do_not_displace_the_attendance_that_counts(create_chain):
+    chain = create_chain(node_count=30)
+    chain.append_block()
+    for _ in range(3):
+        chain.append_block(chain.create_attendance([0, 1, 2, 9]))
+    late = [chain.create_attendance({0, 1, 2, 9} - {node_id}, epoch=1 + node_id) for node_id in range(3)]
+    assert chain.append_block(*select_body(chain, [*late, chain.create_attendance([9])])).missed_heartbeats[9] == 4
+
+
+def test_heartbeats_below_a_quorum_prevent_an_eviction_by_those_who_hold_the_only_quorum(create_chain):
+    chain, colluders, victims, dropped = create_chain(node_count=30), range(3), range(3, 9), range(9, 17)
+    chain.append_block()
+    honest_attendances = []
+    for _ in range(20):
+        honest_attendances = [*honest_attendances[-1:], chain.create_attendance([*colluders, *dropped])]
+        chain.append_block(*select_body(chain, [chain.create_attendance(victims), *honest_attendances]))
+    assert len(chain.state.registry) == 30

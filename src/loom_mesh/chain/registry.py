@@ -31,6 +31,7 @@ EVICTION_DIVISOR = 16
 MIN_REGISTRY_SIZE = 4
 MAX_REGISTRY_SIZE = 2**15
 MAX_ATTENDANCE_LEADER_COUNT = 64
+MAX_CLEARING_COUNT = 2  # Attendances in a block that only cancel misses. More could displace the one that counts them.
 EXPIRY_MARGIN_EPOCHS = 128  # Beyond two eras, so that no draw, audit or credit period still names an expired account.
 
 
@@ -53,6 +54,29 @@ def verify_departure(verifier: Verifier, state: ChainState, departure: Departure
     return assignment is not None and verifier.verify_certificate(certificate, assignment.registry, 1)
 
 
+def _list_present_nodes(state: ChainState, attendance: Attendance) -> set[int]:
+    assignment = state.find_assignment(attendance.epoch)
+    return set(select_members(decode_mask(attendance.aggregate.signers), assignment.registry if assignment else ()))
+
+
+def can_count_misses(state: ChainState, attendance: Attendance) -> bool:
+    """That takes a quorum. Any heartbeats can cancel misses, since hostile aggregators may hold the only quorum."""
+    assignment = state.find_assignment(attendance.epoch)
+    if assignment is None or attendance.epoch <= state.attendance_epoch:
+        return False
+    return decode_mask(attendance.aggregate.signers).bit_count() >= compute_quorum(len(assignment.registry))
+
+
+def _select_cleared_misses(miss_counts: dict[int, int], present: set[int], age: int) -> dict[int, int]:
+    """A heartbeat from before a node's first miss says nothing about its absence."""
+    return {node_id: count for node_id, count in miss_counts.items() if node_id in present and count > age}
+
+
+def list_cleared_miss_counts(state: ChainState, attendance: Attendance) -> Iterable[int]:
+    age = state.attendance_epoch - attendance.epoch
+    return _select_cleared_misses(state.missed_heartbeats, _list_present_nodes(state, attendance), age).values()
+
+
 class RegistryEditor:
     """Each `apply_*` method returns whether its operation is valid and changed the state."""
 
@@ -69,7 +93,7 @@ class RegistryEditor:
         self._joined_keys: set[bytes] = set()
         self._departures: list[tuple[Assignment, Departure]] = []
         self._missed = dict(state.missed_heartbeats)
-        self._attendance_epoch = state.attendance_epoch
+        self._attendance_epoch, self._clearing_count = state.attendance_epoch, 0
 
     def apply_join(self, join: Join) -> bool:
         state, identity, scheme, invitation = self._state, join.identity, self.verifier.scheme, join.invitation
@@ -139,19 +163,19 @@ class RegistryEditor:
         assignment = self._state.find_assignment(attendance.epoch)
         if assignment is None:
             return False
-        committee = assignment.registry
-        present = set(select_members(decode_mask(attendance.aggregate.signers), committee))
+        committee, present = assignment.registry, _list_present_nodes(self._state, attendance)
         # One block counts at most one miss, so an eviction takes the blocks of several leaders.
-        counts_misses = self._state.attendance_epoch == self._attendance_epoch < attendance.epoch
-        # A heartbeat from before a node's first miss says nothing about its absence.
-        age = self._attendance_epoch - attendance.epoch
-        cleared = {node_id for node_id, count in self._missed.items() if node_id in present and count > age}
-        if not (counts_misses or cleared):
+        counts_misses = self._attendance_epoch == self._state.attendance_epoch and can_count_misses(
+            self._state, attendance
+        )
+        cleared = _select_cleared_misses(self._missed, present, self._attendance_epoch - attendance.epoch)
+        if not (counts_misses or (cleared and self._clearing_count < MAX_CLEARING_COUNT)):
             return False
         certificate = Certificate(Topic(Kind.HEARTBEAT, attendance.epoch), b"", attendance.aggregate)
-        if not self.verifier.verify_certificate(certificate, committee, compute_quorum(len(committee))):
+        if not self.verifier.verify_certificate(certificate, committee, 1):
             return False
         self._missed = {node_id: count for node_id, count in self._missed.items() if node_id not in cleared}
+        self._clearing_count += not counts_misses
         if counts_misses:
             self._attendance_epoch = attendance.epoch
             for node_id in committee:

@@ -21,7 +21,7 @@ from loom_mesh.chain.records import (
     Receipt,
     Steering,
 )
-from loom_mesh.chain.registry import list_leaving_nodes, verify_departure
+from loom_mesh.chain.registry import can_count_misses, list_cleared_miss_counts, list_leaving_nodes, verify_departure
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -83,7 +83,9 @@ def _get_order(state: ChainState, operation: Operation) -> int:
     if isinstance(operation, Presence) and operation.node_id < len(state.accounts):
         return state.accounts[operation.node_id].presence_epoch
     if isinstance(operation, Attendance):
-        return -operation.epoch if operation.epoch > state.attendance_epoch else -(2**31)
+        if can_count_misses(state, operation):
+            return -operation.epoch
+        return -(2**31) - sum(count**2 for count in list_cleared_miss_counts(state, operation))
     return operation.last_epoch if isinstance(operation, Receipt) else -1
 
 
@@ -99,6 +101,8 @@ def sort_by_priority(state: ChainState, operations: Sequence[Operation]) -> list
     )
     for operation in sorted(operations, key=_count_covered_nodes, reverse=True):
         version_counts[subject := get_subject(operation)] += 1
+        if isinstance(operation, Attendance) and not can_count_misses(state, operation):
+            version_counts[subject] = 1  # The fullest version may be the one that omits the same nodes each time.
         kind_rank, order = _KIND_RANKS.get(type(operation), _DEFAULT_RANK), _get_order(state, operation)
         if isinstance(operation, Presence) and operation.node_id in endangered:
             kind_rank = _KIND_RANKS[Departure]

@@ -116,3 +116,14 @@ def test_one_invitation_makes_peers_admit_few_transport_keys():
 
     assert sum(is_admitted(f"hostile{index}", bytes(32)) for index in range(20)) == MAX_KEYS_PER_CREDENTIAL
     assert is_admitted("volunteer", b"\1" * 32)
+
+
+def test_heartbeats_of_consecutive_epochs_have_independent_aggregators():
+    """Otherwise a few hostile ones would supply every attendance that an eviction takes."""
+    simulation, aggregator_sets = Simulation(create_small_config({"era_epochs": 256})), set()
+    consensus = simulation.hosts[0].process.core.consensus
+    for epoch in range(1, 9):
+        assert simulation.run_until(lambda epoch=epoch: epoch in consensus._heartbeats)
+        tree = consensus._heartbeats[epoch].tree
+        aggregator_sets.add(frozenset(tree.list_aggregators(tree.root_level, 0, 0)))
+    assert len(aggregator_sets) >= 6
