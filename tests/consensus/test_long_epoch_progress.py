@@ -107,3 +107,8 @@ def test_suspension_during_the_first_task_does_not_lengthen_deadlines():
     simulation = Simulation(config)
     assert simulation.run_to_epoch(2)
     assert max(host.process.core.local.timing.epoch_seconds for host in simulation.hosts) < TASK_SECONDS / 3
+
+
+def test_first_epochs_merge_although_nodes_start_without_an_estimate_of_the_task_time():
+    simulation = start_mesh({"pipeline_depth": 3}, node_count=16, outbound_only_fraction=0.25)
+    assert all(all(simulation.monitor.chain[epoch].state.recent[-1].commitments) for epoch in (1, 2, 3))

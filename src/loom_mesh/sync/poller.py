@@ -91,7 +91,8 @@ class Poller:
         self._handle_tick()
 
     def update_local_state(self, local: LocalState) -> None:
-        self._local, self._recency.timing = local, local.timing
+        self._local = local
+        self._recency.update_timing(local.timing)
 
     def handle_finalization(self, local: LocalState) -> None:
         self._was_partitioned = self._is_partitioned()
@@ -248,17 +249,12 @@ class Poller:
 
     def _needs_observation(self) -> bool:
         state = self._local.state
-        timing = self._local.timing
-        has_stale_estimates = timing.min_epoch_seconds < timing.task_seconds and self._round_count == 0
-        is_refused = self._refused_base_epoch is not None
-        # Peers have no later observation of the same tip, but their estimates can extend the first ones.
-        is_observed = 0 < state.epoch <= self._observed_epoch and not (is_refused and has_stale_estimates)
-        is_needed = is_refused or (state.epoch and self._local.node_id in state.registry)
+        is_needed = self._refused_base_epoch is not None or (state.epoch and self._local.node_id in state.registry)
         return (
             bool(is_needed)
             and not (state.is_finished or self._is_current(self._get_needed_base_epoch()))
             and self._ledger.state.epoch == state.epoch
-            and not is_observed
+            and not 0 < state.epoch <= self._observed_epoch  # Peers have no later observation of the same tip.
         )
 
     def _handle_tick(self) -> None:

@@ -23,14 +23,20 @@ class Observation(NamedTuple):
 
 class Recency:
     def __init__(self, timing: Timing) -> None:
-        self.timing = timing
+        self._timing = timing
         self._observation = self._own_observation = Observation(0, -math.inf)
         self._streak_start_time = 0.0
+
+    def update_timing(self, timing: Timing) -> None:
+        """The first measured durations can show that no pause preceded this node's latest vote."""
+        self._timing = timing
+        if self._own_observation.time < self.get_expiry_time(self._own_observation.epoch):
+            self.add_observation(self._own_observation)
 
     def estimate_time(self, epoch: int, observation: Observation | None = None) -> float:
         """Return the earliest local time at which the mesh can have finalized `epoch`."""
         known_epoch, time = observation or self._observation
-        return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * self.timing.min_epoch_seconds
+        return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * self._timing.min_epoch_seconds
 
     def get_expiry_time(self, base_epoch: int, observation: Observation | None = None) -> float:
         """Return the local time from which no task may start on `base_epoch`."""
@@ -51,6 +57,6 @@ class Recency:
         self._own_observation = observation
         # After a pause, late votes can complete second certificates of old epochs. Unless peers confirm the tip,
         # own votes therefore count again only once they have been in certificates for several epoch durations.
-        has_streak = observation.time - self._streak_start_time > MIN_STREAK_EPOCHS * self.timing.epoch_seconds
+        has_streak = observation.time - self._streak_start_time > MIN_STREAK_EPOCHS * self._timing.epoch_seconds
         if has_streak or observation.time < self.get_expiry_time(observation.epoch):
             self._observation = observation
