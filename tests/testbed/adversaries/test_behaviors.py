@@ -64,11 +64,14 @@ def test_banned_forgers_are_replaced():
 @pytest.mark.parametrize("job_duration_factor", [0.5, 4], ids=["before the attestation", "after the attestation"])
 def test_every_forger_is_banned_for_its_first_result(job_duration_factor):
     simulation = Simulation(create_small_config(training_seconds=1.0))
-    for host in simulation.hosts[:2]:
+    simulation.advance_time(0)
+    schedule = simulation.hosts[0].process.core.exchange.epochs[1].schedule
+    forgers = {schedule.list_collectors(group)[-1] for group in range(2)}  # The first collectors stay honest.
+    for host in (simulation.hosts[node_id] for node_id in forgers):
         host.job_duration_factor = job_duration_factor
         simulation.replace_adversary(host, AdversaryConfig(("forge",)))
     assert simulation.run_to_epoch(6)
-    assert (set(simulation.monitor.latest_state.banned), simulation.monitor.records.violations) == ({0, 1}, [])
+    assert (set(simulation.monitor.latest_state.banned), simulation.monitor.records.violations) == (forgers, [])
 
 
 def test_forged_sketches_keep_the_norm_and_colluders_agree():
