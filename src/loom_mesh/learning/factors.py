@@ -80,8 +80,9 @@ def _compute_angles(covariance: Values, row_eigenvalue: Values, column_eigenvalu
     return (covariance * gap / (gap * gap + min_gap * min_gap + covariance * covariance),)
 
 
-def _encode_basis(basis: Values, correction: Values) -> tuple[Values]:
-    return (round_to_codes((basis - correction * 0.5) * BASIS_SCALE, BASIS_SCALE),)
+def _encode_basis(basis: Values, correction: Values, spacing: Values) -> tuple[Values]:
+    scale = BASIS_SCALE / spacing
+    return (round_to_codes((basis - correction * 0.5) * scale, scale) * spacing,)
 
 
 class _FactorUpdate:
@@ -138,7 +139,8 @@ class _FactorUpdate:
         correction = self._backend.multiply_matrices(
             basis, self._replace_diagonal(gram, 1.0, self._read_diagonal(gram) - 1)
         )
-        return map_elements(self._backend, _encode_basis, (basis, correction), "int16")[0]
+        spacing = float(max(1, 64 >> len(basis).bit_length() // 2))  # About 1% of an entry, so that it compresses.
+        return map_elements(self._backend, _encode_basis, (basis, correction, spacing), "int16")[0]
 
     def _replace_diagonal(self, values: Tensor, weight: float, diagonal: FloatArray) -> Tensor:
         indices = np.arange(len(values), dtype=np.float32)
