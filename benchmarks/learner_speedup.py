@@ -52,6 +52,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     validation_sequence_count: int = 2048
     report_interval_epochs: int = 0  # Print intermediate losses to stderr.
     process_count: int = 1
+    device: str = "cpu"
 
 
 def create_learner(settings):
@@ -60,7 +61,7 @@ def create_learner(settings):
     dataset = open_dataset(
         DATA_CONFIGS.get(settings.dataset) or DataConfig("shards", settings.dataset), model.vocabulary_size
     )
-    return SketchLearner(model, training, settings.pipeline_depth, dataset, select_backend("cpu"))
+    return SketchLearner(model, training, settings.pipeline_depth, dataset, select_backend(settings.device))
 
 
 class Attackers:

@@ -127,28 +127,30 @@ def count_local_steps(model: ModelConfig, training: TrainingConfig, sequence_cou
 @functools.lru_cache(16)
 def derive_hyperparameters(model: ModelConfig, training: TrainingConfig, settings: EpochSettings) -> Hyperparameters:
     """The ratios are 1 for the 1M model with 64 groups, tasks of 3,200 tokens and a payload of 8 kB."""
-    groups = settings.group_count / 64
+    groups, parameters = settings.group_count / 64, max(1, model.parameter_count / 2**20)
     epochs = (_get_end_epoch(training, settings) or REFERENCE_EPOCH_COUNT) / REFERENCE_EPOCH_COUNT
     density = min(1, count_coefficients(settings) / model.parameter_count) / 0.028
     # The batch size up to which more tokens help grows with the model.
-    tokens = settings.sequence_count * model.sequence_length / 3200 / compute_power(model.parameter_count / 1e6, 0.3)
+    tokens = settings.sequence_count * model.sequence_length / 3200 / compute_power(parameters, 0.3)
     size = min(1, max(0, (math.sqrt(tokens) - 1) / 4))  # From 0 for the reference task to 1 for 25 times its tokens.
-    scale = training.learning_rate_scale * settings.learning_rate_scale * min(1.3, compute_power(epochs, -0.25))
-    rate = 0.015 * compute_power(groups, 0.1) * compute_power(tokens, 0.1) * compute_power(density, 0.3)
+    scale = training.learning_rate_scale * settings.learning_rate_scale * compute_power(parameters, -0.25)
+    rate = 0.015 * compute_power(groups * tokens, 0.1) * compute_power(density, 0.3) * (1 + 0.12 * size)
+    length_factor = compute_power(epochs, -0.25)
+    forgetting = min(0.1, 0.023 * compute_power(groups * tokens * density, 0.55))  # Old gradients grow stale.
     step_count = count_local_steps(model, training, settings.sequence_count)
     return Hyperparameters(
-        rate=scale * training.outer_learning_rate * rate,
-        local_rate=scale * rate * (0.5 + 0.25 * size),
-        local_schedule_exponent=0.6 + 0.4 * size,
-        final_rate_share=min(0.5, (0.1 - 0.03 * size) * compute_power(epochs, -0.6)),
+        rate=scale * training.outer_learning_rate * min(rate * length_factor, 0.024 + 0.016 * size),
+        local_rate=scale * rate * min(1.3, length_factor) * (0.56 + 0.2 * size),
+        local_schedule_exponent=0.8 + 0.2 * size,
+        final_rate_share=min(0.5, 0.08 * compute_power(epochs, -0.6)),
         local_step_count=step_count,
         momentum=0.65 if step_count > 2 else 0.0,
-        residual_decay=min(training.residual_decay, 0.975 - 0.075 * size),
-        offset_decay=0.98 - 0.02 * size,
+        residual_decay=min(training.residual_decay, 1 - forgetting),
+        offset_decay=1 - min(0.04, forgetting),
         removed_share=0.8 - 0.1 * size,
         offset_share=(0.3 + 0.2 * size) * training.residual_decay,
-        lead_weight=0.3 * (1 - size),
-        damping_variance=0.4 + 1.3 * size,
+        lead_weight=min(1, 0.35 / math.sqrt(tokens)),
+        damping_variance=min(2, 0.5 * compute_power(tokens, 0.25) / math.sqrt(groups)),
         local_damping_variance=2.5 + 2.5 * size,
         period_exponent=0.3 + 0.1 * size,
         weight_decay=training.weight_decay * (1 + 0.6 * size),

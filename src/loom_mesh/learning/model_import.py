@@ -14,7 +14,7 @@ from loom_mesh.learning.exported_weights import read_llama_tensors
 from loom_mesh.learning.llama_config import parse_llama_config
 from loom_mesh.learning.model_config import ModelConfig
 
-IMPORTED_LEARNING_RATE_SCALE = 0.03  # The default rates are for random weights. See journal/model-import.md.
+IMPORTED_LEARNING_RATE_SCALE = 0.1  # The default rates are for random weights. See journal/model-import.md.
 
 
 def import_model(model_directory: Path, data_directory: Path) -> tuple[ModelConfig, str]:
