@@ -80,7 +80,7 @@ def test_backends_and_threads_give_the_same_checkpoint(model):
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
-    assert hashlib.sha256(data).hexdigest()[:16] == "00d4a828918e8cc9"
+    assert hashlib.sha256(data).hexdigest()[:16] == "83de9418ebc3372b"
 
 
 def test_worker_processes_give_the_same_checkpoint():
@@ -99,12 +99,8 @@ def test_worker_processes_give_the_same_checkpoint():
 
 
 def test_replay_needs_only_the_window():
-    learner, settings, last_epoch, group = (
-        create_learner(model=UNALIGNED_MODEL, depth=3),
-        create_settings(payload_bytes=60),
-        125,
-        1,
-    )
+    learner, settings = create_learner(model=UNALIGNED_MODEL, depth=3), create_settings(payload_bytes=40)
+    last_epoch, group = 170, 1
     bases = [learner.create_initial_checkpoint(), *train_model(learner, settings, last_epoch)]
 
     def replay_from(first_epoch):
@@ -120,7 +116,7 @@ def test_replay_needs_only_the_window():
         find_sketch_start(last_epoch, group, 1),
     )
     assert 1 < sketch_start < change_start
-    assert replay_from(sketch_start) == replay_from(sketch_start - 5) == expected != replay_from(sketch_start + 1)
+    assert replay_from(sketch_start) == replay_from(sketch_start - 5) == expected != replay_from(change_start - 64)
     newcomer = replay_from(change_start)
     assert newcomer[0] == expected[0] != replay_from(change_start + 1)[0]
     assert newcomer[1] != expected[1]

@@ -16,7 +16,7 @@ SHARED_BATCH_INTERVAL = 4
 EARLY_STEP_COUNT = 12  # Each of the first steps has a shared batch, because the factors change fast.
 MIN_STEP_TOKENS_PER_WIDTH = 7  # The rotations of a local step then cost an eighth of its training at most.
 LARGE_PARAMETER_COUNT = 2**29  # To fit a volunteer's memory, larger models get 8-bit private state and one local step.
-COEFFICIENT_BITS = 1.9  # In a sketch plus in the delta, for many groups.
+COEFFICIENT_BITS = 1.8  # In a sketch plus in the delta, for many groups.
 
 
 class Role(NamedTuple):
@@ -30,14 +30,14 @@ class Role(NamedTuple):
 
 
 ROLES = {
-    "embedding": Role(5.5, 5, 2.2, 0, weight_decay=0),
+    "embedding": Role(5.5, 5, 1.8, 0, weight_decay=0),
     "query_key_value": Role(0.8, 0.8, 1.7),
     "attention_output": Role(0.45, 0.45, 1.7),
     "gate_up": Role(1, 1, 1),
     "down": Role(0.45, 0.5, 1),
-    "head": Role(1, 0.7, 2.8, -1),
-    "tied": Role(0.7, 0.5, 2.8, -1),
-    "gain": Role(0.5, 0.4, 6, 0, weight_decay=0),
+    "head": Role(1, 0.7, 2.3, -1),
+    "tied": Role(0.7, 0.5, 2.3, -1),
+    "gain": Role(0.5, 0.4, 4.5, 0, weight_decay=0),
 }
 
 
@@ -136,7 +136,7 @@ def derive_hyperparameters(model: ModelConfig, training: TrainingConfig, setting
     scale = training.learning_rate_scale * settings.learning_rate_scale * compute_power(parameters, -0.25)
     rate = 0.015 * compute_power(groups * tokens, 0.1) * compute_power(density, 0.3) * (1 + 0.12 * size)
     length_factor = compute_power(epochs, -0.25)
-    forgetting = min(0.1, 0.023 * compute_power(groups * tokens * density, 0.55))  # Old gradients grow stale.
+    forgetting = min(0.1, 0.02 * compute_power(groups * tokens * density, 0.55))  # Old gradients grow stale.
     step_count = count_local_steps(model, training, settings.sequence_count)
     return Hyperparameters(
         rate=scale * training.outer_learning_rate * min(rate * length_factor, 0.024 + 0.016 * size),

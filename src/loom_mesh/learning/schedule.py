@@ -30,7 +30,7 @@ from loom_mesh.learning.variance_codes import (
 )
 
 # A coefficient's frequency is proportional to these powers of its K-FAC variance and of its second moment.
-FREQUENCY_EXPONENT, MOMENT_EXPONENT = 0.23, 0.5
+FREQUENCY_EXPONENT, MOMENT_EXPONENT = 0.27, 0.3
 _PRIORITY_COUNT = 2048  # A priority is the logarithm of a frequency, as the sum of terms for a row and a column.
 _ROW_STRIDE = 21  # Odd, so that the rows of a column take turns evenly.
 

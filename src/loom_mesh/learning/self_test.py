@@ -11,9 +11,14 @@ from loom_mesh.exact.elementwise import map_elements, measure_rms, round_to_code
 from loom_mesh.exact.formulas import Values, clip_values
 from loom_mesh.exact.interface import Backend, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
+from loom_mesh.learning.data.synthetic import SyntheticDataset
+from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model import Decoder, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.offline import OfflineRun, train_offline
 from loom_mesh.learning.optimizer import AdamW
+from loom_mesh.learning.training_config import TrainingConfig
 
 
 class SelfTestError(ValueError):
@@ -39,6 +44,15 @@ def _train_model(config: ModelConfig, backend: Backend) -> Iterator[Tensor]:
             yield gradient
             update_weight(name, gradient)
     yield from weights.values()
+
+
+def _run_learner(backend: Backend) -> Iterator[Tensor]:
+    """Yield the weights after one epoch with two groups and a merge round."""
+    model = ModelConfig(vocabulary_size=32, width=32, hidden_width=32, layer_count=1, head_count=1, sequence_length=32)
+    training, dataset = TrainingConfig(sequence_count=4, local_step_count=3), SyntheticDataset(0, model.vocabulary_size)
+    learner = SketchLearner(model, training, 1, dataset, backend)
+    (checkpoint,) = train_offline(lambda: learner, OfflineRun(EpochSettings(2, 1, 200, 0, 200, 4), 1, 1))
+    yield from map(backend.upload_array, learner.get_weights(checkpoint).values())
 
 
 def _multiply_matrices(backend: Backend) -> Iterator[Tensor]:
@@ -78,6 +92,7 @@ KNOWN_ANSWERS = (
     KnownAnswer("matrix products", _multiply_matrices, "568d50ec9eda3196"),
     KnownAnswer("aligned training", partial(_train_model, _ALIGNED_MODEL), "ca6e856e452fd7ae"),
     KnownAnswer("unaligned training", partial(_train_model, _UNALIGNED_MODEL), "98689e804a097e3e"),
+    KnownAnswer("learner", _run_learner, "d1d67ac5c9b9efab"),
     KnownAnswer("subnormal numbers and overflow", _compute_special_values, "768469648a22a4bc"),
     KnownAnswer("integer storage", _convert_to_integers, "7f2e6d26a3270094"),
 )

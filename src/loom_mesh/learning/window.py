@@ -1,6 +1,6 @@
 """How far back a group's private state reaches. A replay that starts there with no residual gets the same bits."""
 
-RESIDUAL_WINDOW_EPOCHS = 64  # Each entry of a residual is cleared this often. A power of two.
+RESIDUAL_WINDOW_EPOCHS = 128  # Each entry of a residual is cleared this often. A power of two.
 OFFSET_WINDOW_EPOCHS = 64  # A group's offset is cleared this often.
 _GROUP_STRIDE = 27  # Spreads the groups' resets over the window.
 
