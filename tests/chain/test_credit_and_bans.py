@@ -16,6 +16,7 @@ from loom_mesh.chain.records import (
     Verdict,
     hash_statement,
 )
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 
 DIGESTS = (bytes(32), bytes(range(32)))
@@ -101,7 +102,8 @@ def test_many_groups_credit_every_update_once_with_few_receipts_per_block(create
         due = [period for period in state.credit_periods if period.claim_epoch == state.epoch]
         receipt_counts.append(len(due))
         receipts = [create_receipt(chain, period, 0b1111) for period in due]
-        chain.append_block(*receipts, is_empty=state.epoch % 7 == 3 or not state.assignments[0].has_task)
+        view = VIEWS_PER_ROUND * (state.epoch % 7 == 3)
+        chain.append_block(*receipts, view=view, is_empty=view > 0 or not state.assignments[0].has_task)
     assert set(state.credits) == {50}
     assert (sorted(receipt_counts)[len(receipt_counts) // 2], max(receipt_counts)) == (2, 4)
 

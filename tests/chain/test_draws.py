@@ -7,7 +7,7 @@ import pytest
 
 from loom_mesh.chain.assignment import LAG_EPOCHS, MAX_OMISSION_COUNT
 from loom_mesh.chain.reachability import OUTBOUND_ONLY
-from loom_mesh.chain.thresholds import compute_quorum, compute_tail_probability, count_hostile_nodes
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum, compute_tail_probability, count_hostile_nodes
 
 
 def select_steering_attendance(chain, hostile, generator):
@@ -122,3 +122,10 @@ def test_corrected_reachability_of_one_node_ends_an_era_only_at_the_start_of_a_r
         presences = [chain.create_presence(epoch, reachability=OUTBOUND_ONLY)] if epoch in (1, 20) else []
         start_epochs.add(chain.append_block(*presences).assignments[-1].era.start_epoch)
     assert start_epochs == {1, 6}
+
+
+@pytest.mark.parametrize(("view", "is_reset"), [(VIEWS_PER_ROUND - 1, True), (VIEWS_PER_ROUND, False)])
+def test_block_without_any_update_resets_the_residuals_unless_a_round_had_failed(chain, view, is_reset):
+    chain.append_block()
+    latest = chain.append_block(is_empty=True, view=view).assignments[-1]
+    assert set(latest.residual_start_epochs) == {latest.epoch if is_reset else 1}

@@ -5,7 +5,7 @@ therefore the registry of `LAG_EPOCHS` blocks earlier. See journal/frozen-draws.
 """
 
 import itertools
-from collections.abc import Container
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -15,7 +15,7 @@ from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachab
 from loom_mesh.chain.planner import create_epoch_settings, plan_exchange
 from loom_mesh.chain.records import Manifest
 from loom_mesh.chain.state import Assignment, ChainState, Era, Roster, TrainingControls
-from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_frozen_threshold
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, VIEWS_PER_ROUND, compute_frozen_threshold
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.epoch_settings import EpochSettings
@@ -78,13 +78,18 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
     )
 
 
-def record_omissions(parent: ChainState, leader: int, merged_groups: Container[int]) -> dict[int, tuple[int, ...]]:
-    """An omission does not count while a reset of the group's residual is pending."""
-    latest, omissions = parent.assignments[-1], {}
+def record_omissions(parent: ChainState, view: int, merged_groups: Collection[int]) -> dict[int, tuple[int, ...]]:
+    """An omission does not count while a reset of the group's residual is pending.
+
+    In the first round, voters refuse a block that omits an update which they hold. A block without any update then
+    shows that every group has lost its state, as after a restart of all nodes, so no further leader must confirm it.
+    """
+    latest, leader, omissions = parent.assignments[-1], parent.assignments[0].get_leader(view), {}
+    weight = MAX_OMISSION_COUNT if view < VIEWS_PER_ROUND and not merged_groups else 1
     for group, start_epoch in enumerate(latest.residual_start_epochs):
         if group not in merged_groups and start_epoch <= parent.epoch + 1:
             previous = parent.omitting_leaders.get(group, ()) if start_epoch <= parent.epoch else ()
-            omissions[group] = tuple(dict.fromkeys((*previous, leader)))
+            omissions[group] = tuple(dict.fromkeys((*previous, leader))) * weight
     return omissions
 
 

@@ -9,6 +9,7 @@ from loom_mesh.chain.config import MeshConfig
 
 # Only this many members of a group attest. More would lengthen every attestation and add little availability.
 MAX_ATTESTER_COUNT = 64
+VIEWS_PER_ROUND = 4
 
 
 def compute_quorum(node_count: int) -> int:

@@ -202,7 +202,7 @@ class ChainRules:
             assignments=parent.assignments[1:],
             failed_leaders=list_failed_leaders(parent, block.view),
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
-            omitting_leaders=record_omissions(parent, merged.assignment.get_leader(block.view), merged_groups),
+            omitting_leaders=record_omissions(parent, block.view, merged_groups),
             merger_miss_counts=count_merger_misses(parent, content.manifest),
             credit_periods=periods,
             restore_points=add_restore_point(parent, block),

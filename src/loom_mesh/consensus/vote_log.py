@@ -1,8 +1,7 @@
 """What a node must remember of its votes across a restart."""
 
 from loom_mesh.chain.records import Certificate, Record
-
-VIEWS_PER_ROUND = 4
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND as VIEWS_PER_ROUND
 
 
 class VoteLog(Record, frozen=True):
