@@ -15,7 +15,7 @@ early enough for the credit secret, and for the sketch. It then takes the first 
 
 | Option | Gives | Affordable if |
 |---|---|---|
-| Continue, replaying late tasks | Whatever the sequence already had | The backlog is at most 4, or spare time clears it within 64 epochs and the era |
+| Continue, replaying late tasks | Whatever the sequence already had | The backlog is at most 4, or spare time clears it within 128 epochs and the era |
 | Replay the sketch's window (attesters only) | Signatures and credit | The same |
 | Start at the group's last or next offset reset | Credit at once, signatures 63 epochs later | Always, after at most 63 idle epochs |
 
@@ -27,7 +27,7 @@ residual from a member, which is two model-sized arrays and cannot be verified w
 
 ## Audits
 
-Sampling single updates at 1% would cost 64 to 128 tasks each, or about as much as all groups' tasks per auditor drawn (calculated).
+Sampling single updates at 1% would cost 128 to 191 tasks each, or about as much as all groups' tasks per auditor drawn (calculated).
 With 64 groups, 0.64 cases an epoch of that length also overflow the 32 pending cases. A case is now a run of up to 256 updates,
 sampled when it ends. Its auditor compares every commitment on the way, and a jury must name the same first mismatch. With the
 default era, a run starts at a residual reset, so 1% of the updates cost 1% of the tasks per auditor. The price is latency: a

@@ -99,8 +99,9 @@ def test_worker_processes_give_the_same_checkpoint():
 
 
 def test_replay_needs_only_the_window():
-    learner, settings = create_learner(model=UNALIGNED_MODEL, depth=3), create_settings(payload_bytes=40)
-    last_epoch, group = 170, 1
+    """The payload is so small that most periods exceed the window."""
+    learner, settings = create_learner(model=UNALIGNED_MODEL, depth=3), create_settings(1, 0, 1, 7)
+    last_epoch, group = 200, 0
     bases = [learner.create_initial_checkpoint(), *train_model(learner, settings, last_epoch)]
 
     def replay_from(first_epoch):
@@ -116,10 +117,10 @@ def test_replay_needs_only_the_window():
         find_sketch_start(last_epoch, group, 1),
     )
     assert 1 < sketch_start < change_start
-    assert replay_from(sketch_start) == replay_from(sketch_start - 5) == expected != replay_from(change_start - 64)
+    assert replay_from(sketch_start) == replay_from(sketch_start - 5) == expected != replay_from(sketch_start + 1)
     newcomer = replay_from(change_start)
     assert newcomer[0] == expected[0] != replay_from(change_start + 1)[0]
-    assert newcomer[1] != expected[1]
+    assert newcomer[1:] != expected[1:]
 
 
 def test_inputs_are_not_modified():
