@@ -47,6 +47,7 @@ MAX_MERGE_CAP_SHARE = 1 / 7  # For the inputs of one group's merges.
 MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
 DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
 MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
+NEIGHBOR_BYTES = 220  # Per window: queries, leases and the upkeep of the path.
 BODY_COPY_COUNT = 3  # Sent by a relay.
 # A payload is worthwhile up to the fixed costs of an epoch: its round trips, and several times its control bytes.
 PAYLOAD_SECONDS = 2
@@ -119,6 +120,12 @@ class ExchangePlan(Record, frozen=True, dict=True):
             + int(MERGES_PER_WINDOW * self.merge_inbound_bytes)
             + self.max_upload_bytes
         )
+
+    @property
+    def upkeep_bytes(self) -> int:
+        """What the parents and children of a merger cost it. The default payload leaves room for them."""
+        topology = self.topology
+        return 2 * NEIGHBOR_BYTES * (topology.slice_count + max(topology.fan_ins)) if topology.row_count else 0
 
     @property
     def exchanged_payload_bytes(self) -> int:
@@ -230,13 +237,14 @@ def list_control_bytes(node_count: int, body_bytes: int) -> dict[str, int]:
 def _select_topology(
     config: RunConfig, group_count: int, payload_bytes: int, relay_factor: float
 ) -> ExchangePlan | None:
-    """Return the plan with the fewest rounds, then slices, then rows, whose parts and merges are small enough."""
+    """Return the plan with the fewest rounds, then slices, then inputs, whose parts and merges are small enough."""
     mesh, cap_bytes = config.mesh, _compute_cap_bytes(config)
     if group_count <= mesh.max_direct_group_count:
         shapes = [(slice_count, 0) for slice_count in range(1, MAX_SLICE_COUNT // group_count + 1)]
     else:
         row_counts = range(math.ceil(group_count / mesh.max_fan_in), min(group_count, mesh.max_fan_in) + 1)
-        shapes = [(slice_count, rows) for slice_count in range(2, MAX_SLICE_COUNT + 1) for rows in row_counts]
+        balanced_counts = sorted(row_counts, key=lambda rows: max(rows, math.ceil(group_count / rows)))
+        shapes = [(slice_count, rows) for slice_count in range(2, MAX_SLICE_COUNT + 1) for rows in balanced_counts]
     max_part_bytes = min(MAX_PART_CAP_SHARE * cap_bytes, max(TARGET_PART_BYTES, 2 * payload_bytes / MAX_SLICE_COUNT))
     for shape in sorted(shapes, key=lambda shape: shape[1] > 1):
         plan = ExchangePlan(Topology(group_count, *shape), payload_bytes, relay_factor)
@@ -255,13 +263,14 @@ def _fit_exchange(config: RunConfig, group_count: int, free_bytes: int, relay_fa
     payload_bytes = mesh.payload_bytes or int(PAYLOAD_BASE_BYTES + PAYLOAD_SECONDS * _compute_uplink_rate(config))
     if group_count == 1 and not mesh.payload_bytes:
         payload_bytes //= 2  # Late members download the whole sketch, as all do with two groups.
-    share = 1 if mesh.payload_bytes else mesh.payload_share
     payload_bytes = max(
         int(min(payload_bytes, free_bytes) / relay_factor), min(payload_bytes, MIN_RELAYED_PAYLOAD_BYTES)
     )
     while payload_bytes >= MIN_SLICE_BYTES:
         plan = _select_topology(config, group_count, payload_bytes, relay_factor)
-        if plan and plan.max_traffic_bytes <= share * free_bytes:
+        if plan and plan.max_traffic_bytes <= (
+            free_bytes if mesh.payload_bytes else mesh.payload_share * free_bytes - plan.upkeep_bytes
+        ):
             return plan
         payload_bytes = payload_bytes * 31 // 32
     return None

@@ -4,13 +4,14 @@ import math
 from typing import NamedTuple
 
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import SECONDS_PER_DAY, Plan
+from loom_mesh.chain.planner import DELTAS_PER_WINDOW, SECONDS_PER_DAY, Plan
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.overlay.timing import TimingEstimator
 
 DEFAULT_TOKENS_PER_SECOND = 5000  # One GPU on the 1.3B model.
 OVERHEAD_SECONDS_PER_PARAMETER = 4 / 1.3e9  # Sketching, applying and hashing, on 8 cores.
-LINK_UTILIZATION = 0.7  # Uneven links, repairs and silent attackers take the rest.
+LINK_UTILIZATION = 0.5  # Uneven links, repairs and silent attackers take the rest.
+TRANSFER_FACTOR = 3  # From the release of the sketches until a quorum holds the delta, in roofline epoch times.
 
 
 class Forecast(NamedTuple):
@@ -35,13 +36,14 @@ def estimate_run(config: RunConfig, plan: Plan, tokens_per_second: float = DEFAU
     task_seconds = mesh.task_seconds or config.training.get_task_token_count(config.model) / tokens_per_second
     compute_seconds = task_seconds + OVERHEAD_SECONDS_PER_PARAMETER * config.model.parameter_count
     timing, link_seconds = TimingEstimator(plan).estimate_timing(), plan.roofline_epoch_seconds / LINK_UTILIZATION
-    consensus_seconds = 3 * timing.estimate_phase_seconds(plan.node_count)
-    attestation_seconds = 4 * timing.hop_seconds * (1 + plan.exchange.topology.round_count)
-    latency_seconds = link_seconds + attestation_seconds + consensus_seconds
+    consensus_seconds = 2 * timing.estimate_phase_seconds(plan.node_count)
+    attestation_seconds = 4 * timing.hop_seconds * plan.exchange.topology.round_count
+    latency_seconds = TRANSFER_FACTOR * plan.roofline_epoch_seconds + attestation_seconds + consensus_seconds
     limits = {
         "computation": compute_seconds,
         "uplinks": link_seconds,
         "consensus": consensus_seconds,
+        "transfer latency": latency_seconds / DELTAS_PER_WINDOW,
         "mesh.pipeline_depth": (compute_seconds + latency_seconds) / mesh.pipeline_depth,
         "mesh.daily_traffic_bytes": plan.min_epoch_seconds,
     }

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeGuard
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR
+from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR, NEIGHBOR_BYTES
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Commitment, Operation
 from loom_mesh.exchange.channel import Channel, is_output_stream
@@ -24,7 +24,6 @@ RETAINED_EPOCH_COUNT = 2  # Finalized epochs whose chunks are still served, and 
 MAX_EARLY_MESSAGE_COUNT = 256
 MAX_EARLY_MESSAGES_PER_PEER = 32
 CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and leases.
-CONTROL_BYTES_PER_NEIGHBOR = 250  # Received in a window: queries, leases and the upkeep of the path.
 EARLY_DELTA_SHARE = 0.7  # Of the delta after the next, what is expected to arrive in the same window.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
@@ -197,7 +196,7 @@ class Exchange:
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
         next_epoch = channel.local.state.epoch + 1
         inbound_bytes = self.epochs[next_epoch].count_missing_bytes(1)
-        channel.later_inbound_bytes = CONTROL_BYTES_PER_NEIGHBOR * len(channel.list_neighbors(next_epoch))
+        channel.later_inbound_bytes = NEIGHBOR_BYTES * len(channel.list_neighbors(next_epoch))
         channel.later_inbound_bytes += self.epochs[next_epoch].schedule.count_vote_bytes(channel.node_id)
         if (later := self.epochs.get(next_epoch + 1)) and self._get_era_age(later) != 1:
             channel.later_inbound_bytes += later.count_missing_bytes(EARLY_DELTA_SHARE)
