@@ -200,3 +200,25 @@ def test_parent_is_replaced_after_two_consecutive_misses(scheduler, create_node)
     run_stream(scheduler, node, parent, [parent, backup], range(5, 10))
     assert not node.sent_counts
     assert parent.sent_counts[Chunk] == 2
+
+
+def test_fetch_continues_when_its_chunk_is_then_expected(scheduler, create_node):
+    node, key = create_node(), ChunkKey(0)
+    withholder = create_node(chunk_count=1, rewrite=lambda message: None if isinstance(message, Chunk) else message)
+    source = create_node()
+    node.fetch_chunks([0], [withholder, source])
+    scheduler.advance_time(1)
+    node.resolver.expect_chunk(key, CHUNK_BYTES, None, functools.partial(node.accept_chunk, key))
+    source.accept_chunk(key, None, create_chunk(key))
+    scheduler.advance_time(60)
+    assert key in node.chunks
+
+
+def test_lease_from_before_a_restart_is_ended(scheduler, create_node):
+    node, parent, previous_parent = create_node(), create_node(), create_node()
+    previous_parent.server.add_lease(node.key, ChunkLease(ChunkKey(0), MAX_LEASE_LENGTH), 0)
+    run_stream(scheduler, node, parent, [parent, previous_parent], [0])
+    for sender in (parent, previous_parent):
+        node.resolver.end_stray_lease(sender.key, ChunkKey(0))
+    run_stream(scheduler, node, parent, [parent, previous_parent], range(1, 5))
+    assert (parent.sent_counts[Chunk], previous_parent.sent_counts[Chunk]) == (5, 1)

@@ -306,7 +306,7 @@ class Channel:
         """Return the bytes that this node needs for its own repairs, and for the parts of an earlier epoch."""
         next_epoch = self.local.state.epoch + 1
         if not is_output_stream(key.stream):
-            return 0
+            return self.later_inbound_bytes * (self._get_account(key) is TrafficAccount.EXCHANGE)
         own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= next_epoch:
             is_usual = self.server.sent_data_bytes < self.max_usual_bytes

@@ -127,7 +127,7 @@ class Resolver(Generic[PeerId]):
         self, key: ChunkKey, max_bytes: int, parent: PeerId | None, accept: Callable[[PeerId, bytes], bool]
     ) -> None:
         """Accept a push of `key`, and keep a lease on it with `parent` or with the holder that has replaced it."""
-        self._streams.setdefault(key.stream, _Stream()).fetches[key] = _Fetch(max_bytes, accept)
+        self._streams.setdefault(key.stream, _Stream()).fetches.setdefault(key, _Fetch(max_bytes, accept))
         subscription = self._subscriptions.get(key.stream)
         if subscription is None or (subscription.scheduled_parent != parent and key.index >= subscription.first_index):
             if subscription:
@@ -197,7 +197,7 @@ class Resolver(Generic[PeerId]):
                 stream.backoff_exponent = 0
                 del self._penalties[sender]
                 self._update_parent(key, sender)
-                if stream.fetches.get(key) is fetch:  # `accept` may expect the key again.
+                if stream.fetches.get(key) is fetch:  # `accept` may have cancelled the fetch and started another.
                     self._remove_fetch(key, sender)
             else:
                 self._drop_source(stream, sender)
