@@ -90,7 +90,7 @@ class ChainBuilder:
     def create_commitment(self, epoch, group):
         return self.get_change_hash(epoch, group)[:COMMITMENT_BYTES]
 
-    def create_entry(self, body=(), signer_count=None, is_empty=False, omitted_groups=()):
+    def create_entry(self, body=(), signer_count=None, is_empty=False, omitted_groups=(), view=0):
         state, epoch = self.state, self.state.epoch + 1
         groups = [group for group in range(state.assignments[0].era.group_count) if group not in omitted_groups]
         bitmap = encode_mask(build_mask(groups))
@@ -99,10 +99,12 @@ class ChainBuilder:
         )
         if is_empty:
             bitmap, manifest = b"", ()
-        beacon = self.keys[state.assignments[0].leader].sign_message(build_beacon_message(self.genesis.run_id, epoch))
+        beacon = self.keys[state.assignments[0].get_leader(view)].sign_message(
+            build_beacon_message(self.genesis.run_id, epoch)
+        )
         block = Block(
             epoch,
-            0,
+            view,
             state.block_hash,
             beacon,
             hash_body(body),
