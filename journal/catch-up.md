@@ -265,8 +265,22 @@ parts of the protocol changed between some rows.
 | With one group, votes starved that share | It then has the votes' priority | Not registered after 560 s | 25 s |
 | The budget counted the lag from the tip, which moves during a resync | Count from the window's start | Stuck 7 epochs behind for good | Finishes |
 | Only verified epochs funded a download, so a full window could not fetch the entry that would fund it | The peers' median claim funds it | Stuck at epoch 31 of 55 | Finishes |
-| Downloads took a server's whole window, and a bare quorum stalled for 190 s | They leave half of a delta | 10 windows over the cap | None |
+| Downloads took a server's whole window, and a bare quorum stalled for 190 s | They leave half of a delta, and pause while an epoch is overdue | 10 windows over the cap | None |
 
 Raising the guaranteed share from 15% to 25% gained little: 680 s against 640 s for a 3.3 MB snapshot on 24 nodes. Leaving a whole
 delta of the budget kept three returning nodes 11 epochs behind. Restarting the last few requests of a download cancelled chunks
 in flight, and was removed.
+
+## Busy and drained servers
+
+On home links, the quotas of most public nodes fill their whole budget, although they use about half of it. Nodes behind a
+symmetric NAT reach no others, so they got nothing. Entries and recent deltas may now take 8.5% of the cap ahead of the exchange.
+That is not enough: of seven such nodes that fell behind together among 48, at most two had returned after 1,400 s of 30% churn.
+Smaller quotas on public nodes are the next step. Giving that share to snapshots too did not speed up other joiners.
+
+| Attack | Before | Change | After |
+|---|---|---|---|
+| A voter keeps requesting one slice (32 nodes) | 48 windows over the cap | Limits per window for voters | 1, as without the attack |
+| An account holds the only slot with one query per epoch | No join in 120 epochs | Unused capacity adds slots | 10 epochs |
+
+On `benchmark-64.toml` (four seeds, 80 epochs), the share and the voters' limits changed nothing beyond the spread between seeds.

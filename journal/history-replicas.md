@@ -19,3 +19,8 @@ on demand, so the check bounds only the honest replicas that have not finished t
 
 The first version repaired one epoch at a time in idle link time. On four simulated nodes that gave 3 epochs in 15 s, while the
 chain grew by 5. Repair now keeps 16 slices in flight and has a guaranteed share; the same mesh repaired 97 epochs in 100 s.
+
+Repair first shared the download slots, at the lowest rank, so steady churn could starve it. It now has slots of its own.
+Its capacity is still finite. `benchmarks/simulated_history.py` replaced 20 nodes every ten minutes, which is 20 times the planned
+churn: no delta was lost in the first replacement, 47 of 166 by the second, and 151 of 239 by the third. It has not been run at
+the planned churn or with 300 nodes.

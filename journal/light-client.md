@@ -20,3 +20,16 @@ accounts in the state. Without a recent trusted hash, a client needs one skip pe
 
 A forged block is detected only after its state has arrived, so that state may be at most eight times the trusted one. Comparing
 several peers for conflicting certificates is not built.
+
+## Join time by chain length
+
+Seconds after the start, from `benchmarks/simulated_join.py`, with one seed and a snapshot of 2.2 MB:
+
+| Mesh | Chain length | Ledger | Snapshot | First vote | Download at the idle uplink rate |
+|---|---|---|---|---|---|
+| 31 equal nodes | 304 | 23 | 226 | 452 | 260 |
+| 31 equal nodes | 30,000 | 22 | 232 | 566 | 235 |
+| 48 on home links | 304 | 55 | 281 | 337 | 76 |
+| 48 on home links | 30,000 | 55 | 253 | 381 | 79 |
+
+After one hour of 30% churn, the two meshes on home links had 40 and 41 registered nodes, and 8 and 7 that were behind.

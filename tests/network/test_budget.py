@@ -79,7 +79,17 @@ def test_open_reservation_counts_against_the_next_window(budget):
 
 
 def test_lag_funds_only_downloads_of_a_resync(budget):
-    available_bytes = budget.get_available_bytes(TrafficAccount.SYNC)
+    sync_bytes, resync_bytes = map(budget.get_available_bytes, (TrafficAccount.SYNC, TrafficAccount.RESYNC))
     budget.set_lag(3)
-    assert budget.get_available_bytes(TrafficAccount.SYNC) == available_bytes
-    assert budget.get_available_bytes(TrafficAccount.RESYNC) == available_bytes + 3 * LIMIT_BYTES
+    assert budget.get_available_bytes(TrafficAccount.SYNC) == sync_bytes
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == resync_bytes + 3 * LIMIT_BYTES
+
+
+def test_exchange_quota_that_fills_the_window_blocks_neither_serving_nor_a_resync(budget):
+    budget.set_quota(TrafficAccount.SYNC, 9000, 0)
+    budget.set_quota(TrafficAccount.EXCHANGE, LIMIT_BYTES, 20_000)
+    assert budget.get_available_bytes(TrafficAccount.SYNC) == 9000
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == 0
+    budget.is_resyncing = True
+    exchange_bytes = budget.get_available_bytes(TrafficAccount.EXCHANGE)
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == exchange_bytes + 20_000 + 3000  # Inbound quotas.

@@ -53,6 +53,7 @@ def test_old_epochs_and_an_old_ticket_outlive_all_founders():
     for epoch in range(2, 25):
         simulation.rules.verify_entry(chain[epoch - 1].state, archive.read_entry(epoch))
 
+    assert simulation.run_to_epoch(80)
     late = simulation.admit_host()
     simulation.stop_process(late)
     ticket = replace(late.settings.ticket, trusted_epoch=20, trusted_hash=chain[20].state.block_hash)
@@ -93,11 +94,11 @@ def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download()
     simulation.run_to_epoch(27)
     newcomers = [simulation.admit_host() for _ in range(4)]
     simulation.run_to_epoch(30)
+    assert any(newcomer.process.core.tip.state.epoch < 20 for newcomer in newcomers)
     simulation.start_process(host)
     simulation.run_to_epoch(40)
     vote_epochs = [epoch for epoch in list_event_epochs(simulation, host, "locked") if epoch > 30]
     assert any(host.index in simulation.monitor.chain[epoch - 1].state.registry for epoch in vote_epochs)
-    assert any(newcomer.process.core.tip.state.epoch < 30 for newcomer in newcomers)
 
 
 @pytest.mark.parametrize("replicas_answer", [True, False])

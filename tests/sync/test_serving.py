@@ -5,6 +5,7 @@ import msgspec
 import pytest
 
 from loom_mesh.chain.reachability import PeerTable
+from loom_mesh.chain.records import Kind
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
@@ -12,9 +13,12 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import Poll, TicketProof
+from loom_mesh.network.messages import Contribution, Poll, Submission, TicketProof
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.sync.streams import Stream
+from loom_mesh.testbed.adversaries import catalog
+from loom_mesh.testbed.adversaries.behavior import Behavior
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.modelled_crypto import create_null_ciphers
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -154,3 +158,28 @@ def test_node_with_a_slow_uplink_and_a_backlog_of_polls_catches_up():
     for _ in range(200):
         host.process.core.outbox.send_message([1], Poll(0, 0), TrafficAccount.POLLING)
     assert simulation.run_until(lambda: host.process.core.tip.state.epoch >= 3, 400)
+
+
+class HoldDownloadSlots(Behavior):
+    """Appears to be behind, and sends each server one query for a tiny blob per epoch."""
+
+    last_epoch = 0
+
+    def rewrite_outbound(self, peer, message):
+        is_heartbeat = isinstance(message, Contribution) and message.topic.kind == Kind.HEARTBEAT
+        return [] if is_heartbeat or isinstance(message, Submission) else [message]
+
+    def handle_tick(self):
+        if (state := self.context.state).epoch > self.last_epoch:
+            self.last_epoch, key = state.epoch, ChunkKey(Stream.SNAPSHOT, 1, state.history_peaks[0])
+            self.context.send_message(state.registry, ChunkRequest(key, ChunkAction.QUERY))
+
+
+def test_requesters_that_draw_nothing_do_not_block_a_newcomer(monkeypatch):
+    monkeypatch.setitem(catalog.BEHAVIORS, "hold_slots", HoldDownloadSlots)
+    adversary = AdversaryConfig(("hold_slots",))
+    config = create_small_config(node_count=12, checkpoint_bytes=100_000, hostile_fraction=0.25, adversary=adversary)
+    simulation = Simulation(config)
+    assert simulation.run_to_epoch(24)
+    assert wait_for_registration(simulation, simulation.admit_host())
+    assert simulation.monitor.latest_state.epoch < 50

@@ -18,8 +18,8 @@ class TrafficAccount(IntEnum):
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations on their way to a leader.
+    SYNC = auto()  # Serving nodes that are behind, and repair of old history. Others may use its unspent quota.
     EXCHANGE = auto()  # Attestations, sketches and deltas.
-    SYNC = auto()  # Serving nodes that are behind, and repair of old history.
     RESYNC = auto()  # This node's downloads while it is behind.
 
 
@@ -56,6 +56,7 @@ class TrafficBudget:
         }
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
         self._reserved_bytes = self._headroom_bytes = self._lag_epoch_count = 0
+        self.is_resyncing = False  # The node takes no part in the exchange, so RESYNC may use what is kept for it.
         self.window_index = -1
         self.start_window()
 
@@ -116,9 +117,14 @@ class TrafficBudget:
         if account is TrafficAccount.CONSENSUS:  # Only a certificate stops the votes for which the quotas leave room.
             unused_bytes = int(self._scale * self._quotas[account].outbound_bytes) - spent[account]
             return max(0, unused_bytes, planned_bytes + max(0, inbound_bytes - received_bytes))
+        if account is TrafficAccount.RESYNC and self.is_resyncing:
+            kept_bytes = sum(sum(quota) for other, quota in self._quotas.items() if other < TrafficAccount.SYNC)
+            return max(0, planned_bytes + inbound_bytes - received_bytes - kept_bytes)
         own_bytes, lower_bytes = 0, self._headroom_bytes * (account > TrafficAccount.POLLING)
         for other, quota in self._quotas.items():
             unused_bytes = max(0, int(self._scale * quota.outbound_bytes) - spent[other])
+            if other is TrafficAccount.SYNC and other is not account:
+                continue
             if other < account:
                 planned_bytes -= unused_bytes
             elif other == account:

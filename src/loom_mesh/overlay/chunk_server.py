@@ -42,6 +42,7 @@ class ChunkServer(Generic[PeerId]):
         """
         self._outbox, self._transport, self._account = outbox, transport, account
         self.get_push_account: Callable[[ChunkKey], TrafficAccount] = lambda key: account
+        self.estimate_size: Callable[[PeerId, ChunkKey], int | None] = self._read_size  # None: not available.
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
         self._count_reserved_bytes = count_reserved_bytes
         self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
@@ -107,20 +108,25 @@ class ChunkServer(Generic[PeerId]):
         if request.action == ChunkAction.CANCEL:
             self._outbox.cancel_messages((peer, key))
             return
-        data, priority = self._read_chunk(peer, key), self._get_reply_priority(peer, key)
+        size, priority = self.estimate_size(peer, key), self._get_reply_priority(peer, key)
         if request.action == ChunkAction.SEND:
-            if data is not None and self._transport.get_queued_bytes(priority) <= max(
-                MIN_QUEUE_BYTES, MAX_QUEUED_CHUNK_COUNT * len(data)
+            if size is not None and self._transport.get_queued_bytes(priority) <= max(
+                MIN_QUEUE_BYTES, MAX_QUEUED_CHUNK_COUNT * size
             ):
                 self._outbox.cancel_messages((peer, key))  # A copy for a lease may still be queued.
-                if self._send_reply(peer, Chunk(key, data), priority):
+                data = self._read_chunk(peer, key) if self._can_reply(peer, key, estimate_wire_bytes(size)) else None
+                if data is not None and self._send_reply(peer, Chunk(key, data), priority):
                     return
-                data = None
+                size = None
             self._send_reply(peer, ChunkStatus(key, False), Priority.CONTROL)
-        if data is None:
+        if size is None:
             self._queries.append((peer, key))
-        elif self._can_reply(peer, key, estimate_wire_bytes(len(data))):
+        elif self._can_reply(peer, key, estimate_wire_bytes(size)):
             self._offer_chunk(peer, key)
+
+    def _read_size(self, peer: PeerId, key: ChunkKey) -> int | None:
+        data = self._read_chunk(peer, key)
+        return None if data is None else len(data)
 
     def _offer_chunk(self, peer: PeerId, key: ChunkKey) -> None:
         """The offer waits behind the queued chunks, so the holder whose link is idle first gets the request."""

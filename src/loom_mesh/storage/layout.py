@@ -44,6 +44,11 @@ class StorageLayout:
             return max(0, self.find_segment_start(epoch))
         return max(0, epoch - epoch % self.state_interval_epochs - 1)
 
+    def is_state_expiring(self, epoch: int, latest_epoch: int) -> bool:
+        """Return whether `find_state_epoch` no longer selects the state of `epoch`."""
+        is_old = latest_epoch - epoch > self.segment_epochs + self.state_interval_epochs
+        return is_old and epoch % self.segment_epochs != 0
+
     def list_state_epochs(self, epoch: int) -> list[int]:
         """Return the stored states from which that of `epoch` follows within its segment, the nearest first.
 

@@ -17,6 +17,7 @@ from loom_mesh.sync.entries import pack_entry
 from loom_mesh.sync.streams import Stream
 
 MAX_ANCESTOR_COUNT = 64
+MAX_MEASURED_BLOB_BYTES = 8192  # Compression takes 25 ms per MiB, so a query for a larger blob must not cause it.
 
 
 class ChunkSource:
@@ -30,6 +31,18 @@ class ChunkSource:
             return self._read_cached_chunk(key)
         except ChainError:
             return None
+
+    def estimate_size(self, key: ChunkKey) -> int | None:
+        archive = self._archive
+        max_bytes = archive.rules.genesis.plan.chunk_bytes
+        if max_bytes > MAX_MEASURED_BLOB_BYTES and key.digest and key.stream not in (Stream.BLOCK, Stream.STATE):
+            # The weights of a predecessor are repaired as history of epoch 1.
+            snapshot_epoch = {Stream.SNAPSHOT: key.index, Stream.HISTORY: key.index - 1}.get(Stream(key.stream))
+            if archive.store.has_blob(key.digest):
+                return max_bytes if key.stream == Stream.SNAPSHOT else archive.layout.part_bytes
+            return max_bytes if snapshot_epoch in archive.store.list_snapshots() else None
+        data = self.read_chunk(key)
+        return None if data is None else len(data)
 
     def _encode_chunk(self, key: ChunkKey) -> bytes:
         archive, epoch = self._archive, key.index
@@ -45,12 +58,14 @@ class ChunkSource:
 
     def _encode_ancestors(self, epoch: int) -> bytes:
         blocks = [self._archive.read_entry(epoch).block]
+        byte_count = len(msgspec.msgpack.encode(blocks)) + 2  # The header of a long array has two more bytes.
         with contextlib.suppress(ChainError):
             while len(blocks) < MAX_ANCESTOR_COUNT:
-                extended = [*blocks, self._archive.read_entry(epoch - len(blocks)).block]
-                if len(msgspec.msgpack.encode(extended)) > self._archive.rules.genesis.plan.chunk_bytes:
+                block = self._archive.read_entry(epoch - len(blocks)).block
+                byte_count += len(msgspec.msgpack.encode(block))
+                if byte_count > self._archive.rules.genesis.plan.chunk_bytes:
                     break
-                blocks = extended
+                blocks.append(block)
         return msgspec.msgpack.encode(blocks)
 
     def _split_state(self, epoch: int) -> dict[bytes, bytes]:

@@ -64,8 +64,7 @@ class History:
         if self._idle_tick_count is not None:
             self._idle_tick_count += 1
             if self._idle_tick_count == REPAIR_TIMEOUT_TICKS:
-                self._requests.pop(self._items.pop(0), None)
-                self.cancel_repair()
+                self._skip_segment()
         self._find_missing_data()
 
     def request_epoch(self, epoch: int, needs_delta: bool) -> None:
@@ -82,6 +81,15 @@ class History:
         self._entries.request_entries(self._local.state, 0)
         self._channel.cancel_fetches()
         self._idle_tick_count = self._parent = self._state_sync = None
+
+    def _skip_segment(self) -> None:
+        """The following epochs have the same replicas, so each would cost another timeout."""
+        find_start, item = self._layout.find_segment_start, self._items.pop(0)
+        self._requests.pop(item, None)
+        self.cancel_repair()
+        if not item.is_requested:
+            items, self._items = itertools.chain(self._items, self._scan), []
+            self._scan = itertools.dropwhile(lambda later: find_start(later.epoch) == find_start(item.epoch), items)
 
     def _find_missing_data(self) -> None:
         if self._is_scanning or self._idle_tick_count is not None:

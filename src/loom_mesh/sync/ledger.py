@@ -107,6 +107,7 @@ class Ledger:
         if self.state_sync and (
             self.state_sync.epoch <= self.state.epoch
             or self.is_caught_up
+            or self._archive.layout.is_state_expiring(self.state_sync.epoch, self.estimate_latest_epoch())
             or self._outbox.time() - self.state_sync.progress_time > timeout_seconds
         ):
             self.state_sync.cancel()

@@ -1,7 +1,8 @@
 """Serves nodes that are behind, with the link time and the bytes that this node's own epoch leaves.
 
 Equal shares would let every download of a burst fall behind the chain. All servers therefore admit few downloads at a
-time, in the same order. A node with an account that lacks few epochs bypasses that order.
+time, in the same order. A node with an account that lacks few epochs bypasses that order. Repair of old epochs has
+slots of its own, since at steady churn a download is always waiting.
 """
 
 import functools
@@ -13,7 +14,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.overlay.chunk_server import ChunkServer
+from loom_mesh.overlay.chunk_server import ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.chunk_source import ChunkSource
@@ -25,14 +26,23 @@ NODES_PER_ADMISSION = 32  # A smaller mesh cannot feed two downloads faster than
 MAX_DOWNLOAD_COUNT = 256
 IDLE_TIMEOUT_WINDOWS = 3  # An admitted download that sends no request for this long yields its slot.
 RETENTION_WINDOWS = 32  # Of an idle download's rank, and of its snapshot.
+LONG_PAUSE_WINDOWS = 16  # A shorter pause spends its renewals only on registered nodes.
 MAX_VOTER_LAG_EPOCHS = 3
 MAX_URGENT_LAG_EPOCHS = 16
+PREFERRED_LAGGING_COUNT = 2  # Of the nodes that bypass the order, these get a busy server's last bytes.
+URGENT_CAP_SHARE = 0.085  # Ahead of the exchange, whose quota on a public node often leaves nothing.
 URGENT_QUOTA_EPOCHS = 4  # Of deltas and entries, per requester.
 QUOTA_DOWNLOAD_COUNT = 4  # A requester ranks lower once it has drawn this server's share of this many downloads.
 # Even if no link is ever idle, downloads get this multiple of the chain's growth, and this share of each uplink.
 GUARANTEED_GROWTH_FACTOR = 2
 GUARANTEED_UPLINK_SHARE = 0.25
-LOW_RANK_COST_FACTOR = 5  # History, and requesters beyond their quota, are guaranteed only a fifth of that.
+MIN_USED_SHARE = 0.25  # A window in which downloads draw less of that adds slots.
+LOW_RANK_COST_FACTOR = 5  # Repair, and requesters beyond their quota, are guaranteed only a fifth of that.
+REPAIR_QUOTA_PARTS = 16  # Repairing nodes alternate after this much.
+# Nodes that still vote lack little, so their requests may be a drain. These limit them per window.
+VOTER_WINDOW_PARTS = 2  # Each, in addition to this server's share of the urgent quota.
+VOTER_RENEWAL_WINDOWS = 4  # In an overdue epoch, only every this many windows renew the limits.
+VOTERS_CAP_SHARE = 0.1  # All together, for recent epochs.
 # Shares of a requester's usage that each window subtracts.
 URGENT_USAGE_DECAY = 1 / 16
 DOWNLOAD_USAGE_DECAY = 1 / 256
@@ -43,39 +53,58 @@ class _Download:
     start_index: int  # The snapshot interval of its first request, on which servers mostly agree.
     key: ChunkKey  # Of its latest request.
     idle_window_count: int = 0
+    is_repair: bool = False
 
 
 class SyncServer:
     def __init__(self, outbox: Outbox, transport: Transport, archive: Archive, state: ChainState) -> None:
         self._archive, self._transport, self._chunks, self._state = archive, transport, ChunkSource(archive), state
         create_server = functools.partial(ChunkServer[bytes], outbox, transport, TrafficAccount.SYNC, Peer)
-        self._urgent_server = create_server(self._read_affordable_chunk, self._get_urgent_priority)
-        self._idle_server = create_server(self._read_admitted_chunk, lambda key: Priority.BACKGROUND)
+        create_server = functools.partial(create_server, lambda peer, key: self._chunks.read_chunk(key))
+        self._urgent_server = create_server(self._get_urgent_priority)
+        self._urgent_server.estimate_size = self._estimate_affordable_size
+        self._idle_server = create_server(lambda key: Priority.BACKGROUND)
+        self._idle_server.estimate_size = self._estimate_admitted_size
         self._downloads: dict[bytes, _Download] = {}
         self._urgent_bytes: Counter[bytes] = Counter()
         self._download_bytes: Counter[bytes] = Counter()
+        self._voter_bytes: Counter[bytes] = Counter()
+        self._window_bytes = self._urgent_voter_bytes = self._overdue_count = 0
+        self._lagging_peers: Counter[bytes] = Counter()  # They lack too much to vote. With the remaining windows.
         self._snapshot_pins: dict[int, int] = {}  # By epoch, the remaining windows.
         self._quota_bytes = archive.layout.snapshot_bytes
-        self._guaranteed_bytes, self._is_overdue = 0.0, False
+        self._extra_slot_count = self._admitted_bytes = 0
+        self._guaranteed_bytes = [0.0, 0.0]  # By `is_repair`.
 
     def list_requested_snapshots(self) -> list[int]:
         return sorted(self._snapshot_pins, reverse=True)
 
     def start_window(self, state: ChainState, epoch_seconds: float, checkpoint_bytes: int) -> None:
-        self._is_overdue = state is self._state and not state.is_finished and state.epoch > 0
+        was_overdue = self._is_overdue()
+        is_overdue = state is self._state and not state.is_finished and state.epoch > 0
+        self._overdue_count, self._window_bytes = (self._overdue_count + 1) * is_overdue, 0
         self._state, layout = state, self._archive.layout
         server_count = min(MAX_SOURCE_COUNT, len(state.registry))
         download_bytes = checkpoint_bytes + layout.segment_epochs * layout.epoch_bytes
         self._quota_bytes = QUOTA_DOWNLOAD_COUNT * download_bytes // server_count
-        self._guaranteed_bytes = min(0, self._guaranteed_bytes)
-        self._guaranteed_bytes += GUARANTEED_UPLINK_SHARE * self._transport.uplink_bytes_per_second * epoch_seconds
-        self._guaranteed_bytes += GUARANTEED_GROWTH_FACTOR * layout.epoch_bytes / server_count
+        guaranteed_bytes = GUARANTEED_UPLINK_SHARE * self._transport.uplink_bytes_per_second * epoch_seconds
+        guaranteed_bytes += GUARANTEED_GROWTH_FACTOR * layout.epoch_bytes / server_count
+        if not was_overdue:
+            self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * guaranteed_bytes)
+        self._admitted_bytes = 0
+        self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
+        if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
+            self._voter_bytes, self._urgent_voter_bytes = Counter(), 0
         self._urgent_bytes = _decay_usage(self._urgent_bytes, URGENT_USAGE_DECAY)
-        self._download_bytes = _decay_usage(self._download_bytes, DOWNLOAD_USAGE_DECAY)
+        decay_share = DOWNLOAD_USAGE_DECAY * server_count / len(state.registry)  # A drain can use every server.
+        self._download_bytes = _decay_usage(self._download_bytes, decay_share)
         self._snapshot_pins = {epoch: count - 1 for epoch, count in self._snapshot_pins.items() if count}
+        self._lagging_peers -= Counter(self._lagging_peers.keys())
         admitted = self._list_admitted_peers()
         for peer, download in list(self._downloads.items()):
             download.idle_window_count += peer in admitted or download.idle_window_count >= IDLE_TIMEOUT_WINDOWS
+            if self._get_rank(peer)[0]:  # The decay must not return it to the front.
+                download.start_index = state.epoch // layout.state_interval_epochs
             if download.idle_window_count > RETENTION_WINDOWS:
                 del self._downloads[peer]
         for server in (self._urgent_server, self._idle_server):
@@ -86,38 +115,59 @@ class SyncServer:
     def handle_request(self, peer: bytes, request: ChunkRequest) -> bool:
         """Return False if this node lacks the chunk."""
         key = request.key
-        if request.action == ChunkAction.CANCEL or (data := self._chunks.read_chunk(key)) is None:
+        if request.action == ChunkAction.CANCEL or (size := self._chunks.estimate_size(key)) is None:
             self._idle_server.handle_request(peer, request)
             return request.action == ChunkAction.CANCEL
+        if self._exceeds_voter_limit(peer, key):
+            return True
         if key.stream == Stream.SNAPSHOT and key.index in self._archive.store.list_snapshots():
             self._snapshot_pins[key.index] = RETENTION_WINDOWS
         if not self._bypasses_order(peer, key):
             start_index = self._state.epoch // self._archive.layout.state_interval_epochs
             download = self._downloads.setdefault(peer, _Download(start_index, key))
             download.key, download.idle_window_count = key, 0
+            download.is_repair = key.stream == Stream.HISTORY or self._is_voting(peer)
             if len(self._downloads) > MAX_DOWNLOAD_COUNT:
                 del self._downloads[max(self._downloads, key=self._get_rank)]
             if peer in self._list_admitted_peers():  # A query counts too, since it holds a slot.
-                self._download_bytes[peer] += len(data)
+                self._download_bytes[peer] += size
+        elif key.stream == Stream.DELTA and key.index <= self._state.epoch - MAX_VOTER_LAG_EPOCHS:
+            self._lagging_peers[peer] = IDLE_TIMEOUT_WINDOWS
         self._answer_request(peer, request)
         return True
+
+    def _adjust_slot_count(self, is_underused: bool) -> None:
+        """Requesters that hold a slot and draw almost nothing must not block the others."""
+        count = self._extra_slot_count
+        count = count + 1 + count // 2 if is_underused else count - 1
+        self._extra_slot_count = max(0, min(count, len(self._list_active_peers(is_repair=False)) - 1))
 
     def _answer_request(self, peer: bytes, request: ChunkRequest) -> None:
         key, is_admitted = request.key, peer in self._list_admitted_peers()
         is_urgent = self._bypasses_order(peer, key) or (is_admitted and self._is_urgent(peer, key))
-        server = self._urgent_server if is_urgent or (is_admitted and self._guaranteed_bytes > 0) else self._idle_server
-        previous_bytes, balance = server.sent_data_bytes, self._guaranteed_bytes
+        quota_bytes = int(URGENT_CAP_SHARE * self._archive.rules.genesis.plan.traffic_cap_bytes)
+        self._transport.budget.set_quota(TrafficAccount.SYNC, quota_bytes * (is_urgent and not self._is_overdue()), 0)
+        is_repair = is_admitted and self._downloads[peer].is_repair
+        balance = self._guaranteed_bytes[is_repair]
+        server = self._urgent_server if is_urgent or (is_admitted and balance > 0) else self._idle_server
+        previous_bytes = server.sent_data_bytes
         server.handle_request(peer, request)
         sent_bytes = server.sent_data_bytes - previous_bytes
+        self._window_bytes += sent_bytes
+        self._admitted_bytes += sent_bytes * (is_admitted and not is_repair)
+        if self._is_voting(peer):
+            self._voter_bytes[peer] += estimate_wire_bytes(sent_bytes)
+            self._urgent_voter_bytes += is_urgent * sent_bytes
         if is_urgent:
             self._urgent_bytes[peer] += sent_bytes
         elif sent_bytes:  # Idle time adds no debt beyond one chunk.
-            cost = sent_bytes * (LOW_RANK_COST_FACTOR if self._get_rank(peer)[0] else 1)
-            self._guaranteed_bytes = min(balance, max(0, balance) - cost)
+            cost = sent_bytes * (LOW_RANK_COST_FACTOR if is_repair or self._get_rank(peer)[0] else 1)
+            self._guaranteed_bytes[is_repair] = min(balance, max(0, balance) - cost)
 
     def _get_urgent_priority(self, key: ChunkKey) -> Priority:
         """With one group no sketch travels, so votes fill the links and would starve any lower priority."""
-        return Priority.CONTROL if self._state.assignments[0].era.group_count == 1 else Priority.BULK
+        is_control = key.stream == Stream.ENTRY or self._state.assignments[0].era.group_count == 1
+        return Priority.CONTROL if is_control else Priority.BULK
 
     def _is_urgent(self, peer: bytes, key: ChunkKey) -> bool:
         is_recent = key.stream == Stream.DELTA and key.index > self._state.epoch - MAX_URGENT_LAG_EPOCHS
@@ -127,29 +177,67 @@ class SyncServer:
     def _bypasses_order(self, peer: bytes, key: ChunkKey) -> bool:
         return self._is_urgent(peer, key) and self._state.find_node_id(peer) is not None
 
-    def _get_rank(self, peer: bytes) -> tuple[int, int, bytes]:
-        download, quota_count = self._downloads[peer], self._download_bytes[peer] // self._quota_bytes
+    def _is_voting(self, peer: bytes) -> bool:
         node_id = self._state.find_node_id(peer)
-        is_voting = node_id in self._state.registry and node_id not in self._state.missed_heartbeats
-        return quota_count + (is_voting or download.key.stream == Stream.HISTORY), download.start_index, peer
+        return node_id in self._state.registry and node_id not in self._state.missed_heartbeats
+
+    def _exceeds_voter_limit(self, peer: bytes, key: ChunkKey) -> bool:
+        if self._transport.budget.is_extended():  # A paused mesh needs its voters.
+            return False
+        layout, cap_bytes = self._archive.layout, self._archive.rules.genesis.plan.traffic_cap_bytes
+        share_bytes = URGENT_QUOTA_EPOCHS * layout.epoch_bytes // len(self._state.registry)
+        if self._voter_bytes[peer] >= VOTER_WINDOW_PARTS * layout.part_bytes + share_bytes:
+            return True
+        is_limited = key.stream != Stream.ENTRY and self._is_voting(peer) and self._is_urgent(peer, key)
+        return is_limited and self._urgent_voter_bytes >= VOTERS_CAP_SHARE * cap_bytes
+
+    def _get_rank(self, peer: bytes) -> tuple[int, int, bytes]:
+        download = self._downloads[peer]
+        quota_bytes = REPAIR_QUOTA_PARTS * self._archive.layout.part_bytes if download.is_repair else self._quota_bytes
+        return self._download_bytes[peer] // quota_bytes, download.start_index, peer
+
+    def _list_active_peers(self, is_repair: bool) -> list[bytes]:
+        return [
+            peer
+            for peer, download in self._downloads.items()
+            if download.is_repair == is_repair and download.idle_window_count < IDLE_TIMEOUT_WINDOWS
+        ]
 
     def _list_admitted_peers(self) -> list[bytes]:
         count = min(MAX_ADMITTED_COUNT, 1 + len(self._state.registry) // NODES_PER_ADMISSION)
-        peers = (peer for peer, item in self._downloads.items() if item.idle_window_count < IDLE_TIMEOUT_WINDOWS)
-        return heapq.nsmallest(count, peers, key=self._get_rank)
+        downloads = heapq.nsmallest(count + self._extra_slot_count, self._list_active_peers(False), key=self._get_rank)
+        return downloads + heapq.nsmallest(count, self._list_active_peers(True), key=self._get_rank)
 
-    def _read_admitted_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
-        return self._read_affordable_chunk(peer, key) if peer in self._list_admitted_peers() else None
+    def _estimate_admitted_size(self, peer: bytes, key: ChunkKey) -> int | None:
+        """Repair gets only the idle time that no download needs."""
+        peers = self._list_active_peers(is_repair=False) or self._downloads
+        is_admitted = peer in peers and peer in self._list_admitted_peers()
+        return self._estimate_affordable_size(peer, key) if is_admitted else None
 
-    def _read_affordable_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
-        """Leave half of a delta, or in an overdue epoch everything, for failed views and voters that lack little."""
-        budget, data = self._transport.budget, self._chunks.read_chunk(key)
-        spare_bytes = budget.get_available_bytes(TrafficAccount.SYNC)
-        if not (key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS and self._bypasses_order(peer, key)):
-            if self._is_overdue and not budget.is_extended():
-                return None
-            spare_bytes -= 0 if key.stream == Stream.ENTRY else self._archive.layout.delta_bytes // 2
-        return data if data is not None and len(data) <= spare_bytes else None
+    def _estimate_affordable_size(self, peer: bytes, key: ChunkKey) -> int | None:
+        """In an overdue epoch, only voters are served, since failed views need the rest of the budget."""
+        budget, size = self._transport.budget, self._chunks.estimate_size(key)
+        is_voter = key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS and self._bypasses_order(peer, key)
+        if size is None or (self._is_overdue() and not is_voter):
+            return None
+        if 0 < self._overdue_count < LONG_PAUSE_WINDOWS and self._state.find_node_id(peer) not in self._state.registry:
+            return None
+        reserved_bytes = 0 if self._is_preferred(peer, key) else self._archive.layout.delta_bytes // 2
+        return size if size + reserved_bytes <= budget.get_available_bytes(TrafficAccount.SYNC) else None
+
+    def _is_overdue(self) -> bool:
+        return self._overdue_count > 0 and not self._transport.budget.is_extended()
+
+    def _is_preferred(self, peer: bytes, key: ChunkKey) -> bool:
+        layout, lagging = self._archive.layout, self._lagging_peers
+        if key.stream == Stream.ENTRY:
+            return True
+        if peer in lagging:
+            order = sorted(lagging, key=lambda other: (self._urgent_bytes[other] // layout.epoch_bytes, other))
+            return peer in order[:PREFERRED_LAGGING_COUNT]
+        if self._is_urgent(peer, key):
+            return self._urgent_bytes[peer] < VOTER_WINDOW_PARTS * layout.part_bytes or not self._is_voting(peer)
+        return self._window_bytes <= layout.part_bytes // 2 and len(lagging) < PREFERRED_LAGGING_COUNT
 
 
 def _decay_usage(usage: Counter[bytes], share: float) -> Counter[bytes]:

@@ -17,7 +17,7 @@ from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.fetcher import BlobFetcher
 from loom_mesh.sync.history import History
 from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, SyncServer
+from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
 from loom_mesh.sync.sources import SourceSelector
 from loom_mesh.sync.streams import Stream
 from loom_mesh.sync.weights import WeightSync
@@ -47,6 +47,7 @@ class SyncService:
         self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
         self._sources = SourceSelector(transport, local.key.transport_key)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
+        self._mesh_epoch = local.state.epoch
         self._channels = {}
         for stream in Stream:
             account = TrafficAccount.SYNC if stream >= Stream.HISTORY else TrafficAccount.RESYNC
@@ -125,7 +126,9 @@ class SyncService:
         ledger, state = self.ledger, self.ledger.state
         is_stale = ledger.estimate_latest_epoch() > state.epoch + self._layout.segment_epochs
         is_bulk = self._local.node_id not in state.registry or self.weights.snapshot_epoch is not None
-        sources = self._sources.list_sources(state, is_stale, is_bulk=False)
+        voting_epoch = ledger.estimate_latest_epoch() - MAX_VOTER_LAG_EPOCHS
+        is_bulk = (is_bulk or ledger.tip_epoch < voting_epoch) and not self.weights.has_timed_out()
+        sources = self._sources.list_sources(state, is_stale, is_bulk and state.epoch >= voting_epoch)
         for stream in (Stream.ENTRY,) if ledger.is_caught_up else (Stream.ENTRY, Stream.BLOCK, Stream.STATE):
             self._channels[stream].set_sources(sources)
         sources = self._sources.list_sources(state, is_stale, is_bulk)
@@ -145,6 +148,11 @@ class SyncService:
         if self._window_index != budget.window_index:  # A window starts with a commit certificate.
             self._window_index, self._window_epoch = budget.window_index, ledger.certified_epoch
         budget.set_lag(max(0, epoch - self._window_epoch - 1))
+        budget.is_resyncing = epoch > ledger.tip_epoch + 1
+        if epoch > self._mesh_epoch:  # The servers have new budgets.
+            for stream in (Stream.ENTRY, Stream.BLOCK, Stream.STATE, Stream.DELTA):
+                self._channels[stream].resolver.reset_backoff(stream)
+        self._mesh_epoch = epoch
 
     def _get_timeout_seconds(self) -> float:
         local = self._local

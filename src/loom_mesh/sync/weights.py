@@ -54,6 +54,9 @@ class WeightSync:
     def snapshot_epoch(self) -> int | None:
         return self._snapshot.epoch if self._snapshot else None
 
+    def has_timed_out(self) -> bool:
+        return self._failure_counts[self.snapshot_epoch] > 0
+
     def resume_download(self) -> None:
         with contextlib.suppress(ChainError):
             for epoch in filter(self._is_usable_snapshot, list(self._loose_roots)[-1:]):
