@@ -43,8 +43,8 @@ from loom_mesh.crypto.signatures import SignatureScheme
 
 # A block's further operations of a kind are skipped unverified, which bounds the time to apply it.
 MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
-    Join: 64,
-    Presence: 64,
+    Join: 128,  # 4,000 nodes with four-minute epochs lose 80 in each.
+    Presence: 256,
     Departure: 4,
     Attendance: 3,
     Receipt: 16,

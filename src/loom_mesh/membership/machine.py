@@ -54,6 +54,8 @@ from loom_mesh.overlay.timers import Timers
 
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
+CAP_BYTES_PER_DIRECT_REGISTRATION = 5000  # A larger cap lets more registrations bypass the relays.
+MAX_REGISTRATION_AGE_EPOCHS = 4  # An older one could expire before its block, and so take room in every body.
 ENTRY_RELAY_COUNT = 2
 REFUSAL_INTERVAL_EPOCHS = 32
 SPEED_SAMPLE_COUNT = 7
@@ -162,7 +164,8 @@ class Membership:
         elif registration := create_registration(self._local, state, self._applicant, nonce, self._log.departure_epoch):
             self._registration_epoch, relays = state.epoch, state.assignments[-1].relays
             # Hostile nodes can exhaust only the relays.
-            is_direct = self._random.random() < EXPECTED_SENDER_COUNT / registration.author_count
+            sender_count = self._local.plan.traffic_cap_bytes // CAP_BYTES_PER_DIRECT_REGISTRATION
+            is_direct = self._random.random() < max(EXPECTED_SENDER_COUNT, sender_count) / registration.author_count
             receivers = self._random.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
             if is_direct:
                 receivers += self._select_leaders(registration.operation, state)
@@ -203,6 +206,10 @@ class Membership:
         """The sender has an account or has proved its admission."""
         sender = self._local.state.find_node_id(sender_key)
         match message:
+            case Submission(Join(epoch=epoch) | Presence(epoch=epoch)) if (
+                self._local.state.epoch - epoch > MAX_REGISTRATION_AGE_EPOCHS
+            ):
+                pass
             case Submission(operation) if sender is not None or isinstance(operation, Join | Presence):
                 self._pool.add_operation(sender_key, operation)
                 if isinstance(operation, Join | Presence):

@@ -1,6 +1,5 @@
 """Decides when this node signs a Join, a Presence or a Departure."""
 
-import math
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,6 +19,7 @@ from loom_mesh.chain.records import (
     build_possession_message,
     hash_public_key,
 )
+from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
 from loom_mesh.chain.state import ChainState
 from loom_mesh.overlay.local_state import LocalState
 
@@ -54,7 +54,7 @@ def create_registration(
         admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
         possession_proof = key.sign_message(build_possession_message(identity))
         join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
-        return Registration(local.sign_operation(join), math.inf)
+        return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
     account, miss_limit = state.accounts[node_id], max(2, local.config.eviction_miss_count - CANCELLATION_EPOCHS)
     profile = replace(profile, tokens_per_second=profile.tokens_per_second or account.profile.tokens_per_second)
     departed = state.find_assignment(departure_epoch)

@@ -1,14 +1,18 @@
 """Attacks that consist of valid messages. journal/adversarial-review.md gives the effect that each had."""
 
+import dataclasses
 import functools
 
 import pytest
+from msgspec.structs import replace
 
-from loom_mesh.chain.admission import create_invitation
-from loom_mesh.chain.records import Identity, Kind, Presence, Topic
+from loom_mesh.chain.admission import create_invitation, create_ticket
+from loom_mesh.chain.records import Identity, Join, Kind, Presence, Profile, Topic
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT
 from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
+from loom_mesh.membership.registration import Applicant, create_registration
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Poll, PollReply, TicketProof
+from loom_mesh.network.messages import Poll, PollReply, Submission, TicketProof
 from loom_mesh.overlay.aggregation_tree import MAX_FLAT_SIZE, AggregationTree
 from loom_mesh.sync.admission import MAX_KEYS_PER_CREDENTIAL
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -127,3 +131,44 @@ def test_heartbeats_of_consecutive_epochs_have_independent_aggregators():
         tree = consensus._heartbeats[epoch].tree
         aggregator_sets.add(frozenset(tree.list_aggregators(tree.root_level, 0, 0)))
     assert len(aggregator_sets) >= 6
+
+
+def test_joins_that_would_expire_before_their_block_take_no_room_in_it(start_attack):
+    simulation = Simulation(create_small_config(node_count=10))
+    keys = [simulation._create_key(f"unused{index}") for index in range(4)]
+
+    class SubmitExpiringJoins(Behavior):
+        submitted_epoch = 0
+
+        def accept_inbound(self, peer, message):
+            return not isinstance(message, Submission)
+
+        def create_join(self, key, state):
+            identity = Identity(key.public_key, key.transport_key, "")
+            ticket = create_ticket(self.context.run_id, simulation._admission_key, identity, 0, self.context.run_id)
+            local, old_state = (
+                dataclasses.replace(self.core.local, key=key),
+                replace(state, epoch=state.epoch + 1 - RECENT_EPOCH_COUNT),
+            )
+            return create_registration(local, old_state, Applicant("", ticket, Profile()), b"", -1).operation
+
+        def handle_tick(self):
+            state = self.context.state
+            for key in keys if state.epoch > self.submitted_epoch else ():
+                message = Submission(self.create_join(key, state))
+                self.context.send_message([state.assignments[1].leader], message)
+            self.submitted_epoch = state.epoch
+
+    assert simulation.run_to_epoch(8)
+    start_attack(simulation, SubmitExpiringJoins, [0])
+    assert simulation.run_to_epoch(24)
+    assert not any(isinstance(item, Join) for epoch in simulation.monitor.chain.values() for item in epoch.entry.body)
+
+
+def test_registrations_bypass_exhausted_relays_if_the_cap_is_large(monkeypatch):
+    monkeypatch.setattr("loom_mesh.membership.machine.ENTRY_RELAY_COUNT", 0)  # As if attackers used up their quotas.
+    simulation = Simulation(create_small_config({"traffic_fraction": 26}, node_count=8))  # The cap of 1.3B parameters.
+    assert simulation.run_to_epoch(1)
+    newcomer = simulation.admit_host()
+    assert simulation.run_to_epoch(16)
+    assert simulation.monitor.latest_state.has_public_key(newcomer.settings.key.public_key)
