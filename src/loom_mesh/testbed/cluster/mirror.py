@@ -1,11 +1,11 @@
 """An HTTP mirror of a shard directory on a node's own loopback interface, which fails during a `mirror_outage`."""
 
+import posixpath
 import re
 import threading
 from collections.abc import Callable
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import PurePosixPath
 
 from loom_mesh.learning.data.file_store import DirectoryStore
 from loom_mesh.testbed.emulation.links import LOOPBACK_HOST
@@ -28,7 +28,7 @@ def start_mirror(directory: str, is_down: Callable[[], bool]) -> str:
                 self.send_error(HTTPStatus.SERVICE_UNAVAILABLE)
                 return
             first, last = map(int, re.findall("[0-9]+", self.headers["Range"]))
-            content, file_size = store.read_range(PurePosixPath(self.path).name, first, last - first + 1)
+            content, file_size = store.read_range(posixpath.normpath(self.path).lstrip("/"), first, last - first + 1)
             self.send_response_only(HTTPStatus.PARTIAL_CONTENT)
             self.send_header("Content-Range", f"bytes {first}-{first + len(content) - 1}/{file_size}")
             self.send_header("Content-Length", str(len(content)))

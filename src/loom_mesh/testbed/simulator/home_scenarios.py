@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Sequence
+from typing import get_args
 
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
@@ -10,21 +11,7 @@ from loom_mesh.testbed.scenario import ChurnConfig, CpuConfig, Fault, FaultKind,
 HOSTILE_SHARE = 0.1
 # Small groups are quick to simulate. Their thresholds are safe here, because each attacker runs only one behavior.
 MAX_FORGERY_PROBABILITY = 0.01
-FAULT_KINDS: tuple[FaultKind, ...] = (
-    "kill",
-    "kill",
-    "kill_leader",
-    "leave",
-    "join",
-    "pause",
-    "pause_leader",
-    "partition",
-    "one_way_partition",
-    "slow",
-    "degrade_link",
-    "change_address",
-    "mirror_outage",
-)
+FAULT_KINDS: tuple[FaultKind, ...] = ("kill", *get_args(FaultKind))
 
 
 def _draw_fault(generator: random.Random, node_count: int, at_epoch: int, task_seconds: float) -> Fault:
