@@ -1,0 +1,29 @@
+# Evidence for a task's base
+
+## Problem
+
+A founder that was suspended before its first task resumed with its old confirmations, and trained on checkpoint 0 while
+the mesh was far ahead. A monotonic clock can stop during a suspension. A mesh that sped up could also outrun the expiry
+time of a node that was cut off.
+
+## Decision
+
+Confirmations of checkpoint 0 expire like any other evidence, and a forward jump of the wall clock counts as elapsed time.
+Voters delay their commit votes so that an epoch takes at least 0.65 of the recent short ones. `tests/sync/test_recency.py`
+scripts the suspension.
+
+Without the delay, simulated epochs at 64 nodes were not clearly shorter. Founders need five confirmations, because twelve
+overloaded the public nodes at the start.
+
+## What failed
+
+- The pace's floor used the measured hop time and the planned node count. The hop time includes the wait for voters with a
+  slower pace, so 18 nodes that were planned as 4,000 settled at 10 s per epoch instead of 2 s. The floor now uses the
+  registry's size, and at most the planned hop time.
+- A vote in epoch 1 was discarded as following a pause, since no task time was known yet. With tasks of 600 s at depth 3,
+  13 of 16 nodes then skipped epoch 3. The vote is now judged again when the estimate changes.
+
+## Open
+
+Each node estimates the pace by itself, so the bound is not exact. It holds while a quorum's estimates are not far below
+that of the node that is cut off.
