@@ -14,7 +14,7 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 2, 3])  # With seed 1, the hostile node is removed before its first operation.
 def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch):
     generator, mutated_types, signed_payloads = random.Random(seed), set(), bytearray()
     config = create_small_config(

@@ -315,7 +315,7 @@ class Consensus:
             seconds = timing.spread_seconds + phase_seconds
         else:  # The mesh has just started or resumed, so a proposal may need new paths through NAT.
             is_mostly_public = 2 * len(self._aggregators.relays) > len(self._registry)
-            seconds = timing.spread_seconds / 5 + (1 if is_mostly_public else 2) * phase_seconds
+            seconds = timing.spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds
         return seconds * TIMEOUT_GROWTH ** min(view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
 
     def _restart_view_timer(self) -> None:

@@ -38,7 +38,7 @@ from loom_mesh.overlay.timers import Timers
 
 ABSENT = bytes(VERSION_BYTES)
 TASK_SPREAD = 1.2  # Between the finishing times of groups, in tasks, times the square root of the group size.
-MIN_SPREAD_GROUP_SIZE = 8  # A missing group then costs less than half a task.
+GROUP_SIZE_OFFSET = 2  # A missing group of four or more nodes then costs less than half a task.
 STAGE_WAIT_HOPS = 12  # For a vote timeout and a round of queries.
 LEADER_SOURCE_COUNT = 2
 MAX_CATCH_UP_SOURCE_COUNT = 3
@@ -111,7 +111,7 @@ class EpochExchange:
     def estimate_wait_seconds(self, stage: int) -> float:
         """Return by how much an output of `stage` may follow the others. It may have waited for its own inputs."""
         channel, era = self._channel, self.assignment.era
-        group_size = max(MIN_SPREAD_GROUP_SIZE, len(era.links) / era.group_count)
+        group_size = GROUP_SIZE_OFFSET + len(era.links) / era.group_count
         spread_seconds = self._task_spread * channel.local.timing.task_seconds / math.sqrt(group_size)
         return channel.deadline_factor * (spread_seconds + (stage + 1) * self.estimate_transfer_seconds())
 

@@ -70,6 +70,7 @@ class Poller:
         self._peers = PeerSelector(local.key.transport_key, bootstrap_peers, self._random)
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
+        self._claimants: deque[bytes] = deque(maxlen=CLAIM_COUNT)
         self._prompted_poll = b"", 0  # The latest one that its receiver has caused.
         self._unprompted_reply_count = CLAIM_COUNT  # Since the latest reply to such a poll.
         self._estimates: dict[bytes, float] = {}  # The epoch durations of the latest distinct peers that replied.
@@ -156,7 +157,11 @@ class Poller:
         key, ledger = peer.transport_key, self._ledger
         if (send_time := self._send_times.pop((key, reply.nonce), None)) is None:
             return
+        if ledger.is_caught_up and len(self._estimates) == CLAIM_COUNT and key in self._claimants:
+            index = self._claimants.index(key)  # Other peers have answered before, so this one counts once.
+            del self._claims[index], self._claimants[index]
         self._claims.append(reply.latest_epoch)
+        self._claimants.append(key)
         is_prompted = (key, reply.nonce) == self._prompted_poll
         self._unprompted_reply_count = 0 if is_prompted else self._unprompted_reply_count + 1
         self._record_estimate(key, reply.epoch_milliseconds / 1000)

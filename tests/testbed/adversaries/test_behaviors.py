@@ -22,7 +22,7 @@ def run_attack(adversary, **mesh_settings):
     for host in (simulation.hosts[node_id] for node_id in (assignment.leader, *assignment.relays[:2])):
         simulation.replace_adversary(host, adversary)
         host.process.endpoint.on_datagram_sent = lambda message_type, message, byte_count: messages.append(message)
-    simulation.run_to_epoch(7)
+    simulation.run_to_epoch(assignment.epoch + 6)
     return simulation.monitor.records.violations, messages
 
 
