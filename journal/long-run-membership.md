@@ -14,6 +14,9 @@ one aggregate removes any number. What failed on the way, in simulation:
   Heartbeats and departures now go to each leader two views ahead; one was too late for a sender whose view timer lagged.
 - On home links under `steer_draws`, live nodes with slow uplinks were evicted in 3 of 8 runs. A `Presence` needs up to
   three blocks, and was first sent at the fourth miss. It now leaves at the third, to more leaders, and precedes receipts.
+  That left 2 of 8, and 4 of 8 with other aggregators. Traces showed the `Presence` queued for up to 25 s behind relayed
+  control messages, and leaders discarding one that came early. It now has the highest priority, as have the heartbeats of
+  a node with a miss, and leaders keep it until it expires.
 
 ## Expiry
 

@@ -47,6 +47,7 @@ from loom_mesh.membership.relay import (
     list_departure_collectors,
 )
 from loom_mesh.network.budget import Quota, TrafficAccount
+from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import AdmissionRefusal, Claim, LeaveRequest, MembershipMessage, Submission
 from loom_mesh.overlay.effects import Effect, IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -108,7 +109,7 @@ class Membership:
         self._held = {subject: item for subject, item in self._held.items() if item[0] >= epoch}
         self._pending_state, self._filter, self._sent, self._view = None, None, {}, 0
         if local.node_id not in self._list_leaders():
-            self._pool.clear()
+            self._pool.discard_operations(epoch)
         if self._is_leaving:
             self._continue_leaving()
 
@@ -172,7 +173,8 @@ class Membership:
                 # On a slow uplink, it may arrive after the next two bodies are published.
                 receivers += [state.assignments[-1].leader, state.next_leader]
             known_receivers = [receiver for receiver in receivers if receiver < len(self._local.state.accounts)]
-            self._send_message(known_receivers, Submission(registration.operation))
+            priority = Priority.LIVENESS if self._local.node_id in state.missed_heartbeats else Priority.CONTROL
+            self._send_message(reversed(known_receivers), Submission(registration.operation), priority)
 
     def record_result(self, epoch: int, group: int, change_hash: bytes) -> None:
         """Call for every task or replay whose `change_hash` is exact. A wrong one forfeits its period's credit."""
@@ -317,8 +319,10 @@ class Membership:
             if is_selected and editor.apply_operation(operation) and operation not in self._sent:
                 self._send_message(self._select_leaders(operation, local.state), Submission(operation))
 
-    def _send_message(self, receivers: Iterable[int], message: MembershipMessage) -> None:
+    def _send_message(
+        self, receivers: Iterable[int], message: MembershipMessage, priority: Priority = Priority.CONTROL
+    ) -> None:
         receivers = list(receivers)
-        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP)
+        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP, priority)
         if self._local.node_id in receivers:
             self.handle_message(self._local.key.transport_key, message)

@@ -23,7 +23,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.registry import can_count_misses, list_cleared_miss_counts, list_leaving_nodes, verify_departure
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.transition import ChainRules
 
 MAX_OPERATIONS_PER_SENDER = 12
@@ -136,8 +136,13 @@ class OperationPool:
             if len(operations) > MAX_OPERATIONS_PER_SENDER:
                 del operations[next(iter(operations))]
 
-    def clear(self) -> None:
-        self._operations.clear()
+    def discard_operations(self, epoch: int) -> None:
+        """Keep only presences that are still valid at `epoch`, because their authors may be too slow to repeat them."""
+        previous, self._operations = self._operations, {}
+        for sender_key, operations in previous.items():
+            for operation in operations.values():
+                if isinstance(operation, Presence) and abs(epoch - operation.epoch) < RECENT_EPOCH_COUNT:
+                    self.add_operation(sender_key, operation)
 
     def select_body(self, rules: ChainRules, state: ChainState) -> Body:
         """Return the operations that apply to `state`, as far as they fit a body.

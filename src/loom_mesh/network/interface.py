@@ -54,11 +54,12 @@ class Contact(NamedTuple):
 class Priority(IntEnum):
     """Lower values leave first; messages of one priority leave in order, one after another."""
 
-    CONTROL = 0
-    URGENT = 1
-    BULK = 2
-    PREFETCH = 3
-    BACKGROUND = 4
+    LIVENESS = 0  # Cancels this node's eviction. On a slow uplink, relayed control messages can queue for epochs.
+    CONTROL = 1
+    URGENT = 2
+    BULK = 3
+    PREFETCH = 4
+    BACKGROUND = 5
 
 
 class NetworkStatus(Struct, frozen=True):

@@ -223,6 +223,8 @@ class Aggregation:
     def _send_contribution(self, contribution: Contribution, aggregators: Sequence[int]) -> None:
         node_id = self._local.node_id
         priority = Priority.CONTROL if self._on_certificate else Priority.URGENT
+        if not (self._on_certificate or contribution.level) and node_id in self._local.state.missed_heartbeats:
+            priority = Priority.LIVENESS
         self._outbox.send_message(aggregators, contribution, self._account, priority)
         if node_id is not None and node_id in aggregators:
             self.handle_contribution(node_id, contribution)
