@@ -14,7 +14,7 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability
 from loom_mesh.chain.planner import create_epoch_settings, plan_exchange
 from loom_mesh.chain.records import Manifest
-from loom_mesh.chain.state import Assignment, ChainState, Era, Roster, TrainingControls
+from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, Assignment, ChainState, Era, Roster, TrainingControls
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, VIEWS_PER_ROUND, compute_frozen_threshold
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.crypto.hashing import hash_values
@@ -49,6 +49,8 @@ def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
     profiles = (state.accounts[node_id].profile for node_id in order if node_id in registry)
     links = bytes(encode_link(profile, genesis.plan.uplink_bytes_per_second) for profile in profiles)
     config, relay_factor = genesis.config, compute_relay_factor(links)
+    guessed_count = 0 if state.epoch else sum(not (member.reachability or member.address) for member in genesis.members)
+    is_provisional = guessed_count > MAX_UNMATCHED_FOUNDER_COUNT
     while True:
         exchange = plan_exchange(config, genesis.plan.body_bytes, len(links), relay_factor)
         group_count = exchange.topology.group_count
@@ -58,12 +60,15 @@ def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
         threshold = compute_frozen_threshold(order, registry, max(sizes), config.mesh)
         # Departures make the groups uneven and raise the threshold, so fewer groups may have to serve.
         if len(links) == len(order) or group_count == 1 or min(sizes) >= min(MAX_ATTESTER_COUNT, threshold * 9 // 8):
-            return Era(start_epoch, seed, groups, threshold, len(order), exchange, links)
+            return Era(start_epoch, seed, groups, threshold, len(order), exchange, links, is_provisional)
         config = replace(config, mesh=replace(config.mesh, group_count=group_count * 3 // 4))
 
 
 def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bool:
     """No rule concerns a single group, because its hostile members could then force new draws."""
+    if era.is_provisional:
+        quiet_epoch_count = state.epoch - max(0, *(account.presence_epoch for account in state.accounts))
+        return quiet_epoch_count >= FOUNDER_RELINK_EPOCHS[0] + 1 or state.epoch >= FOUNDER_RELINK_EPOCHS[-1]
     attesters = {node_id for group in range(era.group_count) for node_id in era.get_attesters(group)}
     relinked_count = sum(
         get_reachability(link) != state.accounts[node_id].profile.reachability

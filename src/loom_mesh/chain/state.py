@@ -100,6 +100,7 @@ class Era(Record, frozen=True):
     candidate_count: int
     exchange: ExchangePlan
     links: bytes  # One per member, in the order of `groups`. See chain/links.py.
+    is_provisional: bool = False  # Many of its links are guesses, so it has no tasks and ends once they are corrected.
 
     @property
     def group_count(self) -> int:
@@ -133,7 +134,7 @@ class Assignment(Record, frozen=True, dict=True):
         controls = self.controls
         if self.base_epoch == 0 and len(self.registry) > 2 * len(self.public_nodes) + MAX_UNMATCHED_FOUNDER_COUNT:
             return False  # Connecting the founders behind NAT fills the first traffic windows of the public ones.
-        is_suspended = controls.is_paused or self.base_epoch < controls.adoption_epoch
+        is_suspended = self.era.is_provisional or controls.is_paused or self.base_epoch < controls.adoption_epoch
         return not is_suspended and self.epoch <= (controls.final_epoch or self.epoch)
 
     @property
