@@ -75,9 +75,19 @@ class Ledger:
                 self.state = local.rules.apply_entry(self.state, archive.read_entry(self.state.epoch + 1))
         self.stored_epoch = self.state.epoch  # The entries up to this one are synced.
         self.certified_epoch = self.state.epoch  # The latest epoch whose commit certificate this node has verified.
-        self.reported_epoch = 0  # The latest finalized epoch according to most peers. It is not verified.
+        self._median_claim, self._downloaded_epoch = 0, -1
         self.tip_epoch = tip_epoch  # It is -1 while the node lacks the initial weights of a successor run.
         self.is_caught_up = False
+
+    @property
+    def reported_epoch(self) -> int:
+        """The latest finalized epoch according to most peers. It is not verified.
+
+        A third of the polled peers can be hostile, so a node that is caught up believes them only after it has had to
+        download its latest entry.
+        """
+        is_live = self.is_caught_up and self._downloaded_epoch < self.state.epoch
+        return min(self._median_claim, self.certified_epoch) if is_live else self._median_claim
 
     def has_trusted_epoch(self) -> bool:
         return self.state.epoch >= self.trusted_epoch
@@ -100,7 +110,7 @@ class Ledger:
 
     def record_claims(self, median_epoch: int, highest_epoch: int) -> None:
         """The epochs are those of the latest few answers to polls."""
-        self.reported_epoch, self._highest_claim = median_epoch, highest_epoch
+        self._median_claim, self._highest_claim = median_epoch, highest_epoch
 
     def continue_download(self, snapshot_epoch: int, timeout_seconds: float) -> None:
         """`snapshot_epoch` is that of the snapshot which this node will need, or 0 if it will apply every delta."""
@@ -160,6 +170,7 @@ class Ledger:
         previous_epoch = self.state.epoch
         while entry := self._entries.take_successor(self.state):
             self.append_entry(entry)
+            self._downloaded_epoch = self.state.epoch
         self._request_entries()
         if self.state.epoch > previous_epoch:
             self.is_caught_up &= self.state.epoch <= self.tip_epoch + MAX_LIVE_LAG_EPOCHS

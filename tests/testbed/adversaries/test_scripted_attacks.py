@@ -105,7 +105,7 @@ def test_peer_that_prompts_its_own_polls_does_not_decide_the_reported_epoch(star
     for _ in range(300):
         simulation.advance_time(1)
         misled_seconds += simulation.hosts[1].process.core.ledger.reported_epoch == FALSE_EPOCH
-    assert misled_seconds < 30
+    assert misled_seconds == 0
 
 
 def test_one_invitation_makes_peers_admit_few_transport_keys():
