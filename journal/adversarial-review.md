@@ -59,6 +59,7 @@ and `tests/chain/test_hostile_declarations.py`.
 | An empty block in views 1 to 3 | Reset every residual, about every 65 epochs (calculated) | Voters refuse it |
 | Joins that expire before their block | Took room in bodies without being consumed | Old registrations are dropped |
 | Use up the relays' quotas | No Join arrived, and at most 16 returning nodes per epoch | The direct share grows with the cap |
+| Poll with 48 unknown keys per epoch | Ticket holders got no replies, which they need to join | They no longer share that limit |
 | Query large snapshot chunks | 25 ms of the event loop per 100 bytes (measured) | Queries compress nothing |
 
 A first fix for the polls only kept prompted replies a minority of the three claims. It passed with one attacker and failed

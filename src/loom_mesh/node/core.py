@@ -329,7 +329,7 @@ class NodeCore:
             case None:
                 pass
             case Poll():
-                self._poller.handle_poll(peer, message)
+                self._poller.handle_poll(peer, message, self._tickets.is_admitted(peer.transport_key))
             case PollReply():
                 self._poller.handle_reply(peer, message)
             case _ if is_exchange_message(message):

@@ -135,9 +135,10 @@ class Poller:
         delay = 2 * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
         self._timers.schedule("behind", delay, functools.partial(self._send_prompted_poll, peer))
 
-    def handle_poll(self, peer: Peer, poll: Poll) -> None:
+    def handle_poll(self, peer: Peer, poll: Poll, is_admitted: bool) -> None:
+        """`is_admitted`: the sender has an account or a ticket."""
         state, timing, counts = self._ledger.state, self._local.timing, self._reply_counts
-        is_unknown = state.find_node_id(peer.transport_key) is None
+        is_unknown, has_account = not is_admitted, state.find_node_id(peer.transport_key) is not None
         if (
             self._ledger.reported_epoch > state.epoch + MAX_BASE_LAG_EPOCHS  # It would mislead the sender.
             or counts[peer.transport_key] >= MAX_REPLIES_PER_PEER
@@ -146,7 +147,7 @@ class Poller:
             return
         counts.update({peer.transport_key: 1, b"": is_unknown})
         self._timers.schedule("replies", timing.epoch_seconds, counts.clear)
-        if not is_unknown and poll.latest_epoch > self._ledger.certified_epoch + 1:
+        if has_account and poll.latest_epoch > self._ledger.certified_epoch + 1:
             self.schedule_poll(peer)
         age = 1000 * max(0, self._outbox.time() - self._recency.get_reported_time(state.epoch))
         epoch_milliseconds = int(min(1000 * max(timing.epoch_seconds, timing.task_seconds), 2**30))

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -172,3 +173,14 @@ def test_registrations_bypass_exhausted_relays_if_the_cap_is_large(monkeypatch):
     newcomer = simulation.admit_host()
     assert simulation.run_to_epoch(16)
     assert simulation.monitor.latest_state.has_public_key(newcomer.settings.key.public_key)
+
+
+def test_polls_of_unknown_keys_leave_replies_for_a_ticket_holder():
+    simulation, receivers = Simulation(create_small_config(node_count=4)), []
+    process, settings = simulation.hosts[0].process, simulation.admit_host().settings
+    process.endpoint.send_message = lambda peer, *_, **__: receivers.append(peer)
+    holder, proof = Peer(settings.key.transport_key), TicketProof(settings.key.public_key, settings.ticket.admission)
+    process.core.handle_message(holder, msgspec.msgpack.encode(proof))
+    for peer in [*(Peer(index.to_bytes(32)) for index in range(100)), holder]:
+        process.core.handle_message(peer, msgspec.msgpack.encode(Poll(0, 0)))
+    assert holder in receivers
