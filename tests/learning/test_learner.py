@@ -21,6 +21,7 @@ from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.learning.window import find_change_start, find_sketch_start
 
 TINY_MODEL = MODEL_PRESETS["tiny"]
+TIED_MODEL = replace(TINY_MODEL, tie_embeddings=True, key_value_head_count=1)
 UNALIGNED_MODEL = ModelConfig(
     vocabulary_size=50, width=12, hidden_width=1, layer_count=1, head_count=3, sequence_length=9
 )
@@ -67,8 +68,28 @@ def test_more_groups_reach_a_lower_loss():
     assert compute_loss(learner, learner.create_initial_checkpoint()) - 1 > losses[0] > losses[1] > losses[2]
 
 
-@pytest.mark.parametrize("model", [TINY_MODEL, UNALIGNED_MODEL])
-def test_backends_and_threads_give_the_same_checkpoint(model):
+@pytest.mark.parametrize(
+    ("model", "settings"),
+    [
+        (TINY_MODEL, create_settings(4, payload_bytes=100_000)),
+        (TINY_MODEL, create_settings(1, sequence_count=300)),
+        (TINY_MODEL, create_settings(17, 2, sequence_count=1)),
+        (TIED_MODEL, create_settings(3)),
+    ],
+)
+def test_defaults_train_at_extreme_settings_without_a_final_epoch(model, settings):
+    learner = create_learner(model=model, depth=3)
+    losses = [compute_loss(learner, checkpoint) for checkpoint in train_model(learner, settings, 31)[::10]]
+    assert losses[0] - 1 > losses[2] > losses[3]
+
+
+@pytest.mark.parametrize("model", [TINY_MODEL, UNALIGNED_MODEL, TIED_MODEL])
+def test_backends_and_threads_give_the_same_checkpoint(model, monkeypatch):
+    if model is TIED_MODEL:  # Also take the paths of large models.
+        monkeypatch.setattr("loom_mesh.learning.hyperparameters.LARGE_PARAMETER_COUNT", 1)
+        monkeypatch.setattr("loom_mesh.learning.local_training.RMS_SAMPLE_SIZE", 500)
+        monkeypatch.setattr("loom_mesh.learning.factors.WIDTH_PER_BASIS_SLICE", 8)
+        monkeypatch.setattr("loom_mesh.learning.factors.EARLY_STEP_COUNT", 2)
     learners = (
         create_learner("numpy", model),
         create_learner("cpu", model),
@@ -80,7 +101,7 @@ def test_backends_and_threads_give_the_same_checkpoint(model):
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
-    assert hashlib.sha256(data).hexdigest()[:16] == "83de9418ebc3372b"
+    assert hashlib.sha256(data).hexdigest()[:16] == "d3a3d75edd0448d7"
 
 
 def test_worker_processes_give_the_same_checkpoint():

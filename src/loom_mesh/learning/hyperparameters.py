@@ -134,12 +134,14 @@ def derive_hyperparameters(model: ModelConfig, training: TrainingConfig, setting
     tokens = settings.sequence_count * model.sequence_length / 3200 / compute_power(parameters, 0.3)
     size = min(1, max(0, (math.sqrt(tokens) - 1) / 4))  # From 0 for the reference task to 1 for 25 times its tokens.
     scale = training.learning_rate_scale * settings.learning_rate_scale * compute_power(parameters, -0.25)
-    rate = 0.015 * compute_power(groups * tokens, 0.1) * compute_power(density, 0.3) * (1 + 0.12 * size)
+    rate = 0.015 * compute_power(groups * tokens, 0.1) * compute_power(min(2, density), 0.3) * (1 + 0.12 * size)
     length_factor = compute_power(epochs, -0.25)
+    # Coefficients that are sent more often than the pipeline is deep oscillate at the full rate.
+    shared_rate = min(rate * length_factor, 0.024 + 0.016 * size) * compute_power(max(1, density / 2), -0.22)
     forgetting = min(0.1, 0.02 * compute_power(groups * tokens * density, 0.55))  # Old gradients grow stale.
     step_count = count_local_steps(model, training, settings.sequence_count)
     return Hyperparameters(
-        rate=scale * training.outer_learning_rate * min(rate * length_factor, 0.024 + 0.016 * size),
+        rate=scale * training.outer_learning_rate * shared_rate,
         local_rate=scale * rate * min(1.3, length_factor) * (0.56 + 0.2 * size),
         local_schedule_exponent=0.8 + 0.2 * size,
         final_rate_share=min(0.5, 0.08 * compute_power(epochs, -0.6)),
