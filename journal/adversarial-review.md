@@ -32,7 +32,7 @@ causes: a fixed limit that attackers can fill first, a majority taken among publ
 | | Declare a rate, class or speed | Rates count up to 1.5; the payload shrinks by up to a quarter; the task follows the 17th percentile instead of the 25th (calculated) |
 | | Answer polls falsely | A node that hears only attackers wastes a task |
 | Auditor | Stall, approve, accuse | Finalization never waits. A jury has the forgery threshold. Accusing is free |
-| Newcomer | Time its Join | Selects among free node ids. These rank the replicas of old segments; every other draw has a later seed |
+| Newcomer | Time its Join | Selects among free node ids, and gets one salt per block for its rank as a replica. Every other draw has a later seed |
 | | Register another's transport key | Spends one invitation to block one key |
 | Server of old data | Send a forged block or state | At most eight times the known state is downloaded; the source is then excluded |
 | | Sign a false history with departed keys | Needs over a third of the trusted registry |
@@ -60,6 +60,7 @@ and `tests/chain/test_hostile_declarations.py`.
 | Joins that expire before their block | Took room in bodies without being consumed | Old registrations are dropped |
 | Use up the relays' quotas | No Join arrived, and at most 16 returning nodes per epoch | The direct share grows with the cap |
 | Poll with 48 unknown keys per epoch | Ticket holders got no replies, which they need to join | They no longer share that limit |
+| Time Joins to get the reused node ids of one segment's replicas | Colluders could become its only holders (calculated) | The rank has a salt from the beacon |
 | Query large snapshot chunks | 25 ms of the event loop per 100 bytes (measured) | Queries compress nothing |
 
 A first fix for the polls only kept prompted replies a minority of the three claims. It passed with one attacker and failed

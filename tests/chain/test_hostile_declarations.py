@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
+from loom_mesh.sync.replicas import rank_replicas
 
 
 def test_classes_that_only_hostile_nodes_declare_do_not_shrink_the_exchange(create_chain):
@@ -67,3 +68,12 @@ def test_heartbeats_below_a_quorum_prevent_an_eviction_by_those_who_hold_the_onl
         honest_attendances = [*honest_attendances[-1:], chain.create_attendance([*colluders, *dropped])]
         chain.append_block(*select_body(chain, [chain.create_attendance(victims), *honest_attendances]))
     assert len(chain.state.registry) == 30
+
+
+def test_key_and_node_id_do_not_determine_a_newcomers_rank_among_the_replicas(chain):
+    ranks = set()
+    for _ in range(20):
+        state = chain.rules.apply_entry(chain.state, chain.create_entry((chain.create_join("joiner"),)))
+        ranks.add(rank_replicas(state, 0).index(16))
+        chain.append_block()
+    assert len(ranks) > 5

@@ -118,9 +118,9 @@ class RegistryEditor:
             self._replace_expired_account(key_hash)
         elif invitation:
             self.revoke_invitation(invitation.invitation_id, invitation.expiry_epoch)
-        node_id = self._allocate_node_id()
+        node_id, salt = self._allocate_node_id(), int.from_bytes(state.beacon[:2])
         self._accounts[node_id : node_id + 1] = [
-            Account(identity, state.epoch, join.profile, join.nonce, join.possession_proof)
+            Account(identity, state.epoch, join.profile, join.nonce, join.possession_proof, salt)
         ]
         self._credits[node_id : node_id + 1] = [expired.credit if expired else 0]
         self._registry.add(node_id)

@@ -43,6 +43,7 @@ class Account(Record, frozen=True):
     profile: Profile = Profile()
     nonce: bytes = b""  # The latest recovery nonce.
     possession_proof: bytes = b""  # For light clients, which skip the Join. Empty for a genesis member.
+    salt: int = 0  # 16 bits of the beacon value before the Join.
 
 
 AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.

@@ -18,7 +18,8 @@ class HeldEpoch(NamedTuple):
 
 def rank_replicas(state: ChainState, segment_start: int) -> tuple[int, ...]:
     """A join or a departure replaces at most one of these nodes. The first ones hold the deltas too."""
-    return shuffle_nodes(state.registry, "replicas", segment_start)[:MAX_REPLICA_COUNT]
+    salts = [state.accounts[node_id].salt for node_id in state.registry]
+    return shuffle_nodes(state.registry, "replicas", segment_start, salts=salts)[:MAX_REPLICA_COUNT]
 
 
 def sort_holders(state: ChainState, layout: StorageLayout, epoch: int, transport_keys: list[bytes]) -> list[bytes]:
