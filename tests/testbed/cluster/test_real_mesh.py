@@ -257,12 +257,12 @@ def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, mo
             raise InterruptedError
 
     faults = (Fault("partition", at_epoch=0),)
-    scenario = replace(read_scenario(scenario_path), node_count=8, duration_epochs=100, faults=faults)
+    scenario = replace(read_scenario(scenario_path), node_count=4, duration_epochs=100, faults=faults)
     with pytest.raises(InterruptedError):
         run_machine(scenario, LaunchOptions(tmp_path, on_epoch=interrupt_once_both_sides_advanced))
     violations = build_report(read_history([tmp_path]))["violations"]
     assert "reported hash" in violations["P2"][0]
-    assert "epoch 2 was finalized while 4 of 8 nodes were connected" in violations["P6"]
+    assert "epoch 2 was finalized while 2 of 4 nodes were connected" in violations["P6"]
 
 
 def test_node_that_trains_before_it_catches_up_breaks_p4(scenario_path, tmp_path, monkeypatch):
@@ -292,11 +292,11 @@ def test_nodes_that_all_train_on_another_batch_break_p3(scenario_path, tmp_path,
 
 
 def test_nodes_that_bypass_their_meter_break_p5(scenario_path, tmp_path, monkeypatch):
-    send_datagram = EncapsulatingSocket.send_datagram
+    send_datagram, padding_counts = EncapsulatingSocket.send_datagram, iter([20] * 10)
 
     def send_with_padding(self, data, address):
         send_datagram(self, data, address)
-        for _ in range(20):
+        for _ in range(next(padding_counts, 0)):
             send_datagram(self, bytes(1400), ("10.0.1.1", 1))  # An unused host of the emulated network.
 
     monkeypatch.setattr(EncapsulatingSocket, "send_datagram", send_with_padding)
