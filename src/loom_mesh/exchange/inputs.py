@@ -95,9 +95,11 @@ class InputSet:
         """The previous epoch is final, so senders can afford what they have deferred."""
         self._unlikely_outputs = self._list_unlikely_outputs()
         if self._first_time < math.inf:
-            if self._missing.keys() - self._unlikely_outputs:
-                self._first_time = self._channel.outbox.time()
-                self._half_time = max(self._half_time, self._first_time)
+            now, likely_outputs = self._channel.outbox.time(), self._missing.keys() - self._unlikely_outputs
+            for output in likely_outputs:  # A request may have been skipped for lack of room in the window.
+                self.expect_output(output, min(now, self._half_time))
+            if likely_outputs:
+                self._first_time, self._half_time = now, max(self._half_time, now)
             self.start_deadline()
         for route in self._missing.values():
             self._channel.resolver.reset_backoff(route.key.stream)

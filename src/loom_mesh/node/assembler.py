@@ -126,8 +126,7 @@ class BlockAssembler:
         if is_certified:
             exchange.request_slices(missing, is_overdue=True)
         if (body := exchange.bodies.find_body(template.body_digest)) is None:
-            if is_certified or exchange.is_delta_ready:
-                exchange.bodies.request_body(template.body_digest, 0, is_certified)
+            exchange.bodies.request_body(template.body_digest, 0, is_certified)
         elif self._on_derived and exchange.is_delta_ready and not missing:
             versions, manifest = self._get_held_delta()
             on_derived, self._on_derived = self._on_derived, None
