@@ -67,7 +67,7 @@ class EpochExchange:
         self._epoch, self._topology = assignment.epoch, assignment.era.exchange.topology
         self.schedule = schedule = create_schedule(assignment.era, assignment.mergers)
         self._timers = Timers(channel.outbox)
-        self.activity_time = channel.outbox.time()
+        self.activity_time = self._open_time = channel.outbox.time()
         self.start_time = math.inf  # Of the transfers, as far as this node knows.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
         self.is_delta_ready = self.is_released = self._is_delta_expected = False
@@ -112,7 +112,9 @@ class EpochExchange:
         """Return by how much an output of `stage` may follow the others. It may have waited for its own inputs."""
         channel, era = self._channel, self.assignment.era
         group_size = GROUP_SIZE_OFFSET + len(era.links) / era.group_count
-        spread_seconds = self._task_spread * channel.local.timing.task_seconds / math.sqrt(group_size)
+        # Until this node has finished a task, it goes by the first group that has.
+        task_seconds = channel.local.timing.task_seconds or min(self.start_time, self.activity_time) - self._open_time
+        spread_seconds = self._task_spread * task_seconds / math.sqrt(group_size)
         return channel.deadline_factor * (spread_seconds + (stage + 1) * self.estimate_transfer_seconds())
 
     def estimate_attestation_seconds(self) -> float | None:
