@@ -263,9 +263,9 @@ def _fit_exchange(config: RunConfig, group_count: int, free_bytes: int, relay_fa
     payload_bytes = mesh.payload_bytes or int(PAYLOAD_BASE_BYTES + PAYLOAD_SECONDS * _compute_uplink_rate(config))
     if group_count == 1 and not mesh.payload_bytes:
         payload_bytes //= 2  # Late members download the whole sketch, as all do with two groups.
-    payload_bytes = max(
-        int(min(payload_bytes, free_bytes) / relay_factor), min(payload_bytes, MIN_RELAYED_PAYLOAD_BYTES)
-    )
+    payload_bytes = min(payload_bytes, free_bytes)
+    if relay_factor > 1 and (plan := _fit_exchange(config, group_count, free_bytes, 1)):
+        payload_bytes = max(int(plan.payload_bytes / relay_factor), min(payload_bytes, MIN_RELAYED_PAYLOAD_BYTES))
     while payload_bytes >= MIN_SLICE_BYTES:
         plan = _select_topology(config, group_count, payload_bytes, relay_factor)
         if plan and plan.max_traffic_bytes <= (

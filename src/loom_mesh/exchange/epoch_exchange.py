@@ -112,8 +112,10 @@ class EpochExchange:
         """Return by how much an output of `stage` may follow the others. It may have waited for its own inputs."""
         channel, era = self._channel, self.assignment.era
         group_size = GROUP_SIZE_OFFSET + len(era.links) / era.group_count
-        # Until this node has finished a task, it goes by the first group that has.
-        task_seconds = channel.local.timing.task_seconds or min(self.start_time, self.activity_time) - self._open_time
+        # Until this node has finished a task, it goes by the first group that has, which may have started earlier.
+        task_seconds = channel.local.timing.task_seconds or 2 * (
+            min(self.start_time, self.activity_time) - self._open_time
+        )
         spread_seconds = self._task_spread * task_seconds / math.sqrt(group_size)
         return channel.deadline_factor * (spread_seconds + (stage + 1) * self.estimate_transfer_seconds())
 
