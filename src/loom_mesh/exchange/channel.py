@@ -311,6 +311,10 @@ class Channel:
         if key.index <= next_epoch:
             is_usual = self.server.sent_data_bytes < self.max_usual_bytes
             return own_bytes + (self.repair_bytes // 2 if is_usual else self.repair_bytes + self.later_inbound_bytes)
+        topology = self.local.state.assignments[-1].era.exchange.topology
+        first_stream = get_output_stream(topology.group_count * topology.slice_count)
+        if first_stream <= key.stream < get_output_stream(topology.delta_outputs[0]):
+            return own_bytes + self.repair_bytes  # A member sends about one copy of a partial average.
         return (
             own_bytes
             + self.repair_bytes
