@@ -20,6 +20,7 @@ from loom_mesh.chain.records import (
     hash_block,
     list_part_digests,
 )
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.epoch_exchange import EpochExchange
@@ -193,8 +194,12 @@ class BlockAssembler:
     def _check_omissions(
         self, target: _Target, block: Block, exchange: EpochExchange, named: dict[int, bytes] | None
     ) -> bool:
-        """In view 0, a leader may leave out only parts that have missed their deadline here too."""
-        omitted = {} if named is None or target.is_tolerated or block.view else exchange.list_omitted_outputs(named)
+        """In view 0, a leader may leave out only parts that have missed their deadline here too.
+
+        The same holds for an empty delta in the whole first round, since it resets every residual.
+        """
+        is_exempt = target.is_tolerated or block.view >= (1 if named else VIEWS_PER_ROUND)
+        omitted = {} if named is None or is_exempt else exchange.list_omitted_outputs(named)
         if named is None or any(omitted.values()):
             if named is not None:  # If the view has not ended after this delay, too few nodes refused.
                 tolerate = functools.partial(self._tolerate_block, target, target.callbacks)

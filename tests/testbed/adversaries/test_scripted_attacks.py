@@ -14,6 +14,7 @@ from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
 from loom_mesh.membership.registration import Applicant, create_registration
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, PollReply, Submission, TicketProof
+from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.overlay.aggregation_tree import MAX_FLAT_SIZE, AggregationTree
 from loom_mesh.sync.admission import MAX_KEYS_PER_CREDENTIAL
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -184,3 +185,20 @@ def test_polls_of_unknown_keys_leave_replies_for_a_ticket_holder():
     for peer in [*(Peer(index.to_bytes(32)) for index in range(100)), holder]:
         process.core.handle_message(peer, msgspec.msgpack.encode(Poll(0, 0)))
     assert holder in receivers
+
+
+@pytest.mark.parametrize("hostile_view", [0, 1])
+def test_empty_block_of_one_hostile_leader_resets_no_residual(monkeypatch, hostile_view):
+    """The other one of the first two leaders has crashed."""
+    simulation, build_block = Simulation(create_small_config({"era_epochs": 256})), BlockAssembler.build_block
+    assert simulation.run_to_epoch(5)
+    assignment = simulation.monitor.latest_state.assignments[-1]
+
+    def build_empty_block(assembler, view, is_empty, on_built):
+        build_block(assembler, view, is_empty or (assembler._epoch, view) == (assignment.epoch, hostile_view), on_built)
+
+    monkeypatch.setattr(BlockAssembler, "build_block", build_empty_block)
+    simulation.hosts[assignment.leader].process.core.consensus.publish_template = lambda *arguments: None
+    simulation.stop_process(simulation.hosts[assignment.get_leader(1 - hostile_view)])
+    assert simulation.run_to_epoch(assignment.epoch)
+    assert set(simulation.monitor.latest_state.assignments[-1].residual_start_epochs) == {1}
