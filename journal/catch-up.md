@@ -275,8 +275,9 @@ in flight, and was removed.
 
 On home links, the quotas of most public nodes fill their whole budget, although they use about half of it. Nodes behind a
 symmetric NAT reach no others, so they got nothing. Entries and recent deltas may now take 8.5% of the cap ahead of the exchange.
-That is not enough: of seven such nodes that fell behind together among 48, at most two had returned after 1,400 s of 30% churn.
-Smaller quotas on public nodes are the next step. Giving that share to snapshots too did not speed up other joiners.
+Their older deltas get that share too, and a longer send queue. Of six such nodes that fell behind together among 48, the first
+then returned after 600 s, and the others were still behind. Smaller quotas on public nodes are the next step. Giving the share
+to all downloads did not speed up other joiners.
 
 | Attack | Before | Change | After |
 |---|---|---|---|

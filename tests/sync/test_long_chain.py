@@ -39,24 +39,24 @@ def has_delta(simulation, host, epoch):
 
 
 def test_old_epochs_and_an_old_ticket_outlive_all_founders():
-    simulation = start_mesh(24, training_seconds=20)
+    simulation = start_mesh(72, training_seconds=20)
     for founder in simulation.hosts[:4]:
         joiner = simulation.admit_host()
         assert wait_for_registration(simulation, joiner)
-        assert list_event_epochs(simulation, joiner, "skipped")[0] >= 20
+        assert list_event_epochs(simulation, joiner, "skipped")[0] >= 68
         assert simulation.run_until(
-            lambda: all(has_delta(simulation, simulation.hosts[-1], epoch) for epoch in range(1, 25))
+            lambda: all(has_delta(simulation, simulation.hosts[-1], epoch) for epoch in range(1, 73))
         )
         simulation.request_leave(founder)
         assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 4)
     archive, chain = joiner.process.core.archive, simulation.monitor.chain
-    for epoch in range(2, 25):
+    for epoch in range(2, 73):
         simulation.rules.verify_entry(chain[epoch - 1].state, archive.read_entry(epoch))
 
-    assert simulation.run_to_epoch(80)
+    assert simulation.run_to_epoch(128)  # The states just before the ticket have been pruned.
     late = simulation.admit_host()
     simulation.stop_process(late)
-    ticket = replace(late.settings.ticket, trusted_epoch=20, trusted_hash=chain[20].state.block_hash)
+    ticket = replace(late.settings.ticket, trusted_epoch=68, trusted_hash=chain[68].state.block_hash)
     late.settings = dataclasses.replace(late.settings, ticket=ticket)
     simulation.start_process(late)
     assert wait_for_registration(simulation, late)

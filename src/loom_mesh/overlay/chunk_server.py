@@ -50,6 +50,7 @@ class ChunkServer(Generic[PeerId]):
         self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
         self._served_bytes: Counter[PeerId] = Counter()
         self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
+        self.min_queue_bytes = MIN_QUEUE_BYTES
         self.sent_data_bytes = 0
 
     def start_window(self) -> None:
@@ -111,7 +112,7 @@ class ChunkServer(Generic[PeerId]):
         size, priority = self.estimate_size(peer, key), self._get_reply_priority(peer, key)
         if request.action == ChunkAction.SEND:
             if size is not None and self._transport.get_queued_bytes(priority) <= max(
-                MIN_QUEUE_BYTES, MAX_QUEUED_CHUNK_COUNT * size
+                self.min_queue_bytes, MAX_QUEUED_CHUNK_COUNT * size
             ):
                 self._outbox.cancel_messages((peer, key))  # A copy for a lease may still be queued.
                 data = self._read_chunk(peer, key) if self._can_reply(peer, key, estimate_wire_bytes(size)) else None

@@ -55,13 +55,17 @@ class History:
         self._state_sync: StateSync | None = None
         self._idle_tick_count: int | None = None  # None unless a repair is in progress.
         self._tick_count = archive.layout.state_interval_epochs  # Since the scan last started.
+        self._progress_tick_count = 0  # Those of them in which a repair has advanced.
+        self._peer_delay_ticks = 0  # Until a peer's request may interrupt a repair again.
         self._is_scanning = False
 
     def handle_tick(self, local: LocalState, sources: list[bytes]) -> None:
         """Call about once per epoch while the node is caught up."""
         self._local, self._sources = local, sources
         self._tick_count += 1
+        self._peer_delay_ticks -= 1
         if self._idle_tick_count is not None:
+            self._progress_tick_count += self._idle_tick_count == 0
             self._idle_tick_count += 1
             if self._idle_tick_count == REPAIR_TIMEOUT_TICKS:
                 self._skip_segment()
@@ -74,6 +78,12 @@ class History:
                 self.cancel_repair()
             self._requests[HeldEpoch(epoch, needs_delta, is_requested=True)] = None
             self._find_missing_data()
+
+    def request_entry_for_peer(self, epoch: int) -> None:
+        """Any peer can prompt this, so it must leave time for the scan."""
+        if not self._requests and (self._idle_tick_count is None or self._peer_delay_ticks <= 0):
+            self._peer_delay_ticks = 2 * REPAIR_TIMEOUT_TICKS
+            self.request_epoch(epoch, needs_delta=False)
 
     def cancel_repair(self) -> None:
         if self._state_sync:
@@ -94,11 +104,14 @@ class History:
     def _find_missing_data(self) -> None:
         if self._is_scanning or self._idle_tick_count is not None:
             return
+        if self._progress_tick_count >= max(REPAIR_TIMEOUT_TICKS, self._tick_count / 2):
+            self._items, self._scan = [], iter(())  # Churn has changed which segments are the most urgent.
+            self._tick_count = self._layout.state_interval_epochs
         if not self._items:
             count = max(2, min(MAX_SCANNED_EPOCH_COUNT, MAX_SCANNED_BYTES // self._layout.epoch_bytes))
             self._items = list(itertools.islice(self._scan, count))
             if len(self._items) < count and self._tick_count >= self._layout.state_interval_epochs:
-                self._tick_count = 0
+                self._tick_count = self._progress_tick_count = 0
                 self._scan = iterate_held_epochs(self._local, self._layout, self._archive.read_first_epoch())
                 epochs = range(1, self._local.state.epoch + 1) if self._keeps_history else ()
                 self._scan = itertools.chain(self._scan, (HeldEpoch(epoch, True) for epoch in epochs))

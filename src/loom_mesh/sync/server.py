@@ -10,11 +10,12 @@ import heapq
 from collections import Counter
 from dataclasses import dataclass
 
+from loom_mesh.chain.reachability import OUTBOUND_ONLY
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.overlay.chunk_server import ChunkServer, estimate_wire_bytes
+from loom_mesh.overlay.chunk_server import MIN_QUEUE_BYTES, ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.chunk_source import ChunkSource
@@ -145,15 +146,19 @@ class SyncServer:
     def _answer_request(self, peer: bytes, request: ChunkRequest) -> None:
         key, is_admitted = request.key, peer in self._list_admitted_peers()
         is_urgent = self._bypasses_order(peer, key) or (is_admitted and self._is_urgent(peer, key))
+        is_dependent = self._reaches_only_public_nodes(peer)
+        has_quota = (is_urgent or is_dependent) and not self._is_overdue()
         quota_bytes = int(URGENT_CAP_SHARE * self._archive.rules.genesis.plan.traffic_cap_bytes)
-        self._transport.budget.set_quota(TrafficAccount.SYNC, quota_bytes * (is_urgent and not self._is_overdue()), 0)
+        self._transport.budget.set_quota(TrafficAccount.SYNC, has_quota * quota_bytes, 0)
         is_repair = is_admitted and self._downloads[peer].is_repair
         balance = self._guaranteed_bytes[is_repair]
         server = self._urgent_server if is_urgent or (is_admitted and balance > 0) else self._idle_server
+        # The queue of a public node is rarely short, and a peer that can reach no other would be refused for good.
+        server.min_queue_bytes = MIN_QUEUE_BYTES + is_dependent * self._archive.layout.delta_bytes
         previous_bytes = server.sent_data_bytes
         server.handle_request(peer, request)
         sent_bytes = server.sent_data_bytes - previous_bytes
-        self._window_bytes += sent_bytes
+        self._window_bytes += sent_bytes * (key.stream != Stream.ENTRY)
         self._admitted_bytes += sent_bytes * (is_admitted and not is_repair)
         if self._is_voting(peer):
             self._voter_bytes[peer] += estimate_wire_bytes(sent_bytes)
@@ -180,6 +185,10 @@ class SyncServer:
     def _is_voting(self, peer: bytes) -> bool:
         node_id = self._state.find_node_id(peer)
         return node_id in self._state.registry and node_id not in self._state.missed_heartbeats
+
+    def _reaches_only_public_nodes(self, peer: bytes) -> bool:
+        node_id = self._state.find_node_id(peer)
+        return node_id is not None and self._state.accounts[node_id].profile.reachability == OUTBOUND_ONLY
 
     def _exceeds_voter_limit(self, peer: bytes, key: ChunkKey) -> bool:
         if self._transport.budget.is_extended():  # A paused mesh needs its voters.
@@ -209,10 +218,7 @@ class SyncServer:
         return downloads + heapq.nsmallest(count, self._list_active_peers(True), key=self._get_rank)
 
     def _estimate_admitted_size(self, peer: bytes, key: ChunkKey) -> int | None:
-        """Repair gets only the idle time that no download needs."""
-        peers = self._list_active_peers(is_repair=False) or self._downloads
-        is_admitted = peer in peers and peer in self._list_admitted_peers()
-        return self._estimate_affordable_size(peer, key) if is_admitted else None
+        return self._estimate_affordable_size(peer, key) if peer in self._list_admitted_peers() else None
 
     def _estimate_affordable_size(self, peer: bytes, key: ChunkKey) -> int | None:
         """In an overdue epoch, only voters are served, since failed views need the rest of the budget."""
@@ -237,7 +243,8 @@ class SyncServer:
             return peer in order[:PREFERRED_LAGGING_COUNT]
         if self._is_urgent(peer, key):
             return self._urgent_bytes[peer] < VOTER_WINDOW_PARTS * layout.part_bytes or not self._is_voting(peer)
-        return self._window_bytes <= layout.part_bytes // 2 and len(lagging) < PREFERRED_LAGGING_COUNT
+        is_first = self._window_bytes <= layout.part_bytes // 2
+        return (is_first or self._reaches_only_public_nodes(peer)) and len(lagging) < PREFERRED_LAGGING_COUNT
 
 
 def _decay_usage(usage: Counter[bytes], share: float) -> Counter[bytes]:

@@ -99,7 +99,7 @@ class SyncService:
         elif is_admitted and isinstance(message, ChunkRequest):
             is_held = self.server.handle_request(sender, message)
             if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
-                self.history.request_epoch(key.index, needs_delta=False)  # The sender cannot know its replicas.
+                self.history.request_entry_for_peer(key.index)  # The sender cannot know its replicas.
 
     def _handle_tick(self) -> None:
         timing = self._local.timing
