@@ -3,7 +3,7 @@
 ## Problem
 "Twice as fast as any peer" means something only against tuned rivals. Published settings assume links thousands of
 times faster, relative to the processor, than the stand-in's: one kilobyte takes as long as 20,000 tokens.
-About 740 runs are in `benchmarks/baselines/results/`. Losses below are on `code_tune` with two peers and one seed;
+About 740 runs are in `benchmarks/baselines/results/` of commit `ed5b38b`. Losses below are on `code_tune` with two peers and one seed;
 seeds differ by up to 0.04. Times are simulated.
 
 ## Targets

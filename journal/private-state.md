@@ -2,7 +2,7 @@
 
 ## Problem
 
-A sketch depends on up to 128 earlier tasks of its group: 64 through the residual, and 64 more through the offset. A member
+A sketch depends on up to 191 earlier tasks of its group: 128 through the residual, and 64 more through the offset. A member
 that signs a sketch from incomplete state is banned for a false result. The released trainer knew one remedy, a replay from
 the era's start, and tried it only with spare time. Tasks now fill the epoch and eras last 256 epochs, so a member that missed
 one task would have been idle until the next era. It also compared a proposed base with the final one by weights and batch
@@ -17,7 +17,7 @@ early enough for the credit secret, and for the sketch. It then takes the first 
 |---|---|---|
 | Continue, replaying late tasks | Whatever the sequence already had | The backlog is at most 4, or spare time clears it within 128 epochs and the era |
 | Replay the sketch's window (attesters only) | Signatures and credit | The same |
-| Start at the group's last or next offset reset | Credit at once, signatures 63 epochs later | Always, after at most 63 idle epochs |
+| Start at the group's last or next offset reset | Credit at once, signatures 127 epochs later | Always, after at most 63 idle epochs |
 
 Every sequence starts at an offset reset, so no task is ever run whose result is worthless. A proposed base is compared by
 task id. `tests/node/test_private_state.py` scripts each case.

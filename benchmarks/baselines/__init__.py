@@ -1,1 +1,1 @@
-"""Reference training runs that the mesh is compared with; see docs/baselines.md."""
+"""Reference training runs that the mesh is compared with; see docs/performance.md."""

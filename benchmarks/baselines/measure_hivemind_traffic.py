@@ -1,6 +1,8 @@
 """Print, as CSV, the IP bytes that a real hivemind peer sends in one PowerSGD round, matchmaking included.
 
-Run it in a network namespace of its own, so that the loopback counters hold nothing else (docs/baselines.md).
+Run it in a network namespace of its own, so that the loopback counters hold nothing else:
+
+unshare -n sh -c "ip link set lo up mtu 1500 gso_max_segs 1; python -m benchmarks.baselines.measure_hivemind_traffic"
 """
 
 import argparse

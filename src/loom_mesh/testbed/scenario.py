@@ -147,7 +147,7 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     duration_epochs: PositiveInt
     # Multiplies link rates and the churn rate, and divides latencies and downtimes. Compute time is not compressed.
     time_compression: PositiveFloat = 1.0
-    target_losses: tuple[float, ...] = (0.76, 0.574, 0.512)  # Those of the default model and data in docs/baselines.md.
+    target_losses: tuple[float, ...] = (0.76, 0.574, 0.512)  # What AdamW reaches after 1M, 4M and 16M tokens.
     validation_sequence_count: Annotated[int, Meta(gt=0, le=2**16)] = VALIDATION_SEQUENCE_COUNT
     validation_interval_epochs: PositiveInt = 1  # The other epochs have no loss in the report.
     # The run fails if no epoch is finalized for this long outside a timed fault. By default derived from the plan.

@@ -12,7 +12,7 @@ from loom_mesh.learning.data.config import DataError
 TokenArray: TypeAlias = NDArray[np.int64]
 Split: TypeAlias = Literal["training", "validation"]
 
-VALIDATION_SEQUENCE_COUNT = 128  # The losses in benchmarks/targets.toml are means over this many sequences.
+VALIDATION_SEQUENCE_COUNT = 128
 VALIDATION_PERCENT = 5
 MAX_VALIDATION_TOKEN_COUNT = 2**26
 MAX_SHIFT_DIVISOR = 16  # Shifts of up to a sixteenth of a window make a pass miss about 1% of the tokens.
