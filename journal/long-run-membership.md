@@ -14,9 +14,18 @@ one aggregate removes any number. What failed on the way, in simulation:
   Heartbeats and departures now go to each leader two views ahead; one was too late for a sender whose view timer lagged.
 - On home links under `steer_draws`, live nodes with slow uplinks were evicted in 3 of 8 runs. A `Presence` needs up to
   three blocks, and was first sent at the fourth miss. It now leaves at the third, to more leaders, and precedes receipts.
-  That left 2 of 8, and 4 of 8 with other aggregators. Traces showed the `Presence` queued for up to 25 s behind relayed
+  That left 2 of 8, and 5 of 8 with other aggregators. Traces showed the `Presence` queued for up to 25 s behind relayed
   control messages, and leaders discarding one that came early. It now has the highest priority, as have the heartbeats of
-  a node with a miss, and leaders keep it until it expires.
+  a node with a miss, and leaders keep it until it expires. **That did not close it:** 4 of 11 runs (40 nodes, 250 epochs)
+  still evict a running node. Each victim had under a third of the mean uplink and was at least four epochs behind, so it
+  saw its misses too late and wrote to past leaders.
+
+Variants of `scenarios/growth.toml`, whose cap is eight model sizes, with 10% attackers:
+
+| Method | Registry | Groups | Result |
+|---|---|---|---|
+| Real processes, one run | 10, 86, 31 after SIGTERM to 70 hosts, 67 | 2 to 3 | P1 to P6 kept, every update merged and replayed, 94% of the tasks credited. The departure took three blocks |
+| Simulated, one seed | 10, 300, 88, 189 | 2, 6, 3 | No violation, 96% merged |
 
 ## Expiry
 
@@ -48,3 +57,6 @@ The adopted checkpoint remains a function of the chain, so a node without its sn
 
 A POST route would have ended the read-only API. `loom steer submit` writes a file into a node's data directory instead,
 which also survives a restart.
+
+One run of six real processes was made to diverge (loss 2.7 to 4.9), adopted epoch 64 with half the rate and new data, and
+was upgraded one node at a time. `loom verify` replayed its 607 epochs.
