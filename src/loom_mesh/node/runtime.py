@@ -18,6 +18,7 @@ from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Priority
@@ -47,6 +48,7 @@ from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 logger = logging.getLogger(__name__)
 
 _LEAVE_TIMEOUT_SECONDS = 3.0
+_MIRROR_RETRY_SECONDS = 5.0
 _JOB_EXIT_TIMEOUT_SECONDS = 5.0
 _REOPEN_DELAY_SECONDS = 1.0
 _STATUS_INTERVAL_SECONDS = 1.0
@@ -138,13 +140,7 @@ class _NodeProcess:
                 options.outbound_only,
                 keeps_history=options.keeps_history,
             )
-            learner = components.learner or create_learner(
-                rules.genesis.config,
-                options.data_location,
-                options.device,
-                options.thread_count,
-                self._directory.mirror_cache_path,
-            )
+            learner = components.learner or self._create_learner(rules)
             gc.freeze()  # Later collections skip the modules, the genesis and the learner.
             cleanup.callback(gc.unfreeze)
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
@@ -169,6 +165,21 @@ class _NodeProcess:
         if self._failure is not None:
             raise self._failure
         return self._stop_reason
+
+    def _create_learner(self, rules: ChainRules) -> Learner:
+        """A node that has not cached the manifest yet waits for the end of a mirror's outage."""
+        options, cache_path = self._options, self._directory.mirror_cache_path
+        while True:
+            try:
+                return create_learner(
+                    rules.genesis.config, options.data_location, options.device, options.thread_count, cache_path
+                )
+            except DataError as error:
+                if not (isinstance(cause := error.__cause__, DataUnavailableError) and cause.is_temporary):
+                    raise
+                delay_seconds = max(cause.retry_after_seconds, _MIRROR_RETRY_SECONDS)
+                logger.warning("%s; retrying in %.0f s", cause, delay_seconds)
+                time.sleep(delay_seconds)
 
     async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:

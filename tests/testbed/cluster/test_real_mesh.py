@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -18,6 +19,7 @@ from loom_mesh.chain import thresholds
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.main import main
+from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.node.core import NodeCore
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
@@ -289,6 +291,18 @@ def test_nodes_that_all_train_on_another_batch_break_p3(scenario_path, tmp_path,
 
     monkeypatch.setattr(node_image, "NodeCore", create_core)
     assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=2, faults=())) == ["P3"]
+
+
+def test_nodes_that_start_during_a_mirror_outage_wait_for_its_end(scenario_path, tmp_path):
+    assert (
+        main(
+            ["data", "prepare", str(Path(thresholds.__file__).parents[1]), "--output-directory", str(tmp_path / "data")]
+        )
+        == 0
+    )
+    data, faults = DataConfig("shards", str(tmp_path / "data")), (Fault("mirror_outage", 0, 5, share=1),)
+    history = record_history(scenario_path, tmp_path / "run", duration_epochs=2, data=data, faults=faults)
+    assert list_failures(build_report(history)) == []
 
 
 def test_nodes_that_bypass_their_meter_break_p5(scenario_path, tmp_path, monkeypatch):

@@ -4,8 +4,9 @@ import dataclasses
 
 import pytest
 
-from loom_mesh.chain import transition
+from loom_mesh.chain import registry, transition
 from loom_mesh.chain.records import Aggregate, Kind, Topic
+from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.consensus import hotstuff
 from loom_mesh.network.messages import Contribution
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -79,6 +80,14 @@ def test_update_from_other_inputs_is_an_invalid_merge(simulation, monkeypatch, a
     for host in simulation.hosts:
         simulation.restart_process(host, "intact")
     assert simulation.run_until(lambda: "invalid_merge" in list_invariants(simulation))
+
+
+def test_eviction_of_a_live_node_is_reported(simulation, monkeypatch):
+    assert simulation.run_to_epoch(14)
+    monkeypatch.setattr(RegistryEditor, "_list_absent_nodes", lambda *_: [0])
+    monkeypatch.setattr(registry, "MIN_REGISTRY_SIZE", 3)
+    assert simulation.run_to_epoch(17)
+    assert list_invariants(simulation) == {"honest_eviction"}
 
 
 def test_unannounced_loss_of_records_is_a_rollback(simulation):

@@ -21,9 +21,10 @@ class DataError(ValueError):
 class DataUnavailableError(OSError):
     """No location gave intact data. The same call may succeed after `retry_after_seconds`."""
 
-    def __init__(self, message: str, retry_after_seconds: float = 0.0) -> None:
+    def __init__(self, message: str, retry_after_seconds: float = 0.0, is_temporary: bool = False) -> None:
         super().__init__(message)
         self.retry_after_seconds = retry_after_seconds
+        self.is_temporary = is_temporary  # A mirror answered with status 429 or 5xx.
 
 
 def _check_hash_format(name: str, value: str) -> None:

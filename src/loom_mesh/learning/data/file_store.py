@@ -71,7 +71,8 @@ class HttpStore:
             size_match = re.fullmatch(r"bytes \S+/([0-9]{1,18})", response.headers.get("Content-Range", ""))
             if response.status not in (206, 416) or not size_match:
                 error = DataUnavailableError(
-                    f"{url} returned HTTP status {response.status}; expected 206 with a Content-Range"
+                    f"{url} returned HTTP status {response.status}; expected 206 with a Content-Range",
+                    is_temporary=response.status == 429 or response.status >= 500,
                 )
                 with contextlib.suppress(self._http_error, OverflowError, ValueError):  # Retry-After is malformed.
                     error.retry_after_seconds = min(
@@ -95,6 +96,7 @@ class _Backoff:
     def __init__(self, has_fallback: bool) -> None:
         self._lock, self._has_fallback = threading.Lock(), has_fallback
         self._delay_seconds, self._retry_time, self._message = 0.0, -math.inf, ""
+        self._is_temporary = False
 
     def attempt_read(self, read_data: Callable[[], Result]) -> Result:
         start_time = time.monotonic()
@@ -106,13 +108,14 @@ class _Backoff:
             else:
                 self._delay_seconds = 0.0
                 return result
-        raise DataUnavailableError(self._message, max(0.0, self._retry_time - time.monotonic()))
+        raise DataUnavailableError(self._message, max(0.0, self._retry_time - time.monotonic()), self._is_temporary)
 
     def _record_failure(self, error: Exception, start_time: float) -> None:
         with self._lock:
             if start_time >= self._retry_time:
                 self._delay_seconds = min(max(2 * self._delay_seconds, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS)
             end_time, self._message = time.monotonic(), str(error)
+            self._is_temporary = getattr(error, "is_temporary", False)
             delay_seconds = max(
                 self._delay_seconds * random.uniform(0.5, 1),
                 getattr(error, "retry_after_seconds", 0.0),
@@ -147,5 +150,8 @@ class ReplicatedStore:
                     errors.append(error)
             delays = [error.retry_after_seconds for error in errors if isinstance(error, DataUnavailableError)]
             if not delays or time.monotonic() + min(delays) > deadline:
-                raise DataUnavailableError("; ".join(map(str, errors)), min(delays, default=MAX_BACKOFF_SECONDS))
+                is_temporary = any(getattr(error, "is_temporary", False) for error in errors)
+                raise DataUnavailableError(
+                    "; ".join(map(str, errors)), min(delays, default=MAX_BACKOFF_SECONDS), is_temporary
+                )
             time.sleep(min(delays))
