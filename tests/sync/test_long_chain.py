@@ -38,25 +38,29 @@ def has_delta(simulation, host, epoch):
     return host.disk.blobs.keys() >= set(list_part_digests(simulation.monitor.chain[epoch].entry.manifest))
 
 
-def test_old_epochs_and_an_old_ticket_outlive_all_founders():
-    simulation = start_mesh(72, training_seconds=20)
+@pytest.mark.parametrize(("ticket_epoch", "min_join_epoch"), [(20, 0), (68, 128)])
+def test_old_epochs_and_an_old_ticket_outlive_all_founders(ticket_epoch, min_join_epoch):
+    old_epochs = range(1, ticket_epoch + 5)
+    simulation = start_mesh(old_epochs[-1], training_seconds=20)
     for founder in simulation.hosts[:4]:
         joiner = simulation.admit_host()
         assert wait_for_registration(simulation, joiner)
-        assert list_event_epochs(simulation, joiner, "skipped")[0] >= 68
+        assert list_event_epochs(simulation, joiner, "skipped")[0] >= ticket_epoch
         assert simulation.run_until(
-            lambda: all(has_delta(simulation, simulation.hosts[-1], epoch) for epoch in range(1, 73))
+            lambda: all(has_delta(simulation, simulation.hosts[-1], epoch) for epoch in old_epochs)
         )
         simulation.request_leave(founder)
         assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 4)
     archive, chain = joiner.process.core.archive, simulation.monitor.chain
-    for epoch in range(2, 73):
+    for epoch in old_epochs[1:]:
         simulation.rules.verify_entry(chain[epoch - 1].state, archive.read_entry(epoch))
 
-    assert simulation.run_to_epoch(128)  # The states just before the ticket have been pruned.
+    assert simulation.run_to_epoch(min_join_epoch)
     late = simulation.admit_host()
     simulation.stop_process(late)
-    ticket = replace(late.settings.ticket, trusted_epoch=68, trusted_hash=chain[68].state.block_hash)
+    ticket = replace(
+        late.settings.ticket, trusted_epoch=ticket_epoch, trusted_hash=chain[ticket_epoch].state.block_hash
+    )
     late.settings = dataclasses.replace(late.settings, ticket=ticket)
     simulation.start_process(late)
     assert wait_for_registration(simulation, late)
@@ -87,18 +91,19 @@ def test_interrupted_download_resumes_its_snapshot_and_leaves_no_loose_chunk():
     assert not any(len(blob) == 4096 for blob in joiner.disk.blobs.values())
 
 
-def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download():
+@pytest.mark.parametrize(("join_epoch", "newcomer_count"), [(27, 4), (28, 10)])
+def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download(join_epoch, newcomer_count):
     simulation = start_mesh(20, node_count=12, checkpoint_bytes=1_000_000)
     host = simulation.hosts[0]
     simulation.stop_process(host)
-    simulation.run_to_epoch(27)
-    newcomers = [simulation.admit_host() for _ in range(4)]
+    simulation.run_to_epoch(join_epoch)
+    newcomers = [simulation.admit_host() for _ in range(newcomer_count)]
     simulation.run_to_epoch(30)
-    assert any(newcomer.process.core.tip.state.epoch < 20 for newcomer in newcomers)
     simulation.start_process(host)
     simulation.run_to_epoch(40)
     vote_epochs = [epoch for epoch in list_event_epochs(simulation, host, "locked") if epoch > 30]
     assert any(host.index in simulation.monitor.chain[epoch - 1].state.registry for epoch in vote_epochs)
+    assert any(newcomer.process.core.tip.state.epoch < 30 for newcomer in newcomers)
 
 
 @pytest.mark.parametrize("replicas_answer", [True, False])
