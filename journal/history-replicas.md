@@ -21,6 +21,15 @@ The first version repaired one epoch at a time in idle link time. On four simula
 chain grew by 5. Repair now keeps 16 slices in flight and has a guaranteed share; the same mesh repaired 97 epochs in 100 s.
 
 Repair first shared the download slots, at the lowest rank, so steady churn could starve it. It now has slots of its own.
-Its capacity is still finite. `benchmarks/simulated_history.py` replaced 20 nodes every ten minutes, which is 20 times the planned
-churn: no delta was lost in the first replacement, 47 of 166 by the second, and 151 of 239 by the third. It has not been run at
-the planned churn or with 300 nodes.
+It still loses deltas in `benchmarks/simulated_history.py`, where the oldest node always leaves first and a tenth withhold data.
+Slower churn may not help, since the history grows in proportion. One seed each, after two replacements (about 175 epochs):
+
+| Nodes | Repair | Deltas without an honest holder |
+|---|---|---|
+| 20 | Idle time only if no download waits | 47 |
+| 60 | The same | 21 |
+| 60 | Shares idle time with downloads | 3 |
+| 60 | Also restarts its scan, to follow the ranks (chosen) | 7 |
+
+The restart showed no gain here. Repair starts only when few of an epoch's voters remain, which is probably too late; try an
+earlier start next. No run had 300 nodes.
