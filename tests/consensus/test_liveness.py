@@ -60,7 +60,9 @@ def test_smallest_meshes_finalize(node_count):
     assert Simulation(create_small_config(node_count=node_count)).run_to_epoch(3)
 
 
-@pytest.mark.parametrize("seed", [*range(12), 551, 833, 1503, 2449])  # The last three delay datagrams by up to 10 s.
+@pytest.mark.parametrize(
+    "seed", [*range(12), 551, 833, 1503, 1302, 2449]
+)  # The last three delay datagrams by up to 10 s.
 def test_random_faults_with_f_hostile_nodes(seed):
     assert run_seed("consensus", seed).violations == []
 

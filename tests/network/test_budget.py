@@ -93,3 +93,12 @@ def test_exchange_quota_that_fills_the_window_blocks_neither_serving_nor_a_resyn
     budget.is_resyncing = True
     exchange_bytes = budget.get_available_bytes(TrafficAccount.EXCHANGE)
     assert budget.get_available_bytes(TrafficAccount.RESYNC) == exchange_bytes + 20_000 + 3000  # Inbound quotas.
+
+
+def test_repairs_get_half_of_the_unused_bytes_once_per_window(budget, counters):
+    counters.sent_bytes = 90_000
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 0
+    budget.fund_repairs()
+    assert budget.try_spend(TrafficAccount.EXCHANGE, 5000)
+    budget.fund_repairs()
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 0

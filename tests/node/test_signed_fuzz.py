@@ -14,7 +14,7 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-@pytest.mark.parametrize("seed", [0, 2, 3])  # With seed 1, the hostile node is removed before its first operation.
+@pytest.mark.parametrize("seed", range(4))
 def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch):
     generator, mutated_types, signed_payloads = random.Random(seed), set(), bytearray()
     config = create_small_config(
@@ -52,5 +52,6 @@ def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch)
     monkeypatch.setattr(LinearScheme, "verify_signature", accept_hostile_signature)
     monkeypatch.setattr(endpoint, "send_message", send_mutations)
     assert simulation.run_to_epoch(24)
-    assert {"Contribution", "Submission"} <= mutated_types
+    assert "Contribution" in mutated_types
+    assert "Submission" in mutated_types or hostile.index in simulation.monitor.latest_state.banned
     assert simulation.monitor.records.violations == []

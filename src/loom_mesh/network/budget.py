@@ -42,6 +42,7 @@ _DEFAULT_SHARES = {
     TrafficAccount.POLLING: (0.02, 0.02),
     TrafficAccount.TRANSPORT: (0.02, 0.02),
 }
+REPAIR_SHARE = 0.1
 MAX_DEFAULT_QUOTA_BYTES = 20_000  # Control messages do not grow with the model.
 # Peers can make a node spend from these accounts, so each has a ceiling, as a share of the limit.
 _MAX_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.1, TrafficAccount.MEMBERSHIP: 0.15}
@@ -65,7 +66,7 @@ class TrafficBudget:
         self.window_index += 1
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._requested_bytes = self._lag_epoch_count = 0
-        self._scale = 1.0
+        self._scale, self._has_funded_repairs = 1.0, False
         self._upkeep_bytes: Counter[TrafficAccount] = Counter()
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
@@ -83,6 +84,13 @@ class TrafficBudget:
         for account in (TrafficAccount.TRANSPORT, TrafficAccount.POLLING):
             max_bytes = _MAX_SHARES[account] * self._limit_bytes
             self._upkeep_bytes[account] = int(min(max_bytes / 2, self._upkeep_bytes[account] + share * max_bytes))
+
+    def fund_repairs(self) -> None:
+        """Once per window, let EXCHANGE spend bytes that are set aside. A missing part can be what fails the views."""
+        if not self._has_funded_repairs:
+            self._has_funded_repairs = True
+            unused_bytes = int(self._scale * self._limit_bytes) - self.count_window_bytes()
+            self._upkeep_bytes[TrafficAccount.EXCHANGE] = min(int(REPAIR_SHARE * self._limit_bytes), unused_bytes // 2)
 
     def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
         """Set what `account` is guaranteed in this window and in later ones."""

@@ -301,6 +301,8 @@ class NodeCore:
         is_in_first_round = (
             instance and instance.may_sign and instance.view < VIEWS_PER_ROUND and not instance.has_timed_out
         )
+        if instance and (instance.view or instance.has_timed_out):
+            self.transport.budget.fund_repairs()
         is_stalled = self._is_finalizing or not is_in_first_round
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)

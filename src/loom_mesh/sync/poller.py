@@ -20,6 +20,7 @@ from loom_mesh.network.messages import Poll, PollReply
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import MIN_EPOCH_SHARE
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.peers import PeerSelector
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
@@ -177,7 +178,8 @@ class Poller:
         elif reply.latest_epoch <= ledger.certified_epoch and ledger.state.find_node_id(key) in ledger.state.registry:
             age_seconds = math.inf if reply.age_milliseconds is None else reply.age_milliseconds / 1000
             if self._is_first_start and not ledger.certified_epoch:
-                age_seconds = 0  # Nodes start at different times, so checkpoint 0 has no age.
+                # Checkpoint 0 has no age, since nodes start at different times. Epoch 1 may end at any moment.
+                age_seconds = MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds
             self._confirmations[key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._count_confirmations()
             if not ledger.is_caught_up or self._needs_observation():
