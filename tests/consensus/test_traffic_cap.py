@@ -10,6 +10,7 @@ import loom_mesh
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.records import Kind
 from loom_mesh.consensus.hotstuff import Consensus
+from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -20,7 +21,7 @@ PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "n
 
 @pytest.fixture(params=[(0, 0.02), (0.8, 0.05)], ids=["public links", "home links and a larger cap"])
 def simulation(request):
-    """On home links, the stand-in's cap leaves a public node room for only two failed views."""
+    """On home links, the stand-in's cap leaves a public node room for only one failed view."""
     outbound_only_fraction, traffic_fraction = request.param
     settings = HOME_LINK_SETTINGS | {"outbound_only_fraction": outbound_only_fraction}
     run = RunConfig(mesh=MeshConfig(traffic_fraction=traffic_fraction, payload_bytes=8000))
@@ -54,17 +55,18 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
-def test_three_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(simulation, monkeypatch):
+@pytest.mark.parametrize("failure_count", [3, 6])
+def test_views_that_fail_after_their_votes_need_no_more_than_one_allowance(simulation, monkeypatch, failure_count):
     accept_certificate = Consensus._accept_certificate
 
     def drop_early_locks(consensus, certificate, sender=None):
         topic = certificate.topic
-        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= 12:
+        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= failure_count * VIEWS_PER_ROUND:
             accept_certificate(consensus, certificate, sender)
 
     monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
     assert simulation.run_to_epoch(9)
-    assert simulation.monitor.chain[8].entry.certificate.topic.index >= 12
+    assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 

@@ -161,6 +161,26 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
         return self.exchange.topology.group_count
 
     @property
+    def optional_traffic_bytes(self) -> int:
+        """A fuller window gets no optional transfers."""
+        return int(0.7 * self.traffic_cap_bytes)
+
+    @property
+    def urgent_sync_bytes(self) -> int:
+        """Served ahead of the exchange, whose quota on a public node often leaves nothing."""
+        return int(0.085 * self.traffic_cap_bytes)
+
+    @property
+    def voter_sync_bytes(self) -> int:
+        """Of recent epochs, served to all voters together in one window."""
+        return math.ceil(0.1 * self.traffic_cap_bytes)
+
+    @property
+    def direct_registration_count(self) -> int:
+        """The registrations per epoch that may bypass the relays."""
+        return self.traffic_cap_bytes // 5000
+
+    @property
     def manifest_bytes(self) -> int:
         """An upper bound, in any era."""
         entry_bytes = SLICE_ENTRY_BYTES + self.max_group_count // 8

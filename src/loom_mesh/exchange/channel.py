@@ -30,7 +30,6 @@ BACKUP_SAMPLE_SIZE = 48
 PARENT_GRACE = 1.5  # Roofline times of a stage by which a parent that has been delivering may be late.
 ORIGIN_CLIENT_COUNT = 12
 CLIENTS_PER_SOURCE = 5
-OPTIONAL_CAP_SHARE = 0.7
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -100,7 +99,7 @@ class Channel:
 
     def has_room(self, byte_count: int) -> bool:
         window_bytes = self._transport.budget.count_window_bytes() + byte_count
-        return window_bytes <= OPTIONAL_CAP_SHARE * self.local.plan.traffic_cap_bytes
+        return window_bytes <= self.local.plan.optional_traffic_bytes
 
     def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
         self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes)

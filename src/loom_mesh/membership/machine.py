@@ -55,7 +55,6 @@ from loom_mesh.overlay.timers import Timers
 
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
-CAP_BYTES_PER_DIRECT_REGISTRATION = 5000  # A larger cap lets more registrations bypass the relays.
 MAX_REGISTRATION_AGE_EPOCHS = 4  # An older one could expire before its block, and so take room in every body.
 ENTRY_RELAY_COUNT = 2
 REFUSAL_INTERVAL_EPOCHS = 32
@@ -165,7 +164,7 @@ class Membership:
         elif registration := create_registration(self._local, state, self._applicant, nonce, self._log.departure_epoch):
             self._registration_epoch, relays = state.epoch, state.assignments[-1].relays
             # Hostile nodes can exhaust only the relays.
-            sender_count = self._local.plan.traffic_cap_bytes // CAP_BYTES_PER_DIRECT_REGISTRATION
+            sender_count = self._local.plan.direct_registration_count
             is_direct = self._random.random() < max(EXPECTED_SENDER_COUNT, sender_count) / registration.author_count
             receivers = self._random.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
             if is_direct:

@@ -31,7 +31,6 @@ LONG_PAUSE_WINDOWS = 16  # A shorter pause spends its renewals only on registere
 MAX_VOTER_LAG_EPOCHS = 3
 MAX_URGENT_LAG_EPOCHS = 16
 PREFERRED_LAGGING_COUNT = 2  # Of the nodes that bypass the order, these get a busy server's last bytes.
-URGENT_CAP_SHARE = 0.085  # Ahead of the exchange, whose quota on a public node often leaves nothing.
 URGENT_QUOTA_EPOCHS = 4  # Of deltas and entries, per requester.
 QUOTA_DOWNLOAD_COUNT = 4  # A requester ranks lower once it has drawn this server's share of this many downloads.
 # Even if no link is ever idle, downloads get this multiple of the chain's growth, and this share of each uplink.
@@ -43,7 +42,6 @@ REPAIR_QUOTA_PARTS = 16  # Repairing nodes alternate after this much.
 # Nodes that still vote lack little, so their requests may be a drain. These limit them per window.
 VOTER_WINDOW_PARTS = 2  # Each, in addition to this server's share of the urgent quota.
 VOTER_RENEWAL_WINDOWS = 4  # In an overdue epoch, only every this many windows renew the limits.
-VOTERS_CAP_SHARE = 0.1  # All together, for recent epochs.
 # Shares of a requester's usage that each window subtracts.
 URGENT_USAGE_DECAY = 1 / 16
 DOWNLOAD_USAGE_DECAY = 1 / 256
@@ -148,7 +146,7 @@ class SyncServer:
         is_urgent = self._bypasses_order(peer, key) or (is_admitted and self._is_urgent(peer, key))
         is_dependent = self._reaches_only_public_nodes(peer)
         has_quota = (is_urgent or is_dependent) and not self._is_overdue()
-        quota_bytes = int(URGENT_CAP_SHARE * self._archive.rules.genesis.plan.traffic_cap_bytes)
+        quota_bytes = self._archive.rules.genesis.plan.urgent_sync_bytes
         self._transport.budget.set_quota(TrafficAccount.SYNC, has_quota * quota_bytes, 0)
         is_repair = is_admitted and self._downloads[peer].is_repair
         balance = self._guaranteed_bytes[is_repair]
@@ -193,12 +191,12 @@ class SyncServer:
     def _exceeds_voter_limit(self, peer: bytes, key: ChunkKey) -> bool:
         if self._transport.budget.is_extended():  # A paused mesh needs its voters.
             return False
-        layout, cap_bytes = self._archive.layout, self._archive.rules.genesis.plan.traffic_cap_bytes
+        layout, plan = self._archive.layout, self._archive.rules.genesis.plan
         share_bytes = URGENT_QUOTA_EPOCHS * layout.epoch_bytes // len(self._state.registry)
         if self._voter_bytes[peer] >= VOTER_WINDOW_PARTS * layout.part_bytes + share_bytes:
             return True
         is_limited = key.stream != Stream.ENTRY and self._is_voting(peer) and self._is_urgent(peer, key)
-        return is_limited and self._urgent_voter_bytes >= VOTERS_CAP_SHARE * cap_bytes
+        return is_limited and self._urgent_voter_bytes >= plan.voter_sync_bytes
 
     def _get_rank(self, peer: bytes) -> tuple[int, int, bytes]:
         download = self._downloads[peer]
