@@ -41,7 +41,7 @@ causes: a fixed limit that attackers can fill first, a majority taken among publ
 
 ## Findings
 
-Each fixed one has a test that fails without its fix, mostly in `tests/testbed/adversaries/test_scripted_attacks.py`
+Most of their tests are in `tests/testbed/adversaries/test_scripted_attacks.py`
 and `tests/chain/test_hostile_declarations.py`.
 
 | Attack | Effect | Fix |
@@ -61,6 +61,8 @@ and `tests/chain/test_hostile_declarations.py`.
 | Use up the relays' quotas | No Join arrived, and at most 16 returning nodes per epoch | The direct share grows with the cap |
 | Poll with 48 unknown keys per epoch | Ticket holders got no replies, which they need to join | They no longer share that limit |
 | Time Joins to get the reused node ids of one segment's replicas | Colluders could become its only holders (calculated) | The rank has a salt from the beacon |
+| Declare readiness for an adoption falsely | It activated with 57% honest holders, who cannot finalize it (calculated) | It takes 85%, like an upgrade |
+| Keep asking for old blocks | Those requests preceded all repair of replicas (from the source) | They alternate |
 | Query large snapshot chunks | 25 ms of the event loop per 100 bytes (measured) | Queries compress nothing |
 
 A first fix for the polls only kept prompted replies a minority of the three claims. It passed with one attacker and failed

@@ -102,7 +102,7 @@ def test_tasks_continue_the_shuffled_data_after_a_change_of_their_size(create_ch
     assert offsets == [count * tasks[0].settings.group_count for count in (0, 7, 57)]
 
 
-def test_adoption_needs_a_restore_point_and_a_quorum_of_holders(create_chain):
+def test_adoption_needs_a_restore_point_and_a_quorum_of_holders_besides_the_hostile_nodes(create_chain):
     chain = create_chain(pipeline_depth=2)
     for _ in range(40):
         chain.append_block()
@@ -111,8 +111,8 @@ def test_adoption_needs_a_restore_point_and_a_quorum_of_holders(create_chain):
         for change in (AdoptWeights(8, b"1" * 32), AdoptWeights(7, bytes(32)))
     )
     chain.append_block(create_steering(chain, change := AdoptWeights(8, bytes(32))))
-    chain.append_block(*(chain.create_presence(node_id, prepared_epoch=8) for node_id in range(10)))
-    assert chain.append_block(chain.create_presence(10, prepared_epoch=8)).controls.adoption is None
+    chain.append_block(*(chain.create_presence(node_id, prepared_epoch=8) for node_id in range(13)))
+    assert chain.append_block(chain.create_presence(13, prepared_epoch=8)).controls.adoption is None
     assignments = [chain.append_block().assignments[-1] for _ in range(3)]
     assert [(item.adoption, item.has_task) for item in assignments] == [(change, False), (None, False), (None, True)]
     assert set(assignments[-1].residual_start_epochs) == {assignments[-1].epoch}

@@ -12,7 +12,7 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
 
 MAX_PENDING_COUNT = 16
-UPGRADE_READY_PERCENT = 85
+READY_PERCENT = 85  # A quorum is then ready even if 15% of the nodes have declared it falsely.
 RESTORE_POINT_DENSITY = 16  # A restore point is kept for this many times the largest power of two that divides it.
 MAX_TASK_SIZE_RATIO = 8  # Between a task size that follows the members' speeds and that of the genesis.
 TASK_SIZE_TOLERANCE = 0.15
@@ -55,9 +55,10 @@ def count_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> tupl
     """Return how many registered nodes are ready for `change`, and how many must be."""
     profiles = [state.accounts[node_id].profile for node_id in state.registry]
     if isinstance(change, AdoptWeights):
-        return sum(item.prepared_epoch == change.source_epoch for item in profiles), compute_quorum(len(profiles))
-    ready_count = sum(item.protocol_version >= change.protocol_version for item in profiles)
-    return ready_count, -(-UPGRADE_READY_PERCENT * len(profiles) // 100)
+        ready_count = sum(item.prepared_epoch == change.source_epoch for item in profiles)
+    else:
+        ready_count = sum(item.protocol_version >= change.protocol_version for item in profiles)
+    return ready_count, -(-READY_PERCENT * len(profiles) // 100)
 
 
 def is_due(state: ChainState, steering: Steering) -> bool:
