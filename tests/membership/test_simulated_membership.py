@@ -7,7 +7,10 @@ from loom_mesh.chain.records import Attendance, Departure, Join
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
-from loom_mesh.network.messages import Submission
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import Chunk
+from loom_mesh.network.messages import Submission, decode_message
+from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -45,6 +48,18 @@ def stop_cleanly(simulation, hosts):
     for host in hosts:
         host.process.core.leave_mesh()
     assert simulation.run_until(stop_departed_hosts)
+
+
+def drop_weight_chunks(monkeypatch, core):
+    """`core` then receives no delta and no snapshot, but still the ledger entries."""
+    route_message = core._route_message
+
+    def filter_message(peer, payload):
+        message = decode_message(payload)
+        if not isinstance(message, Chunk) or message.key.stream == Stream.ENTRY:
+            route_message(peer, payload)
+
+    monkeypatch.setattr(core, "_route_message", filter_message)
 
 
 def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
@@ -183,3 +198,17 @@ def test_last_epochs_of_a_run_earn_credit():
     assert dict(enumerate(state.credits)) == Counter(index for index, _ in tasks)
     assert state.credits.count(6) >= 7
     assert {host.process.core.get_status().phase for host in simulation.hosts} == {"finished"}
+
+
+def test_node_that_lacks_a_certified_block_in_a_spent_traffic_window_downloads_the_later_entries(monkeypatch):
+    simulation = start_mesh()
+    core = simulation.hosts[3].process.core
+    budget, get_available_bytes = core.transport.budget, core.transport.budget.get_available_bytes
+
+    def get_bytes_of_spent_window(account):
+        return 0 if account is TrafficAccount.RESYNC and not budget.is_resyncing else get_available_bytes(account)
+
+    monkeypatch.setattr(budget, "get_available_bytes", get_bytes_of_spent_window)
+    drop_weight_chunks(monkeypatch, core)
+    get_state(simulation, 12)
+    assert core.ledger.tip_epoch <= 4 and core.ledger.state.epoch >= 9

@@ -25,6 +25,7 @@ MIN_PARALLEL_ENTRY_COUNT = 8
 WINDOW_GROWTH = 4
 MAX_LIVE_LAG_EPOCHS = 2
 MAX_REGISTRATION_LAG_EPOCHS = 5
+STALL_EPOCHS = 2  # After this many epoch durations without an entry, the peers' claims are believed.
 MAX_STATE_GROWTH = 8  # In one skip. It bounds the download that a forged block can cause.
 STATE_GROWTH_ALLOWANCE_BYTES = 64 << 10
 
@@ -76,6 +77,8 @@ class Ledger:
         self.stored_epoch = self.state.epoch  # The entries up to this one are synced.
         self.certified_epoch = self.state.epoch  # The latest epoch whose commit certificate this node has verified.
         self._median_claim, self._downloaded_epoch = 0, -1
+        self._append_time = outbox.time()
+        self._stalled_epochs = -1, -1  # `state.epoch` and `certified_epoch` at the latest stall.
         self.tip_epoch = tip_epoch  # It is -1 while the node lacks the initial weights of a successor run.
         self.is_caught_up = False
 
@@ -84,9 +87,10 @@ class Ledger:
         """The latest finalized epoch according to most peers. It is not verified.
 
         A third of the polled peers can be hostile, so a node that is caught up believes them only after it has had to
-        download its latest entry.
+        download its latest entry, or during a stall. They fund that download, which a spent traffic window cannot.
         """
-        is_live = self.is_caught_up and self._downloaded_epoch < self.state.epoch
+        is_stalled = self._stalled_epochs == (self.state.epoch, self.certified_epoch)
+        is_live = self.is_caught_up and self._downloaded_epoch < self.state.epoch and not is_stalled
         return min(self._median_claim, self.certified_epoch) if is_live else self._median_claim
 
     def has_trusted_epoch(self) -> bool:
@@ -104,6 +108,7 @@ class Ledger:
                 f"{self._trusted_hash.hex()}; move the store away and join again through another peer"
             )
         self.state, self.certified_epoch = self._rules.apply_entry(parent, entry), max(epoch, self.certified_epoch)
+        self._append_time = self._outbox.time()
         self._outbox.emit(EntryVerified(parent, entry))
         values, blobs = self._archive.encode_entry(parent, entry, self.state)
         self._outbox.write_values(values, blobs, functools.partial(self._handle_synced, epoch))
@@ -111,6 +116,12 @@ class Ledger:
     def record_claims(self, median_epoch: int, highest_epoch: int) -> None:
         """The epochs are those of the latest few answers to polls."""
         self._median_claim, self._highest_claim = median_epoch, highest_epoch
+
+    def detect_stall(self, epoch_seconds: float) -> None:
+        """Record a stall if a certified entry is missing or the next one is overdue. A certificate or entry ends it."""
+        is_overdue = self._outbox.time() - self._append_time > STALL_EPOCHS * epoch_seconds
+        if is_overdue or self.certified_epoch > self.state.epoch:
+            self._stalled_epochs = self.state.epoch, self.certified_epoch
 
     def continue_download(self, snapshot_epoch: int, timeout_seconds: float) -> None:
         """`snapshot_epoch` is that of the snapshot which this node will need, or 0 if it will apply every delta."""

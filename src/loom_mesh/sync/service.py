@@ -80,6 +80,7 @@ class SyncService:
 
     def handle_claim(self, peer: bytes, claimed_epoch: int) -> None:
         """`peer` has answered a poll with `claimed_epoch`."""
+        self.ledger.detect_stall(self._local.timing.epoch_seconds)
         if claimed_epoch >= max(self.ledger.reported_epoch, self.ledger.state.epoch):
             self._sources.claimants.appendleft(peer)
         self._continue_ledger_download()
