@@ -127,7 +127,8 @@ def main():
         settings.seed,
     )
     if not settings.has_robust_average:
-        averaging.MAX_NORM_RATIO = averaging.MAX_DEVIATIONS = averaging.MAX_STANDARD_ERRORS = math.inf
+        averaging.MAX_NORM_RATIO = averaging.MAX_KEPT_NORM_RATIO = math.inf
+        averaging.MAX_DEVIATIONS = averaging.MAX_STANDARD_ERRORS = math.inf
     faults = [] if settings.attack == "none" else [Attackers(settings, epoch_settings).replace_sketches]
     learner = create_learner(settings)
     for checkpoint in train_offline(functools.partial(create_learner, settings), run, settings.process_count, *faults):

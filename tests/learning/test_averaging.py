@@ -25,13 +25,20 @@ def test_honest_slices_get_their_weighted_mean():
 
 
 @pytest.mark.parametrize(
-    "forged", [[DIRECTION] * 2, [-SIGNAL], list(0.5 * DIRECTION + 0.87 * GENERATOR.standard_normal((3, 5000)))]
+    "forged",
+    [
+        [DIRECTION] * 2,
+        [-SIGNAL],
+        [2 * HONEST.mean(0) + 0.5 * DIRECTION] * 2,
+        list(0.5 * DIRECTION + 0.87 * GENERATOR.standard_normal((3, 5000))),
+    ],
 )
 def test_colluding_and_opposing_slices_are_dropped(forged):
     assert measure_error(average_rows([*HONEST, *forged]), HONEST.mean(0)) < 0.02
 
 
 def test_one_slice_cannot_outweigh_the_others_or_change_the_length():
-    assert measure_error(average_rows([*HONEST, np.tile(DIRECTION, 2) * 1000]), HONEST.mean(0)) < 0.3
+    assert measure_error(average_rows([*HONEST, np.tile(DIRECTION, 2) * 3]), HONEST.mean(0)) < 0.3
+    assert measure_error(average_rows([*HONEST, DIRECTION * 1000]), HONEST.mean(0)) < 0.02
     spike = np.eye(1, 5000)[0] * 70
     assert abs(average_rows([*HONEST, spike])[0] - HONEST.mean(0)[0]) < 0.5

@@ -101,9 +101,10 @@ def get_private_format(model: ModelConfig) -> PrivateFormat:
 
 def count_coefficients(settings: EpochSettings) -> int:
     """Return a sketch's mean length. More groups average out more quantization noise, and so need fewer bits."""
-    delta_bytes = settings.delta_slice_bytes or settings.sketch_slice_bytes
-    bit_count = 8 * settings.slice_count * (settings.sketch_slice_bytes + delta_bytes)
-    return max(1, int(bit_count / (COEFFICIENT_BITS + 3 / math.sqrt(max(4, settings.group_count)))))
+    bits = COEFFICIENT_BITS + 3 / math.sqrt(max(4, settings.group_count))
+    if not settings.delta_slice_bytes:  # A direct exchange quantizes only once.
+        bits = 0.6 + 0.8 / math.sqrt(min(4, settings.group_count))
+    return max(1, int(8 * settings.slice_count * (settings.sketch_slice_bytes + settings.delta_slice_bytes) / bits))
 
 
 def get_width_scale(model: ModelConfig, role: str) -> float:
