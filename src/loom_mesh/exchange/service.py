@@ -83,10 +83,12 @@ class Exchange:
         channel.drop_epochs(state.epoch + 1 - RETAINED_EPOCH_COUNT)
         if not state.degraded_epoch_count:  # Other epochs last as long as the deadlines, which would then keep growing.
             channel.period_seconds = local.timing.epoch_seconds
-        if not state.recent or any(state.recent[-1].commitments):
+        has_delta = not state.recent or any(state.recent[-1].commitments)
+        # After an empty block, the successor's parts may exist and have waited for the new traffic window.
+        if (successor := self.epochs.get(state.epoch + 1)) and (has_delta or math.isfinite(successor.start_time)):
+            successor.activity_time = self._outbox.time()
+        if has_delta:
             channel.deadline_factor = 1
-            if successor := self.epochs.get(state.epoch + 1):
-                successor.activity_time = self._outbox.time()
         elif state.epoch in self.epochs and math.isfinite(self.epochs[state.epoch].start_time):
             channel.deadline_factor = min(MAX_DEADLINE_FACTOR, DEADLINE_GROWTH * channel.deadline_factor)
 
