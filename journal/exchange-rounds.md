@@ -5,7 +5,7 @@
 With offers for every part, a leader that waited for all groups and a plan fixed at the genesis, the 1M model afforded
 four groups at any mesh size. One missing group failed the block, and meshes behind NAT exceeded the traffic cap.
 
-All figures are simulated, with one seed each, on the 1M model with home links: 80% behind NAT, log-normal uplinks and
+All figures are simulated, with one seed unless stated, on the 1M model with home links: 80% behind NAT, log-normal uplinks and
 1% loss. "Stub" marks runs in which a stub without path setup replaced the transport.
 
 ## Decisions
@@ -38,6 +38,8 @@ bounds a window's inbound traffic.
 | Any holder as a backup | Over 100 new paths per node in a stall; now four backups for all streams |
 | Every node may query a tree's roots | The roots of a withheld body used 124 kB in a window |
 | A deadline that can pass before the previous block is final | A late group split view 0 about once in 80 epochs at 160 nodes |
+| Partial averages leave the same reserve as sketches | They waited for the next window: 27 s against 24 s at 4,000 nodes |
+| Public nodes spend their headroom for failed views on symmetric NATs | Over nine seeds of 30 nodes, 13 nodes were evicted instead of 21, but two seeds exceeded the cap instead of none |
 | No pacing with one group | The chain outran its joiners |
 
 ## What remains

@@ -95,11 +95,12 @@ def test_block_that_omits_held_parts_is_refused(start_mesh, monkeypatch):
     assert [list_contributor_masks(simulation, epoch) for epoch in range(1, 5)] == [[0b1111] * 2] * 4
 
 
-def test_group_count_and_rounds_follow_a_growing_registry(start_mesh):
+@pytest.mark.parametrize("epochs_per_join", [0, 2])
+def test_group_count_and_rounds_follow_a_growing_registry(start_mesh, epochs_per_join):
     simulation = start_mesh(node_count=4, group_count=None, max_direct_group_count=2, era_epochs=4)
-    for epoch in range(2, 22, 2):
+    for join_count in range(1, 11):
         simulation.admit_host()
-        assert simulation.run_to_epoch(epoch)
+        assert simulation.run_to_epoch(epochs_per_join * join_count)
     assert simulation.run_until(lambda: simulation.monitor.latest_state.assignments[0].era.group_count > 2)
     assert list_contributor_masks(simulation, simulation.monitor.latest_state.epoch + 3)
     items = list(simulation.monitor.chain.values())
