@@ -85,6 +85,6 @@ applying the delta took 0.15 s, the event loop 0.11 s and the task 0.06 s, so em
 
 | Option | Result |
 |---|---|
-| Share task results on a machine | Not built: 64 nodes of 64 groups repeat only a third of their tasks, and residuals would need a format |
 | Share checkpoints and signature checks, without waiting | Not built: it takes that work off the critical path, and flatters the epoch time |
 | The same, but each node waits for the measured CPU time over the time compression | Chosen as `cpu.shares_results`. Thread CPU time fell from 0.33 to 0.16 s, and private memory from 116 to 81 MB (16 nodes, one run each) |
+| Share task results too | First skipped, because 64 nodes of 64 groups repeat only a third of their tasks. Added when tasks took 55% of the CPU time with 512 nodes. 64 nodes in 3 groups then used 0.17 s |
