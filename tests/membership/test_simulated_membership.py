@@ -5,7 +5,7 @@ import pytest
 from loom_mesh.chain import registry
 from loom_mesh.chain.records import Attendance, Departure, Join
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
-from loom_mesh.membership.machine import Membership
+from loom_mesh.membership.machine import MAX_PRESENCE_LAG_EPOCHS, Membership
 from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk
@@ -212,3 +212,26 @@ def test_node_that_lacks_a_certified_block_in_a_spent_traffic_window_downloads_t
     drop_weight_chunks(monkeypatch, core)
     get_state(simulation, 12)
     assert core.ledger.tip_epoch <= 4 and core.ledger.state.epoch >= 9
+
+
+def test_node_without_deltas_for_twelve_epochs_stays_registered_while_a_crashed_one_is_evicted(monkeypatch):
+    simulation = start_mesh({"eviction_miss_count": 4})
+    core = simulation.hosts[3].process.core
+    drop_weight_chunks(monkeypatch, core)
+    simulation.stop_process(simulation.hosts[4])
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.epoch > core.ledger.tip_epoch + 12)
+    monkeypatch.undo()
+    registries = [get_state(simulation, epoch).registry for epoch in range(3, 31)]
+    assert set.intersection(*map(set, registries)) == set(registries[-1]) == set(range(10)) - {4}
+    assert core.ledger.tip_epoch >= 29
+
+
+def test_node_that_never_gets_deltas_is_evicted_after_the_lag_limit(monkeypatch):
+    simulation = start_mesh()
+    core = simulation.hosts[3].process.core
+    drop_weight_chunks(monkeypatch, core)
+    assert simulation.run_until(lambda: 3 not in simulation.monitor.latest_state.registry)
+    epoch = simulation.monitor.latest_state.epoch
+    miss_count = core.local.config.eviction_miss_count
+    assert miss_count <= epoch - core.ledger.tip_epoch - MAX_PRESENCE_LAG_EPOCHS <= 2 * miss_count
+    assert all(3 not in get_state(simulation, epoch + offset).registry for offset in range(10))

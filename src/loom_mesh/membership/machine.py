@@ -35,6 +35,7 @@ from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
 from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
 from loom_mesh.membership.registration import (
+    MAX_UNVERIFIED_EPOCHS,
     Applicant,
     create_departure,
     create_registration,
@@ -57,6 +58,9 @@ from loom_mesh.overlay.timers import Timers
 EXPECTED_SENDER_COUNT = 16
 MAX_REGISTRATION_AGE_EPOCHS = 4  # An older one could expire before its block, and so take room in every body.
 ENTRY_RELAY_COUNT = 2
+MAX_PRESENCE_LAG_EPOCHS = 16  # A node whose tip is further behind cancels no miss, so it leaves the quorum's base.
+CATCH_UP_INTERVAL_EPOCHS = 2  # Between the presences of a node that is behind, whose uplink the downloads need.
+CATCH_UP_RELAY_COUNT = 3
 REFUSAL_INTERVAL_EPOCHS = 32
 SPEED_SAMPLE_COUNT = 7
 SPEED_TOLERANCE = 0.25
@@ -95,7 +99,7 @@ class Membership:
         self._departures: dict[int, Departure] = {}  # Collected but not yet aggregated, by sender.
         self._sent: dict[Operation, None] = {}  # To leaders, in this epoch.
         self._speeds: deque[float] = deque(maxlen=SPEED_SAMPLE_COUNT)
-        self._view, self._registration_epoch = 0, -1
+        self._view, self._registration_epoch, self._catch_up_epoch = 0, -1, -1
         self._finalization_time = outbox.time()
         self._is_leaving = self._is_released = self.has_left = False
 
@@ -174,6 +178,23 @@ class Membership:
             known_receivers = [receiver for receiver in receivers if receiver < len(self._local.state.accounts)]
             priority = Priority.LIVENESS if self._local.node_id in state.missed_heartbeats else Priority.CONTROL
             self._send_message(reversed(known_receivers), Submission(registration.operation), priority)
+
+    def submit_catch_up_presence(self, state: ChainState, latest_epoch: int, nonce: bytes) -> None:
+        """Cancel the misses of this node, which `state` registers, while its tip is behind `latest_epoch`.
+
+        Its ledger shows misses late and names past leaders, so it sends early, and to relays, which know the next ones.
+        """
+        lag_epochs = latest_epoch - self._local.state.epoch
+        epoch = min(latest_epoch, state.epoch + MAX_UNVERIFIED_EPOCHS)
+        is_due = epoch >= self._catch_up_epoch + CATCH_UP_INTERVAL_EPOCHS and 1 < lag_epochs <= MAX_PRESENCE_LAG_EPOCHS
+        if self._is_leaving or not is_due:
+            return
+        local, departure_epoch = self._local, self._log.departure_epoch
+        if registration := create_registration(local, state, self._applicant, nonce, departure_epoch, lag_epochs):
+            self._catch_up_epoch = epoch
+            relays = [relay for relay in state.assignments[-1].relays if relay < len(local.state.accounts)]
+            receivers = self._random.sample(relays, min(CATCH_UP_RELAY_COUNT, len(relays)))
+            self._send_message(receivers, Submission(registration.operation), Priority.LIVENESS)
 
     def record_result(self, epoch: int, group: int, change_hash: bytes) -> None:
         """Call for every task or replay whose `change_hash` is exact. A wrong one forfeits its period's credit."""

@@ -24,6 +24,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.overlay.local_state import LocalState
 
 CANCELLATION_EPOCHS = 5  # A Presence needs up to three blocks, so this leaves two more attempts before an eviction.
+MAX_UNVERIFIED_EPOCHS = 2  # On the claims of peers, a Presence may name an epoch this far beyond the ledger.
 
 
 class Applicant(NamedTuple):
@@ -38,11 +39,12 @@ class Registration(NamedTuple):
 
 
 def create_registration(
-    local: LocalState, state: ChainState, applicant: Applicant, nonce: bytes, departure_epoch: int
+    local: LocalState, state: ChainState, applicant: Applicant, nonce: bytes, departure_epoch: int, lag_epochs: int = 0
 ) -> Registration | None:
     """Return the operation, if any is due, that gets this node into the registry of `state` or keeps it there.
 
     `departure_epoch` is that of the latest Departure that this node signed before it restarted.
+    `lag_epochs` is the mesh's lead over this node's tip. Each is a miss that `state` may not count yet.
     """
     key, (name, ticket, profile) = local.key, applicant
     profile = replace(profile, protocol_version=PROTOCOL_VERSION)
@@ -62,11 +64,17 @@ def create_registration(
         author_count = len(state.removal_epochs)
     elif (miss_count := state.missed_heartbeats.get(node_id, 0)) >= miss_limit:
         author_count = sum(count == miss_count for count in state.missed_heartbeats.values())
-    elif nonce or account.profile != profile or (departed and account.presence_epoch < departed.base_epoch):
+    elif (
+        miss_count + lag_epochs >= miss_limit
+        or nonce
+        or account.profile != profile
+        or (departed and account.presence_epoch < departed.base_epoch)
+    ):
         author_count = len(state.registry)
     else:
         return None
-    return Registration(local.sign_operation(Presence(node_id, state.epoch, b"", profile, nonce)), author_count)
+    epoch = max(state.epoch, min(local.state.epoch + lag_epochs, state.epoch + MAX_UNVERIFIED_EPOCHS))
+    return Registration(local.sign_operation(Presence(node_id, epoch, b"", profile, nonce)), author_count)
 
 
 def create_departure(local: LocalState, registry_index: int) -> Departure:

@@ -213,6 +213,7 @@ class NodeCore:
                 self._writer.write_values(values, blobs, on_synced)
             case EpochClaimed(transport_key, epoch):
                 self._sync.handle_claim(transport_key, epoch)
+                self._submit_catch_up_presence()
             case EntryVerified(parent, entry):
                 self._votes.inspect_entry(parent, entry)
             case EntriesSkipped():
@@ -435,6 +436,7 @@ class NodeCore:
         is_latest = self._poller.has_majority_claim() and self.ledger.reported_epoch <= state.epoch
         if is_latest and state.epoch <= self.tip.state.epoch + MAX_REGISTRATION_LAG_EPOCHS:
             self._submit_registration(state)
+        self._submit_catch_up_presence()
         self.apply_stored_entries()
 
     def _is_base_current(self, base_epoch: int) -> bool:
@@ -571,6 +573,11 @@ class NodeCore:
         is_voter = self._is_voter() and self._votes.has_log()
         if is_voter or self.ledger.tip_epoch >= max(0, state.epoch - MAX_BASE_LAG_EPOCHS):
             self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
+
+    def _submit_catch_up_presence(self) -> None:
+        if self._poller.has_majority_claim() and self._is_voter() and self._votes.has_log():
+            state, nonce = self.ledger.state, self._votes.get_recovery_nonce() or b""
+            self.membership.submit_catch_up_presence(state, max(state.epoch, self.ledger.reported_epoch), nonce)
 
     def _submit_update(self, epoch: int, group: int, update: Update) -> None:
         self.exchange.submit_update(epoch, group, update)
