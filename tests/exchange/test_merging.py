@@ -4,6 +4,7 @@ import pytest
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.exchange.channel import get_output_stream
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.network.chunks import Chunk, ChunkRequest
@@ -119,6 +120,20 @@ def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, pipelin
         uplink_bits_per_second=1e6,
     )
     assert [list_contributor_masks(simulation, epoch) for epoch in range(1, 11)] == [[0b1111] * 2] * 10
+
+
+@pytest.mark.parametrize("pipeline_depth", [2, 3])
+def test_leases_cover_every_scheduled_part_across_eras(start_mesh, pipeline_depth):
+    simulation = start_mesh(era_epochs=4, pipeline_depth=pipeline_depth)
+    exchanges = [host.process.core.exchange for host in simulation.hosts]
+    for epoch in range(1, 11):
+        assert simulation.run_to_epoch(epoch)
+        assignment = simulation.monitor.chain[epoch].state.recent[-1].assignment
+        schedule = create_schedule(assignment.era, assignment.mergers)
+        for output in range(assignment.era.exchange.topology.output_count):
+            leases = (exchange._channel.server._leases.get(get_output_stream(output), {}) for exchange in exchanges)
+            subscribers = {node for items in leases for node, (_, epochs) in items.items() if epoch in epochs}
+            assert subscribers >= schedule.get_output_tree(output).parents.keys()
 
 
 def test_daily_traffic_limit_slows_the_epochs(start_mesh):
