@@ -24,6 +24,9 @@ seeds of 14 to 45 epochs, which is too short to show that the cap holds.
 | 1,400 | 30 | 4 kB | 10 s | 4.5 s | 14.1 s | 16.6 s | None |
 | 4,000 | 64 | 3 kB | 10 s | 4.6 s | 17.6 s | 24 s | In every epoch from 5 to 10 |
 
+One run of `scenarios/uneven-128.toml` on real processes (120 epochs, one 8-core machine, time compression 2) kept P1 to P6
+and merged every update. Scaled to true time, its median epoch took 13.8 s, which is 1.9 times the report's roofline.
+
 ## Decisions
 
 The forecast is the largest of several bounds. Uplinks are assumed half used. An epoch's transfers take three roofline

@@ -10,6 +10,7 @@ from loom_mesh.exchange.service import Exchange
 from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler
+from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -123,7 +124,9 @@ def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, pipelin
 
 
 @pytest.mark.parametrize("pipeline_depth", [2, 3])
-def test_leases_cover_every_scheduled_part_across_eras(start_mesh, pipeline_depth):
+def test_leases_cover_every_scheduled_part_across_eras(start_mesh, monkeypatch, pipeline_depth):
+    """A replacement parent may refuse a lease for lack of capacity. Here none does."""
+    monkeypatch.setattr(ChunkServer, "refuse_lease", lambda server, peer, lease: server.add_lease(peer, lease, 0))
     simulation = start_mesh(era_epochs=4, pipeline_depth=pipeline_depth)
     exchanges = [host.process.core.exchange for host in simulation.hosts]
     for epoch in range(1, 11):
