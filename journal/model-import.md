@@ -32,4 +32,5 @@ Two real node processes, one per group, trained 12 epochs of eight 512-token seq
 `learning_rate_scale = 0.03`. They finalized equal hashes. In `transformers`, the export's loss on 32 held-out sequences
 fell from 1.618 to 1.607 (standard error of the difference 0.002; 28 sequences improved), and it completed
 `def fibonacci(n):` correctly. This is one short run, and no other scale was tried: 0.03 was estimated from the step
-size of ordinary pretraining.
+size of ordinary pretraining. The default rates at this model size have since fallen about threefold, so an import now
+suggests 0.1. That run was not repeated.

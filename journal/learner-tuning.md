@@ -1,0 +1,108 @@
+# One learner for every task size
+
+## Problem
+
+The learner of `ed5b38b` trained in a small subspace, and two groups beat sixteen. (That commit has its code, its
+`experiments/` and the benchmarks that older entries name.) Two floating-point prototypes scaled, each in one regime. One
+sent whitened gradient sums and diverged with 80,000-token tasks. The other kept private replicas and was weak with small
+tasks. Neither was exact, and the second had unbounded history.
+
+## Method
+
+All training is real and has no network. Tuning used the `tune` corpus and seeds 0 and 1. Proxies had two layers:
+**small** is width 128, 12 groups, 3,072 tokens, 400 epochs; **large** is width 64, 16 groups, 18,432 tokens, 160 epochs.
+Noise is about 0.0015 on the first and 0.005 on the second. On small, 0.0013 is about 1% of `S`. About 600 runs changed one
+setting, or 9 to 22 at once with a regression. The exponents of the rule were then set by hand.
+
+## What unified the regimes
+
+The first prototype's offset only decayed. Now a coefficient leaves the offset when the base includes the epoch that sent
+it, whether or not the sketch was merged. The offset is then the group's unmerged work, as in the replica prototype, and it
+can be larger. Large tasks differ only in continuous settings: more of the sketch comes from the offset, and the error decays
+faster.
+
+| Change, alone unless stated | Small | Large |
+|---|---|---|
+| Start: the first prototype's settings, exact arithmetic | 1.171 | Best of 23 random settings: 1.330 |
+| Local rate times 1.6 | -0.006 | |
+| Clear the offset on arrival, instead of decaying it | -0.003 | |
+| Subtract what was sent, instead of clearing | -0.003 | |
+| 15% more bytes, which [the trellis](learner-quantizer.md) is worth | -0.007 | |
+| Offset window of 64 epochs instead of 32 | -0.003 | -0.005 |
+| Error window of 128 instead of 64, at 2.5% density | -0.002 | |
+| 60% of the sketch from the offset (50% on small) | +0.001 | -0.014 |
+| No local momentum | +0.001 | +0.007 to +0.014 |
+| One local step instead of three | +0.009 | |
+| Depth 2 instead of 3 | -0.011 | |
+| No era reset, instead of one every 128 epochs | -0.004 to -0.007 | |
+| 8-bit private state | 0.000 | |
+| Weights on a grid of a quarter of a step; of 0.6 | 0.000; +0.002 | |
+| **All, retuned** | **1.149** | **1.297** |
+| Prototype, without era resets | 1.161 | 1.263; 1.280 without its shared first epochs |
+
+The error window was raised mainly for 4 kB payloads, whose mean period is near 90 epochs. That gain was not measured alone.
+
+## What failed
+
+- **One array as both offset and error.** It halves the memory, but each reset then discards unsent work: +0.020 with a window of
+  32, and +0.006 with 64.
+- **Steps proportional to the delta**, as in the replica prototype. I expected them to gain from coherent gradients. They
+  oscillate: +0.02 at best with 12 groups, and +0.24 with 64.
+- **Nothing gained:** 15-bit rotations, Adam's variance per coefficient, more local steps, a warm-up of the local rate, and a
+  shared batch every second step.
+- **Short proxies mislead.** They preferred strong damping and fast decay, and the full 12-group run the opposite (0.003 each).
+- **The first rule failed at three edges.** A payload that sent everything reached 2.12 where 6 kB reached 1.80, until the shared
+  rate fell with density (1.65). Four groups in a direct exchange were worse than two (1.275, 1.263) at 1.65 bits a coefficient,
+  and better at 1 bit (1.236). The 10M model reached 0.977, against 0.941 at 0.65 times the rates, so rates now fall as
+  `parameters ** -0.25`. That last choice used the `report` corpus.
+
+## Results
+
+`python -m benchmarks.learner_speedup`, `report` corpus, seeds 1 to 3, defaults, depth 3, 2% of sketches missing, eras of 256.
+`S` is per task token. The prototype ran on the same corpus, without era resets.
+
+| Groups, payload, task tokens, epochs | `S` by seed | Prototype |
+|---|---|---|
+| 64, 8 kB, 512, 1,600 | 14.0, 13.7, 13.2 | 15.0 |
+| 12, 12 kB, 3,072, 1,200, eras of 128 | 4.09, 4.03, 4.10 | |
+| The same without era resets | 4.41, 4.43, 4.48 | 4.2 |
+| 12, 8 kB, 3,072, 1,200 | 3.81 | |
+| 12, 4 kB, 2,048, 2,400 | 3.31 | |
+| 64, 8 kB, 3,200, 620 | 7.31, 7.26, 7.51 | 6.6 (two seeds) |
+| 64, 12 kB, 3,200, 620 | 8.94 | |
+| 64, 4 kB, 2,560, 900 | 5.78 | |
+| 16, 16 kB, 80,640, 290; depth 2, one era, none missing | 2.12, 2.27; the third did not finish | On another corpus: 2.2 with 48 epochs of history, 2.7 with all |
+
+| Loss by group count; 8 kB, 250 epochs, seed 1 | 1 | 2 | 3 | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|---|---|
+| Code | 1.327 | 1.260 | 1.242 | 1.238 | 1.174 | 1.134 | 1.107 | 1.084 |
+| Synthetic | 0.705 | 0.658 | 0.645 | 0.639 | 0.592 | 0.565 | 0.550 | 0.537 |
+
+**10M.** With 16 groups, 200 epochs of 3,072 tokens and equal density, `S` is about 3.8 (loss 0.9425), against 3.25 for the 1M
+model. This is one seed. Its reference is extrapolated from SOAP's 1.048 and 0.956 after 1M and 2M tokens, the best of three runs
+in all, so it flatters the mesh: a reference 0.01 lower gives 3.5.
+
+**100M, BPE with 8,192 tokens.** With 8 groups and 150 epochs of 2,048 tokens, the loss fell at each of ten evaluations, to 4.53.
+An earlier rule with three times the rates was stable too and reached 3.89. So the size exponent, or the rates of a large
+vocabulary, need tuning.
+
+**Projection, not a measurement.** Let `x` be all groups' tokens per epoch over the root of one node's tokens. The two 64-group
+runs at 8 kB give `groups / S = 3.8 + 0.09 x`. The 1.3B run on 100B tokens has `x = 6`, so `S = 15`, or 12 at its density of 1.3%.
+If each tenfold size gains the 10M run's 18%, `S` is about 20. That misses the aim of 30.
+
+## Work per epoch at 1.3B
+
+`python -m benchmarks.epoch_work`, 8 EPYC threads, without training and products.
+
+| Seconds | Sketch | Merge | Factors | Apply | Hash | Total | Products |
+|---|---|---|---|---|---|---|---|
+| Two local steps, scalar Viterbi search | 4.6 | 1.1 | 0.5 | 2.1 | 0.6 | 9.0 | 14.5% |
+| One step, sampled RMS, SIMD search, parallel decoding | 1.9 | 0.2 | 0.4 | 1.9 | 0.5 | 4.8 | 9.1% |
+| The same on two 8-core virtual machines | 2.2 | 0.3 | 0.6 | 2.2 | 0.7 | 5.6, 6.1 | |
+
+The aim was 4 s. The passes move about 60 GB (counted), which is 1.5 s at an assumed 40 GB/s. They take 17 to 25 core-seconds, but
+keep only four of the eight threads busy, probably because NumPy's `bincount` and gathers hold the GIL. Turning off `mmap` in
+the allocator gained nothing. A fused kernel for the selected coefficients comes next.
+
+For the 1M model, a node's epoch takes about 0.1 s of one core: 46 ms of gradients, 36 ms for the rest of the task (mostly
+Python dispatch), 11 ms to apply, 4 ms of factors and 2.5 ms to hash.
