@@ -51,7 +51,7 @@ and `tests/chain/test_hostile_declarations.py`.
 | Keep the honest heartbeats below a quorum | Honest leaders evicted 6 of 30 nodes | Any heartbeats cancel misses |
 | Colluders' late heartbeats take all three slots | The block counted no miss, so dead nodes stayed | One slot is kept for counting |
 | 256 senders of one invalid operation | Every honest body was empty | Only the limit per sender remains; it now covers departures |
-| Prompt polls, and claim a far later epoch | Nodes started no traffic window: 19% merged, 3.5 times the time | A live node needs a downloaded entry before it believes claims |
+| Prompt polls, and claim a far later epoch | Nodes started no traffic window: 19% merged, 3.5 times the time | Claims count only after a downloaded entry, or in a stall |
 | Declare classes of the second address family | The plan for 4,000 nodes became one group with 128 bytes | They do not count in the relay factor |
 | One query per epoch holds a download slot | One node of 16 kept a newcomer out for over 120 epochs | Unused slots serve the next download |
 | One invitation signs many transport keys | Each got its own quotas | Two keys per credential |
@@ -66,7 +66,9 @@ and `tests/chain/test_hostile_declarations.py`.
 | Query large snapshot chunks | 25 ms of the event loop per 100 bytes (measured) | Queries compress nothing |
 
 A first fix for the polls only kept prompted replies a minority of the three claims. It passed with one attacker and failed
-on home links, where random peers are hostile often enough.
+on home links, where random peers are hostile often enough. The second fix caused a deadlock: only believed claims fund
+downloads, so a node with a spent traffic window never fetched the entry that would confirm them. Claims now also count
+during a stall, and the attack still merges 100% on two seeds.
 
 ## Attacks without much effect
 
@@ -98,3 +100,9 @@ on home links, where random peers are hostile often enough.
 `tests/models/` searches every state of small instances. The agreement model finds a fork for each of six planted bugs, and
 when departures leave over a third hostile. The availability model finds too few holders for each of three. They model the
 rules, not the code; `tests/consensus/test_voting_rules.py` ties the code to the rules.
+
+## Checking the regression tests
+
+The fix of each known wrong answer was removed from a copy of the source, and its test was run. One test still passed: a
+diverged learner stays equal on both processor backends without saturation, because both wrap around in the same way.
+A test of the saturated values now covers that. No test covered a mirror outage of a whole mesh, so one was added.
