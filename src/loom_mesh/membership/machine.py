@@ -317,6 +317,12 @@ class Membership:
             self._list_leaders(),
         )
         receivers = self._filter.select_receivers(sender_key, operation, leaders)
+        state = self._local.state
+        cancels_misses = isinstance(operation, Presence) and operation.node_id in state.missed_heartbeats
+        if cancels_misses and receivers and receivers == leaders:
+            # `leaders` may have published bodies that have not arrived here, and the author is slow to repeat it.
+            receivers = list(dict.fromkeys([*leaders, state.next_leader]))
+            self._held[get_subject(operation)], self._sent[operation] = (state.epoch + 1, operation), None
         self._outbox.send_message(receivers, Submission(operation), TrafficAccount.MEMBERSHIP)
 
     def _send_claims(self) -> None:
