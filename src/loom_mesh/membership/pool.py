@@ -51,7 +51,7 @@ def merge_departures(
 ) -> list[Departure]:
     """Return one aggregate per epoch, the latest first, of the `departures` that are valid and disjoint."""
     merged: dict[int, Aggregate] = {}
-    for departure in sorted(departures, key=lambda item: (-item.epoch, -_count_covered_nodes(item))):
+    for departure in sorted(departures, key=lambda item: (-item.epoch, -_measure_coverage(item))):
         added, known = departure.aggregate, merged.get(departure.epoch)
         mask, known_mask = decode_mask(added.signers), decode_mask(known.signers) if known else 0
         if not mask & known_mask and list_leaving_nodes(state, departure) and is_valid(departure):
@@ -60,7 +60,9 @@ def merge_departures(
     return [Departure(epoch, aggregate) for epoch, aggregate in merged.items()]
 
 
-def _count_covered_nodes(operation: Operation) -> int:
+def _measure_coverage(operation: Operation) -> int:
+    if isinstance(operation, Presence):
+        return operation.epoch  # It covers the heartbeats up to this one.
     if isinstance(operation, Receipt):
         return sum(mask.bit_count() * decode_mask(members).bit_count() for mask, members in operation.tally)
     return decode_mask(operation.aggregate.signers).bit_count() if isinstance(operation, Attendance | Departure) else 0
@@ -99,7 +101,7 @@ def sort_by_priority(state: ChainState, operations: Sequence[Operation]) -> list
         {item.node_id for item in operations if isinstance(item, Presence)} & state.missed_heartbeats.keys(),
         key=state.missed_heartbeats.__getitem__,
     )
-    for operation in sorted(operations, key=_count_covered_nodes, reverse=True):
+    for operation in sorted(operations, key=_measure_coverage, reverse=True):
         version_counts[subject := get_subject(operation)] += 1
         if isinstance(operation, Attendance) and not can_count_misses(state, operation):
             version_counts[subject] = 1  # The fullest version may be the one that omits the same nodes each time.
