@@ -17,8 +17,14 @@ one aggregate removes any number. What failed on the way, in simulation:
   That left 2 of 8, and 5 of 8 with other aggregators. Traces showed the `Presence` queued for up to 25 s behind relayed
   control messages, and leaders discarding one that came early. It now has the highest priority, as have the heartbeats of
   a node with a miss, and leaders keep it until it expires. **That did not close it:** 4 of 11 runs (40 nodes, 250 epochs)
-  still evict a running node. Each victim had under a third of the mean uplink and was at least four epochs behind, so it
+  still evicted a running node. Each victim had under a third of the mean uplink and was at least four epochs behind, so it
   saw its misses too late and wrote to past leaders.
+- A node that is 2 to 16 epochs behind now counts its lag as misses, and sends a `Presence` to three relays every two
+  epochs, dated up to two epochs beyond its ledger. That left 2 of 8 runs. The relays had chosen leaders whose bodies were
+  already selected, and leaders could include the older of two versions. Relays now add a third leader and repeat once,
+  and leaders take the latest. The victims have uplinks of about 500 B/s, on which a `Presence` takes 7 s to reach a relay.
+- Ignoring claims of a longer chain until an entry was downloaded caused a deadlock: in a spent traffic window, only those
+  claims fund the download. They now also count while a certified entry is missing, or none has come for two epochs.
 
 Variants of `scenarios/growth.toml`, whose cap is eight model sizes, with 10% attackers:
 

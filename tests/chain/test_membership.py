@@ -167,12 +167,12 @@ def test_leader_clears_late_heartbeats_and_then_counts_the_newest_attendance(cha
     assert (state.attendance_epoch, state.missed_heartbeats) == (3, {3: 1, 4: 1})
 
 
-def test_body_holds_a_repeated_presence_once(chain):
+def test_body_holds_only_the_latest_version_of_a_repeated_presence(chain):
     pool = OperationPool()
     for sender_key in (b"author", b"relay"):
-        pool.add_operation(sender_key, chain.create_presence(3))
+        pool.add_operation(sender_key, presence := chain.create_presence(3))
         chain.append_block()
-    assert len(pool.select_body(chain.rules, chain.state)) == 1
+    assert pool.select_body(chain.rules, chain.state) == (presence,)
 
 
 def test_heartbeat_or_presence_cancels_an_eviction(chain):
