@@ -26,7 +26,7 @@ These runs did not alternate, and the baseline was not run on synthetic data.
 ## Alternating runs
 
 The tag later alternated with commit `ee9825d` on 32 nodes with a virtual core each;
-[docs/performance.md](../docs/performance.md#against-the-first-working-commit) has the result. It got two groups and 56
+[first-results.md](first-results.md#against-the-first-working-commit) has the result. It got two groups and 56
 local steps instead of 32, so that its task (13 to 15 s) filled an exchange. Its rates were not retuned.
 
 Its runs were sized to last four times as long as ours had taken on Zen 5. The machines turned out to be Zen 3, where

@@ -1,0 +1,97 @@
+# Design journal
+
+Each entry gives a problem, the options that were measured, and the choice. Entries marked † were started for release
+0.1. Their mechanisms may have been replaced since; commit `ed5b38b` holds the code, scripts and pages that they name.
+
+## Results and checks
+
+- [The speed-up of real meshes](real-speedup.md)
+- [A benchmark in which an exchange can help](node-speed-benchmark.md)
+- [Adversarial review](adversarial-review.md)
+- [The independent promise check](promise-check.md) †
+- [Results of the first design](first-results.md) †
+- [Baselines](baselines.md) †
+- [The baseline commit](baseline.md) †
+
+## Learning
+
+- [One learner for every task size](learner-tuning.md)
+- [Eigenbases without covariances or QR](learner-bases.md)
+- [An entropy-coded trellis](learner-quantizer.md)
+- [A stateless robust average](learner-robust-averaging.md)
+- [Keeping a group's private state through churn](private-state.md)
+- [Starting from a published Llama model](model-import.md)
+- [Training data](training-data.md) †
+- [What the learner takes from earlier compressors](learning-prior-work.md) †
+- [Choosing the compressor](learning-compressor.md) †
+- [Tuning the learner](learning-tuning.md) †
+- [A learner for direct exchange](learning-direct-exchange.md) †
+- [Two faster schedules: alternating groups, and one group](learning-one-group.md) †
+- [Transform coding of large-rank changes](transform-coding.md) †
+
+## Arithmetic
+
+- [Exact arithmetic](exact-arithmetic.md) †
+- [One result for every input](defined-results.md)
+- [CPU kernels](cpu-kernels.md) †
+- [Exact training on a GPU](gpu-kernels.md) †
+- [An epoch at 1.3B](gpu-epoch.md) †
+- [The model-size series](gpu-series.md) †
+
+## Chain and consensus
+
+- [Draws that a leader cannot steer](frozen-draws.md)
+- [Departures, expiry and steering](long-run-membership.md)
+- [Timer-driven views and block templates](views-and-templates.md)
+- [Evidence for a task's base](base-evidence.md)
+- [A second copy of the vote log](vote-log-durability.md)
+- [Credit that a copier cannot earn](credit-receipts.md) †
+- [Forgers that were never banned](late-forgers.md) †
+- [When a node without a vote log may sign](lost-vote-log.md) †
+- [A first start against a lost disk](first-start.md) †
+- [Consensus among 4,000 nodes on 15 kbit/s](consensus-at-scale.md) †
+- [Membership when epochs take minutes](long-epoch-membership.md) †
+- [Recovery after outages, and traffic during them](recovery-after-outages.md) †
+
+## Exchange and traffic
+
+- [One traffic budget](traffic-budget.md)
+- [Gossip rounds among many groups](exchange-rounds.md)
+- [The default payload, and the forecast of `loom plan`](exchange-planning.md)
+- [Aggregation and broadcast on home links](home-link-overlay.md)
+- [Direct exchange, and training during the votes](direct-exchange.md) †
+- [The default group count](default-group-count.md) †
+- [One group as the fastest setting of the stand-in](one-group.md) †
+- [The operator guide's mesh](small-meshes.md) †
+- [Transfers by offer and request](offer-driven-transfers.md) †
+- [Transfers when tasks are long](gpu-long-tasks.md) †
+- [Bounding what others send to one node](bounded-inbound-traffic.md) †
+- [The traffic cap in slow epochs](traffic-cap-in-slow-epochs.md) †
+- [One copy of each certificate, with half the bitmap](push-tree-and-dense-ranges.md) †
+
+## Transport
+
+- [Addresses below the protocol, and hole punching through a directory](addresses-and-hole-punching.md)
+- [Congestion control: yield by delay, down to a measured share](congestion-control.md)
+- [Nonces, key rotation and introductions without a handshake](datagram-nonces.md)
+- [UDP datagrams with static keys instead of Noise over TCP](datagrams-instead-of-connections.md) †
+- [Loss repair and replay protection without a handshake](loss-repair-and-replays.md) †
+- [Fragments that are delayed, not lost](delayed-fragments.md) †
+- [Fewer control bytes in a healthy epoch](short-datagram-tags.md) †
+
+## Storage and catch-up
+
+- [Joining without the old ledger](light-client.md)
+- [Old epochs on few nodes](history-replicas.md)
+- [Catching up inside the traffic cap](catch-up.md) †
+- [Opening and continuing runs of genesis version 2](released-data.md)
+- [Verifying a chain on many cores](chain-verification.md) †
+
+## Runtime and tools
+
+- [Showing whether the model learns](monitoring.md)
+- [The HTTP API and the commands](http-api.md) †
+- [Keeping a node process light and responsive](node-runtime.md) †
+- [One scenario format, home routers and a progress verdict](one-scenario-format.md)
+- [The test bed's network and checker](testbed.md) †
+- [A simulator that reaches 10,000 nodes and can fail](simulator-design.md) †
