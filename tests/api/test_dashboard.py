@@ -74,7 +74,10 @@ def test_alarm_of_a_real_audit_reaches_the_dashboard(start_api, browser):
     simulation = Simulation(create_small_config({"audit_fraction": 1, "audit_run_epochs": 1}))
     for node_id in simulation.monitor.latest_state.assignments[0].era.groups[0]:
         simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("forge", "stall_audits")))
-    core = next(host.process.core for host in simulation.hosts if not host.adversary)
+    assert simulation.run_until(lambda: "forgery" in dict(simulation.monitor.latest_state.banned.values()))
+    # Half of the nodes are hostile, so they also capture later groups, and get honest members banned.
+    registered_hosts = [simulation.hosts[node_id] for node_id in simulation.monitor.latest_state.registry]
+    core = next(host.process.core for host in registered_hosts if not host.adversary)
     assert simulation.run_until(lambda: "forgery" in dict(core.tip.state.banned.values()))
     node = SimpleNamespace(tip=core.tip, archive=core.archive, get_status=core.get_status, fetch_epoch=None)
     node.learner = HashLearner(simulation.config.checkpoint_bytes)
