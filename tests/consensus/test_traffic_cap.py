@@ -13,6 +13,7 @@ from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "window_limit_bytes"}
@@ -84,3 +85,13 @@ def test_allowance_renews_only_after_twelve_usual_epochs_and_at_half_the_permitt
         window.renew_allowance(epoch_seconds, certified_epoch=5)
         assert bool(shares) == (count > 12)
         assert sum(shares) <= clock.time() / nominal_epoch_seconds / 2
+
+
+def test_node_with_a_full_window_catches_up_after_a_partition():
+    simulation = Simulation(create_small_config(node_count=10))
+    assert simulation.run_to_epoch(4)
+    simulation.faults.schedule_fault(Fault(simulation.scheduler.now, "partition", (0,), 20))
+    simulation.advance_time(19)
+    simulation.hosts[0].process.endpoint.sent_bytes += int(0.8 * simulation.genesis.plan.traffic_cap_bytes)
+    epoch = simulation.monitor.latest_state.epoch
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch), timeout_seconds=50)
