@@ -22,8 +22,13 @@ overloaded the public nodes at the start.
   registry's size, and at most the planned hop time.
 - A vote in epoch 1 was discarded as following a pause, since no task time was known yet. With tasks of 600 s at depth 3,
   13 of 16 nodes then skipped epoch 3. The vote is now judged again when the estimate changes.
+- A joiner dated checkpoint 0 at its own start, although epoch 1 can end at any moment. One of 400 fault seeds broke P4.
 
 ## Open
+
+At depth 3, a task that starts after the previous epoch is final cannot be signed. With 48 simulated nodes, uneven tasks of
+60 s and two seeds, 67% and 72% of the updates merged, against 83% and 92% at depth 2. Allowing such a start within half a
+pace gave 85% and 82%, but leaves P4 less margin, so it is not adopted.
 
 Each node estimates the pace by itself, so the bound is not exact. It holds while a quorum's estimates are not far below
 that of the node that is cut off.
