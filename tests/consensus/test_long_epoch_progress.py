@@ -77,7 +77,7 @@ def test_new_node_helps_a_bare_quorum_to_replace_a_leader():
     assert measure_epoch_seconds(simulation, state.epoch + 1) < 2 * TASK_SECONDS
 
 
-@pytest.mark.parametrize(("cap_share", "max_view"), [(0.8, 5), (0.88, 8)])
+@pytest.mark.parametrize(("cap_share", "max_view"), [(0.8, 5), (0.88, 8)])  # One and two timeout certificates.
 def test_locked_block_reaches_a_needed_voter_although_all_windows_are_full(monkeypatch, cap_share, max_view):
     cast_vote = Aggregation.cast_vote
     monkeypatch.setattr(
