@@ -30,6 +30,9 @@ Each row drops all prepare certificates of one epoch for that many rounds, at 64
 
 ## Open
 
+A window starts at the commit certificate, but P5 counts until the node's own finalization. A node that waits for one part
+can therefore spend two windows in one epoch: 93 kB after a restart of all nodes.
+
 The budget cannot limit what a public node receives. In a slow epoch, lookups, challenges and polls from the nodes behind
 NAT add 10 to 30 kB that no quota covers. A half partition of 110 s cost one public node 139 kB. Senders need a shared
 limit per public receiver. At 1.3B parameters these bytes are a negligible share of the cap (calculated).
