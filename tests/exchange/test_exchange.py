@@ -51,6 +51,6 @@ def test_default_plan_absorbs_a_fifth_of_slow_nodes(request):
         for factor in (1, 10)
     )
     assert (slow.violations, slow.merged_fraction) == ([], 1)
-    reason = "the ratio is 1.12 to 1.19: most fast nodes send a seventh part to the slow members of their group"
-    request.applymarker(pytest.mark.xfail(strict=False, reason=reason))
+    reason = "the ratio is 1.23: most fast nodes send a seventh part to the slow members of their group"
+    request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     assert slow.median_epoch_seconds < 1.15 * even.median_epoch_seconds  # In virtual time.
