@@ -10,9 +10,11 @@ import tomllib
 
 import msgspec
 
+from loom_mesh.audit.restore import restore_deltas
 from loom_mesh.chain.records import hash_block, list_part_digests
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -31,15 +33,17 @@ def list_registered_hosts(simulation):
 
 def print_holder_counts(simulation, label):
     disks = [host.disk for host in list_registered_hosts(simulation) if not host.adversary]
-    counts = sorted(
-        sum(disk.blobs.keys() >= digests for disk in disks)
-        for epoch in range(1, simulation.monitor.latest_state.epoch)
-        for digests in [set(list_part_digests(simulation.monitor.chain[epoch].entry.manifest))]
-    )
-    print(
-        f"{label}: {simulation.scheduler.now:.0f} s, epoch {len(counts) + 1}, {len(disks)} honest nodes; "
-        f"holders of a delta: minimum {counts[0]}, median {counts[len(counts) // 2]}; {counts.count(0)} deltas lost"
-    )
+    entry_counts, delta_counts = [], []
+    for epoch in range(1, simulation.monitor.latest_state.epoch):
+        digests = set(list_part_digests(simulation.monitor.chain[epoch].entry.manifest))
+        entry_counts.append(sum(disk.read_record(f"entry/{epoch}") is not None for disk in disks))
+        delta_counts.append(sum(disk.blobs.keys() >= digests for disk in disks))
+    summaries = [
+        f"{name}: {counts.count(0)} lost, holders minimum {counts[0]}, median {counts[len(counts) // 2]}"
+        for name, counts in (("entries", sorted(entry_counts)), ("deltas", sorted(delta_counts)))
+    ]
+    header = f"{label}: {simulation.scheduler.now:.0f} s, {len(entry_counts)} epochs, {len(disks)} honest nodes"
+    print(header, *summaries, sep="; ", flush=True)
 
 
 def replace_nodes(simulation, churn_per_hour):
@@ -53,18 +57,21 @@ def replace_nodes(simulation, churn_per_hour):
 
 
 def fetch_epochs(simulation, host, last_epoch):
-    """Return the number of consecutive epochs that `host` has fetched. The store verifies each slice's digest."""
+    """Return the number of consecutive epochs whose entry `host` has fetched. It recomputes the deltas it lacks."""
     core = host.process.core
+    restored_epochs = restore_deltas(core.archive, HashLearner(simulation.config.checkpoint_bytes), lambda: False)
     for epoch in range(1, last_epoch + 1):
-        expected = simulation.monitor.chain[epoch].entry
 
-        def poll_epoch(epoch=epoch, expected=expected):
-            core.fetch_epoch(epoch, needs_delta=True)
-            return core.archive.find_entry(epoch) and not core.archive.list_missing_parts(expected)
+        def poll_entry(epoch=epoch):
+            core.fetch_epoch(epoch, needs_delta=False)
+            return core.archive.find_entry(epoch)
 
-        if not simulation.run_until(poll_epoch, TIMEOUT_SECONDS):
+        if not (core.archive.find_entry(epoch) or simulation.run_until(poll_entry, TIMEOUT_SECONDS)):
             return epoch - 1
+        expected = simulation.monitor.chain[epoch].entry
         assert hash_block(core.archive.read_entry(epoch).block) == hash_block(expected.block)
+        assert epoch in restored_epochs  # This advances the replay up to `epoch`.
+        assert not core.archive.list_missing_parts(expected)
     return last_epoch
 
 

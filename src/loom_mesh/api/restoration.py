@@ -33,6 +33,7 @@ class DeltaRestorer:
         # Only the executor's thread changes these.
         self._replay: Iterator[int] | None = None
         self._restored_epoch, self._can_replay = 0, True
+        self._missing_entry_epoch: int | None = None  # The replay needs every entry, also of other nodes' segments.
         self._budget_refill_time = -math.inf  # When the whole burst is available again.
 
     def close(self) -> None:
@@ -52,6 +53,8 @@ class DeltaRestorer:
         try:
             async with asyncio.timeout_at(deadline):
                 while not await loop.run_in_executor(self._executor, self._continue_replay, entry):
+                    if missing_epoch := self._missing_entry_epoch:
+                        self._fetch_epoch(missing_epoch, False)
                     await asyncio.sleep(POLL_INTERVAL_SECONDS * (not self._can_replay))
         except TimeoutError:
             raise RestorationPendingError(
@@ -67,7 +70,8 @@ class DeltaRestorer:
         if not self._archive.list_missing_parts(entry):
             return True
         next_epoch = self._restored_epoch + 1 if self._replay and self._restored_epoch < entry.block.epoch else 1
-        self._can_replay = not self._get_throttle_seconds() and self._archive.find_entry(next_epoch) is not None
+        self._missing_entry_epoch = None if self._archive.find_entry(next_epoch) else next_epoch
+        self._can_replay = not self._get_throttle_seconds() and self._missing_entry_epoch is None
         if not self._can_replay:
             return False
         start_time, replay, self._replay = time.monotonic(), self._replay, None  # A failed replay starts again.

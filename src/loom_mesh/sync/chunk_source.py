@@ -53,7 +53,8 @@ class ChunkSource:
             return msgspec.msgpack.encode(CertifiedBlock(entry.block, entry.certificate))
         if not key.digest:
             return pack_entry(archive.read_entry(epoch))
-        blob = self._read_state_blobs(epoch - 1).get(key.digest) if key.stream == Stream.STATE else None
+        is_state_chunk = key.stream == Stream.STATE and not archive.store.has_blob(key.digest)
+        blob = self._read_state_blobs(epoch - 1).get(key.digest) if is_state_chunk else None
         return compress_blob(blob or archive.read_blob(epoch, key.digest))
 
     def _encode_ancestors(self, epoch: int) -> bytes:

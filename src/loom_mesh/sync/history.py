@@ -17,6 +17,7 @@ from loom_mesh.storage.archive import Archive, MissingBlobError
 from loom_mesh.sync.downloads import Channel, EntryDownload
 from loom_mesh.sync.replicas import HeldEpoch, iterate_held_epochs, sort_holders
 from loom_mesh.sync.state_sync import MAX_BLOCK_BYTES, StateSync
+from loom_mesh.sync.streams import Stream
 
 MAX_SCANNED_EPOCH_COUNT = 32  # Per tick...
 MAX_SCANNED_BYTES = 16 << 20  # ...and at most this much of stored deltas.
@@ -28,6 +29,7 @@ REPAIR_TIMEOUT_TICKS = 16  # Without progress for this long, the scan moves on.
 class _MissingBlobs(NamedTuple):
     digests: list[bytes]
     max_bytes: int
+    is_proof: bool = False  # It uses the state stream, so that it does not wait for a slot behind delta repair.
 
 
 # A block stands for the state before it, and a state for the entries after it.
@@ -47,6 +49,7 @@ class History:
         self._outbox, self._archive, self._layout = outbox, archive, archive.layout
         self._channel, self._states, self._keeps_history = channel, states, keeps_history
         self._entries = EntryDownload(channel, local.rules, self._store_entries)
+        self._blob_channel = channel
         self._local, self._sources = local, list[bytes]()
         self._scan: Iterator[HeldEpoch] = iter(())
         self._items: list[HeldEpoch] = []  # The first one is being repaired.
@@ -58,12 +61,15 @@ class History:
         self._progress_tick_count = 0  # Those of them in which a repair has advanced.
         self._peer_delay_ticks = 0  # Until a peer's request may interrupt a repair again.
         self._is_scanning = False
+        self._was_registered = False  # When the scan last started. Only a registered node is assigned segments.
 
     def handle_tick(self, local: LocalState, sources: list[bytes]) -> None:
         """Call about once per epoch while the node is caught up."""
         self._local, self._sources = local, sources
         self._tick_count += 1
         self._peer_delay_ticks -= 1
+        if self._parent:  # The servers have renewed their balances for entries.
+            self._channel.resolver.reset_backoff(Stream.HISTORY)
         if self._idle_tick_count is not None:
             self._progress_tick_count += self._idle_tick_count == 0
             self._idle_tick_count += 1
@@ -89,7 +95,8 @@ class History:
         if self._state_sync:
             self._state_sync.cancel()
         self._entries.request_entries(self._local.state, 0)
-        self._channel.cancel_fetches()
+        self._blob_channel.cancel_fetches()
+        self._blob_channel = self._channel  # The ledger uses the state stream while the node is behind.
         self._idle_tick_count = self._parent = self._state_sync = None
 
     def _skip_segment(self) -> None:
@@ -104,7 +111,9 @@ class History:
     def _find_missing_data(self) -> None:
         if self._is_scanning or self._idle_tick_count is not None:
             return
-        if self._progress_tick_count >= max(REPAIR_TIMEOUT_TICKS, self._tick_count / 2):
+        is_registered = self._local.node_id in self._local.state.registry
+        is_outdated = self._progress_tick_count >= max(REPAIR_TIMEOUT_TICKS, self._tick_count / 2)
+        if is_outdated or (is_registered and not self._was_registered):
             self._items, self._scan = [], iter(())  # Churn has changed which segments are the most urgent.
             self._tick_count = self._layout.state_interval_epochs
         if not self._items:
@@ -112,6 +121,7 @@ class History:
             self._items = list(itertools.islice(self._scan, count))
             if len(self._items) < count and self._tick_count >= self._layout.state_interval_epochs:
                 self._tick_count = self._progress_tick_count = 0
+                self._was_registered = is_registered
                 self._scan = iterate_held_epochs(self._local, self._layout, self._archive.read_first_epoch())
                 epochs = range(1, self._local.state.epoch + 1) if self._keeps_history else ()
                 self._scan = itertools.chain(self._scan, (HeldEpoch(epoch, True) for epoch in epochs))
@@ -129,6 +139,8 @@ class History:
         self._idle_tick_count, epoch = 0, items[index].epoch
         self._channel.set_sources(holders := sort_holders(self._local.state, self._layout, epoch, self._sources))
         if isinstance(missing, _MissingBlobs):
+            self._blob_channel = self._states if missing.is_proof else self._channel
+            self._blob_channel.set_sources(holders)
             self._fetch_blobs(epoch, missing)
         elif isinstance(missing, Block):
             self._states.set_sources(holders)
@@ -159,7 +171,7 @@ class History:
                 self._end_step()
 
         for digest in pending:
-            self._channel.fetch_blob(epoch, digest, missing.max_bytes, functools.partial(store_blob, digest))
+            self._blob_channel.fetch_blob(epoch, digest, missing.max_bytes, functools.partial(store_blob, digest))
 
     def _store_state(self, state: ChainState | None) -> None:
         if state:
@@ -195,7 +207,7 @@ def _scan_items(archive: Archive, state: ChainState, items: Sequence[HeldEpoch])
             if is_requested and entry:
                 archive.read_ancestor_block(state, epoch)
         except MissingBlobError as error:
-            return index, _MissingBlobs([error.digest], MAX_BLOCK_BYTES)
+            return index, _MissingBlobs([error.digest], MAX_BLOCK_BYTES, is_proof=True)
         if entry is None:
             return index, archive.read_nearest_state(epoch - 1)
         if needs_delta and (digests := archive.list_missing_parts(entry)):

@@ -34,31 +34,39 @@ def sort_holders(state: ChainState, layout: StorageLayout, epoch: int, transport
 def iterate_held_epochs(local: LocalState, layout: StorageLayout, first_epoch: int) -> Iterator[HeldEpoch]:
     """Yield what this node must hold, given that its ledger starts after `first_epoch`.
 
-    Entries precede deltas, which can be recomputed.
+    Entries cannot be recomputed, so they precede deltas and are replicated however many of their voters remain.
     """
     state, node_id = local.state, local.node_id
-    yield from _iterate_assigned_epochs(local, layout, MAX_REPLICA_COUNT, needs_delta=False)
+    segments = _list_assigned_segments(local, layout, MAX_REPLICA_COUNT, first_epoch)
+    # A segment is downloaded in order, so its last epoch finds a missing one without a scan of all its entries.
+    yield from (HeldEpoch(segment[-1], False) for segment in segments)
+    yield from (HeldEpoch(epoch, False) for segment in segments for epoch in segment)
     for replica_count in sorted({MIN_REPLICA_COUNT, layout.count_delta_replicas(len(state.registry), state.epoch)}):
-        yield from _iterate_assigned_epochs(local, layout, replica_count, needs_delta=True)
+        last_epoch = _find_last_replicated_delta(local, layout, replica_count)
+        segments = _list_assigned_segments(local, layout, replica_count, last_epoch)
+        yield from (HeldEpoch(epoch, True) for segment in segments for epoch in segment)
     presence_epoch = state.accounts[node_id].presence_epoch if node_id in state.registry else state.epoch
     for epoch in range(max(0, min(presence_epoch, first_epoch)), state.epoch):
         yield HeldEpoch(epoch + 1, epoch >= max(presence_epoch, layout.find_retention_start(state.epoch)))
 
 
-def _iterate_assigned_epochs(
-    local: LocalState, layout: StorageLayout, replica_count: int, needs_delta: bool
-) -> Iterator[HeldEpoch]:
-    """An epoch needs replicas once fewer than `replica_count` of its honest voters remain.
+def _find_last_replicated_delta(local: LocalState, layout: StorageLayout, replica_count: int) -> int:
+    """A delta needs replicas once fewer than `replica_count` of its honest voters remain, or they may delete it."""
+    state = local.state
+    presence_epochs = sorted(state.accounts[node_id].presence_epoch for node_id in state.registry)
+    voter_count = count_hostile_nodes(len(state.registry), local.config) + replica_count
+    return max(min(presence_epochs[voter_count - 1 :], default=state.epoch), layout.find_retention_start(state.epoch))
+
+
+def _list_assigned_segments(
+    local: LocalState, layout: StorageLayout, replica_count: int, last_epoch: int
+) -> list[range]:
+    """Return the epochs up to `last_epoch` of each segment that has this node among its `replica_count` replicas.
 
     The segments in which this node ranks highest come first, so that a shortage of traffic thins all of them equally.
     """
-    state, length = local.state, layout.segment_epochs
-    presence_epochs = sorted(state.accounts[node_id].presence_epoch for node_id in state.registry)
-    voter_count = count_hostile_nodes(len(state.registry), local.config) + replica_count
-    last_epoch = min(presence_epochs[voter_count - 1 :], default=state.epoch)
-    last_epoch, ranks = max(last_epoch, layout.find_retention_start(state.epoch)), []
+    length, ranks = layout.segment_epochs, []
     for start in range(0, last_epoch, length):
-        if local.node_id in (replicas := rank_replicas(state, start)[:replica_count]):
+        if local.node_id in (replicas := rank_replicas(local.state, start)[:replica_count]):
             ranks.append((replicas.index(local.node_id), start))
-    for _, start in sorted(ranks):
-        yield from (HeldEpoch(epoch + 1, needs_delta) for epoch in range(start, min(start + length, last_epoch)))
+    return [range(start + 1, min(start + length, last_epoch) + 1) for _, start in sorted(ranks)]

@@ -2,7 +2,8 @@
 
 Equal shares would let every download of a burst fall behind the chain. All servers therefore admit few downloads at a
 time, in the same order. A node with an account that lacks few epochs bypasses that order. Repair of old epochs has
-slots of its own, since at steady churn a download is always waiting.
+slots of its own, since at steady churn a download is always waiting. Old entries cannot be recomputed, so their
+backfill needs no slot and has its own share of the uplink.
 """
 
 import functools
@@ -74,6 +75,8 @@ class SyncServer:
         self._quota_bytes = archive.layout.snapshot_bytes
         self._extra_slot_count = self._admitted_bytes = 0
         self._guaranteed_bytes = [0.0, 0.0]  # By `is_repair`.
+        self._backfill_bytes: Counter[bytes] = Counter()
+        self._backfill_balance = 0.0
 
     def list_requested_snapshots(self) -> list[int]:
         return sorted(self._snapshot_pins, reverse=True)
@@ -92,11 +95,13 @@ class SyncServer:
             self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * guaranteed_bytes)
         self._admitted_bytes = 0
         self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
+        self._backfill_balance = min(0, self._backfill_balance) + guaranteed_bytes
         if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
             self._voter_bytes, self._urgent_voter_bytes = Counter(), 0
         self._urgent_bytes = _decay_usage(self._urgent_bytes, URGENT_USAGE_DECAY)
         decay_share = DOWNLOAD_USAGE_DECAY * server_count / len(state.registry)  # A drain can use every server.
         self._download_bytes = _decay_usage(self._download_bytes, decay_share)
+        self._backfill_bytes = _decay_usage(self._backfill_bytes, 1 / (1 + state.epoch))
         self._snapshot_pins = {epoch: count - 1 for epoch, count in self._snapshot_pins.items() if count}
         self._lagging_peers -= Counter(self._lagging_peers.keys())
         admitted = self._list_admitted_peers()
@@ -117,6 +122,9 @@ class SyncServer:
         if request.action == ChunkAction.CANCEL or (size := self._chunks.estimate_size(key)) is None:
             self._idle_server.handle_request(peer, request)
             return request.action == ChunkAction.CANCEL
+        if self._is_backfill(peer, key):
+            self._answer_backfill(peer, request)
+            return True
         if self._exceeds_voter_limit(peer, key):
             return True
         if key.stream == Stream.SNAPSHOT and key.index in self._archive.store.list_snapshots():
@@ -134,6 +142,20 @@ class SyncServer:
             self._lagging_peers[peer] = IDLE_TIMEOUT_WINDOWS
         self._answer_request(peer, request)
         return True
+
+    def _is_backfill(self, peer: bytes, key: ChunkKey) -> bool:
+        """Beyond the window's balance, or this server's share of the ledger per peer, an entry is ordinary repair."""
+        if key.stream != Stream.HISTORY or key.digest or self._backfill_balance <= 0 or not self._is_voting(peer):
+            return False
+        ledger_bytes = self._state.epoch * self._archive.rules.genesis.plan.entry_bytes
+        return self._backfill_bytes[peer] < QUOTA_DOWNLOAD_COUNT * ledger_bytes / len(self._state.registry)
+
+    def _answer_backfill(self, peer: bytes, request: ChunkRequest) -> None:
+        previous_bytes = self._urgent_server.sent_data_bytes
+        self._urgent_server.handle_request(peer, request)
+        sent_bytes = self._urgent_server.sent_data_bytes - previous_bytes
+        self._backfill_bytes[peer] += sent_bytes
+        self._backfill_balance -= sent_bytes
 
     def _adjust_slot_count(self, is_underused: bool) -> None:
         """Requesters that hold a slot and draw almost nothing must not block the others."""

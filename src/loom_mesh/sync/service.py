@@ -4,7 +4,7 @@ import dataclasses
 
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import Chunk, ChunkRequest, ChunkStatus
+from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Transport
 from loom_mesh.network.messages import ChunkMessage
 from loom_mesh.overlay.effects import Outbox
@@ -48,10 +48,12 @@ class SyncService:
         self._sources = SourceSelector(transport, local.key.transport_key)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._mesh_epoch = local.state.epoch
+        self._history_bytes = 0  # Received in this window of the traffic budget.
         self._channels = {}
         for stream in Stream:
             account = TrafficAccount.SYNC if stream >= Stream.HISTORY else TrafficAccount.RESYNC
-            self._channels[stream] = Channel(Resolver(outbox, transport, account, Peer, local.timing), stream)
+            resolver = Resolver(outbox, transport, account, Peer, local.timing, self._count_reserved_bytes)
+            self._channels[stream] = Channel(resolver, stream)
         tip_epoch = local.state.epoch if has_weights else -1
         self.ledger = Ledger(outbox, local, archive, self._channels, trusted_checkpoint, tip_epoch)
         self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
@@ -95,12 +97,18 @@ class SyncService:
         key = message.key
         if key.stream not in self._channels:
             return
+        if isinstance(message, Chunk) and key.stream == Stream.HISTORY and is_admitted:
+            self._history_bytes += len(message.data)
         if isinstance(message, Chunk | ChunkStatus):
             self._channels[Stream(key.stream)].resolver.handle_message(sender, message)
         elif is_admitted and isinstance(message, ChunkRequest):
             is_held = self.server.handle_request(sender, message)
             if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
                 self.history.request_entry_for_peer(key.index)  # The sender cannot know its replicas.
+
+    def _count_reserved_bytes(self, key: ChunkKey) -> int:
+        """Delta repair takes at most half of a window's spare bytes, since failed views can exceed the headroom."""
+        return self._history_bytes if key.stream == Stream.HISTORY and key.digest else 0
 
     def _handle_tick(self) -> None:
         timing = self._local.timing
@@ -148,6 +156,7 @@ class SyncService:
         epoch = max(ledger.certified_epoch, ledger.trusted_epoch, ledger.reported_epoch)
         if self._window_index != budget.window_index:  # A window starts with a commit certificate.
             self._window_index, self._window_epoch = budget.window_index, ledger.certified_epoch
+            self._history_bytes = 0
         budget.set_lag(max(0, epoch - self._window_epoch - 1))
         budget.is_resyncing = epoch > ledger.tip_epoch + 1
         if epoch > self._mesh_epoch:  # The servers have new budgets.
