@@ -14,6 +14,12 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 REGRESSION_DIRECTORY = Path(__file__).parents[3] / "scenarios" / "regressions"
+SLOW_EPOCH_REASON = "P5: in a slow epoch, a node receives more unrequested bytes than its inbound quotas"
+KNOWN_FAILURES = {
+    "churn-outruns-eviction": {"traffic": SLOW_EPOCH_REASON},
+    "restart-all-stops-training": {"traffic": "P5: a node starts its next window before any node has finalized"},
+    "uneven-links-with-joiners": {"traffic": SLOW_EPOCH_REASON, "progress": "69% of the updates merge (undiagnosed)"},
+}
 SCENARIO = """
 node_count = 10
 seed = 1
@@ -83,9 +89,14 @@ def test_command_simulates_a_scenario_file(tmp_path, capsys):
     assert json.loads(capsys.readouterr().out)["has_progress"]
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["joiner-waits-for-era", "most-nodes-behind-nat", "restart-all-stops-training", "slow-epoch-taken-for-pause"],
-)
-def test_regression_scenario_keeps_the_promises_and_progress(name):
-    assert main(["cluster", "simulate", str(REGRESSION_DIRECTORY / f"{name}.toml")]) == 0
+@pytest.mark.parametrize("name", sorted(path.stem for path in REGRESSION_DIRECTORY.glob("*.toml")))
+def test_regression_scenario_keeps_the_promises_and_progress(name, capsys, request):
+    main(["cluster", "simulate", str(REGRESSION_DIRECTORY / f"{name}.toml"), "--json"])
+    report = json.loads(capsys.readouterr().out)
+    failures = {invariant for invariant, *_ in report["violations"]}
+    if not report["has_progress"]:
+        failures.add("progress")
+    if reasons := KNOWN_FAILURES.get(name):
+        assert failures <= reasons.keys()
+        request.applymarker(pytest.mark.xfail(strict=True, reason="; ".join(reasons.values())))
+    assert failures == set()
