@@ -32,3 +32,9 @@ pace gave 85% and 82%, but leaves P4 less margin, so it is not adopted.
 
 Each node estimates the pace by itself, so the bound is not exact. It holds while a quorum's estimates are not far below
 that of the node that is cut off.
+
+## An assumed latency is no lower bound
+
+In a run of 512 processes at eight times the true speed, one of 186,000 tasks started three epochs behind. Its node had
+restarted 15 s earlier and had one sample, so its pace came from the assumed 0.1 s per hop: 0.65 of 3.04 s, in a mesh
+whose epochs took 1.7 s. Until a node has three samples, the median of its peers' epoch times now bounds that pace.

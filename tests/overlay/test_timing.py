@@ -1,6 +1,6 @@
 import pytest
 
-from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import PhaseSeconds, TimingEstimator
@@ -42,6 +42,13 @@ def test_one_peer_cannot_lengthen_any_estimate(estimator):
     estimator.record_peer_estimates([60, 60, 1000])
     timing = estimator.estimate_timing()
     assert timing.min_epoch_seconds <= timing.epoch_seconds == 60
+
+
+def test_assumed_latency_does_not_lengthen_the_evidence_for_a_base_after_a_start():
+    estimator = TimingEstimator(create_plan(RunConfig(mesh=MeshConfig(uplink_bits_per_second=125_000)), 512))
+    assert estimator.estimate_timing().min_epoch_seconds > 2.5
+    estimator.record_peer_estimates([0.001, 1.7, 1000])
+    assert estimator.estimate_timing().min_epoch_seconds == 1.7
 
 
 def test_timer_keeps_its_earliest_deadline_and_ends_with_its_set():

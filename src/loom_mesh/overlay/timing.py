@@ -96,13 +96,14 @@ class TimingEstimator:
     def estimate_timing(self) -> Timing:
         hop_seconds = self._estimate_hop_seconds()
         samples, network_seconds = sorted(self._epoch_samples), self._estimate_network_seconds(hop_seconds)
+        peer_seconds = statistics.median_low(self._peer_epoch_seconds)
         work_seconds = self._task_seconds or min(self._peer_epoch_seconds)
         ceiling = CEILING_FACTOR * (network_seconds + work_seconds)
         if len(samples) < MIN_SAMPLE_COUNT:
             prior_seconds = max(ROOFLINE_FACTOR * network_seconds, work_seconds, min(self._peer_epoch_seconds))
             epoch_seconds = max(prior_seconds, min([*samples, ceiling]) if samples else 0)
             # Peers report their usual epoch, which this node's own download has just lengthened.
-            min_seconds = max(network_seconds, statistics.median_low(self._peer_epoch_seconds) / 2)
+            min_seconds = max(network_seconds, peer_seconds / 2)
         else:
             # Pipelined epochs alternate between short and long. The longest sample may be a pause.
             epoch_seconds = max(network_seconds, min(statistics.fmean(samples[:-1]), ceiling))
@@ -115,17 +116,20 @@ class TimingEstimator:
                 min(sorted(self._spread_samples)[2 * (len(self._spread_samples) - 1) // 3], epoch_seconds),
             )
         # After a few empty blocks, the evidence for a base would otherwise expire before the running task has ended.
-        task_seconds = min(self._task_seconds, statistics.median_low(self._peer_epoch_seconds))
+        task_seconds = min(self._task_seconds, peer_seconds)
         # A measured hop includes the wait for voters with a slower pace, so it must not raise this node's pace.
         min_hop_seconds = min(hop_seconds, self._transmission_seconds + PROPAGATION_SECONDS)
         floor_seconds = max(task_seconds, FLOOR_FACTOR * self._estimate_network_seconds(min_hop_seconds))
+        min_seconds = max(min(min_seconds, epoch_seconds), floor_seconds)
+        if len(samples) < MIN_SAMPLE_COUNT and peer_seconds:
+            min_seconds = min(min_seconds, peer_seconds)  # The assumed latency can exceed the real one.
         return Timing(
             epoch_seconds=max(epoch_seconds, task_seconds),
             task_seconds=self._task_seconds,
             hop_seconds=hop_seconds,
             uplink_bytes_per_second=self._plan.uplink_bytes_per_second,
             spread_seconds=spread_seconds + statistics.median(self._apply_samples or [0]),
-            min_epoch_seconds=max(min(min_seconds, epoch_seconds), floor_seconds),
+            min_epoch_seconds=min_seconds,
         )
 
     def _estimate_hop_seconds(self) -> float:
