@@ -93,11 +93,15 @@ def test_allowance_renews_only_after_twelve_usual_epochs_and_at_half_the_permitt
         assert sum(shares) <= clock.time() / nominal_epoch_seconds / 2
 
 
-def test_node_with_a_full_window_catches_up_after_a_partition_and_a_renewal():
+@pytest.mark.parametrize(
+    "timeout_seconds",
+    [120, pytest.param(50, marks=pytest.mark.xfail(strict=True, reason="the node waits for a renewed allowance"))],
+)
+def test_node_with_a_full_window_catches_up_after_a_partition(timeout_seconds):
     simulation = Simulation(create_small_config(node_count=10))
     assert simulation.run_to_epoch(4)
     simulation.faults.schedule_fault(Fault(simulation.scheduler.now, "partition", (0,), 20))
     simulation.advance_time(19)
     simulation.hosts[0].process.endpoint.sent_bytes += int(0.8 * simulation.genesis.plan.traffic_cap_bytes)
     epoch = simulation.monitor.latest_state.epoch
-    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch), timeout_seconds=120)
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch), timeout_seconds)

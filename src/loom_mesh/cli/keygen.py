@@ -23,7 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--advertise",
         type=parse_advertised_address,
         metavar="HOST:PORT",
-        help="UDP address at which peers reach this node (default: none, an outbound-only node)",
+        help="UDP address at which peers reach this node (default: peers discover it)",
     )
     parser.add_argument("--reuse-key", action="store_true", help="keep the existing key and rewrite the member file")
     add_data_directory_option(parser)

@@ -52,7 +52,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help=f"address of the HTTP API and dashboard (default: {format_address(DEFAULT_API_ADDRESS)})",
     )
     parser.add_argument("--no-api", dest="api", action="store_const", const=None, help="serve no HTTP API")
-    parser.add_argument("--uplink", type=parse_rate, metavar="RATE", help="such as 20Mbit (default: the run's rate)")
+    parser.add_argument(
+        "--uplink", type=parse_rate, metavar="RATE", help="such as 20Mbit (default: up to twice the run's rate)"
+    )
     parser.add_argument(
         "--cpu-share", type=float, default=1.0, metavar="SHARE", help="share of the time to train, up to 1"
     )
