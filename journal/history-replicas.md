@@ -31,5 +31,36 @@ Slower churn may not help, since the history grows in proportion. One seed each,
 | 60 | Shares idle time with downloads | 3 |
 | 60 | Also restarts its scan, to follow the ranks (chosen) | 7 |
 
-The restart showed no gain here. Repair starts only when few of an epoch's voters remain, which is probably too late; try an
-earlier start next. No run had 300 nodes.
+The restart showed no gain here. Delta repair starts only when few of an epoch's voters remain, which is probably too late.
+
+## Entries
+
+Entries were lost too. Their repair waited for a slot behind other nodes' delta repair, was guaranteed 5% of the uplink, and
+advanced no faster than the scan. Now a node backfills whole segments once it is registered, without a slot and with a quarter
+of each server's uplink. A replay fetches the entries that its node lacks. With the new timing, one test exceeded the traffic
+cap in a long epoch, so delta repair now takes at most half of a window's spare bytes.
+
+Simulated, one seed each, with 32-epoch segments (the default is 256) and a modelled learner. Runs at 30% churn use
+`training_seconds=240` and the others 0.5, since 30% with short tasks takes thousands of epochs. For the last column, 60% of the
+nodes then leave at once, and a newcomer fetches the entries in order and recomputes the deltas that it lacks.
+
+| Nodes | Churn per hour | Replacements | Backfill | Epochs | Entries lost | Fewest honest holders | Deltas lost | Epochs fetched |
+|---|---|---|---|---|---|---|---|---|
+| 20 | 30% | 3 | No | 151 | 0 | 3 | 21 | 15 of 165, then a timeout of 3,000 s |
+| 20 | 30% | 3 | Yes | 152 | 0 | 16 | 11 | 167 of 167 |
+| 60 | 30% | 1 | Yes | 49 | 0 | 52 | 0 | Not run |
+| 20 | 300% | 3 | No | 587 | 9 | 0 | 396 | 0 of 588 (without recomputation) |
+| 20 | 300% | 3 | Yes | 553 | 0 | 10 | 357 | 554 of 554 |
+| 60 | 300% | 2 | No | 257 | 0 | 24 | 11 | Not run |
+| 60 | 300% | 2 | Yes | 239 | 0 | 45 | 0 | 245 of 245 |
+| 10 | 600% | 5 | Yes | 354 | 0 | 2 | 296 | Not run |
+| 10 | 600% | 6 | Yes | 406 | 32 | 0 | 340 | Not run |
+| 10 | 600% | 9 | Yes | 608 | 364 | 0 | 536 | Not run |
+
+Backfill postpones the loss and does not remove it. In a mesh of up to 64 nodes, each must fetch `k` entries per epoch after `k`
+replacements, so any fixed rate fails eventually. A segment also costs a sequential proof and a state, which short segments
+exaggerate. The first release could not lose entries, because a node registered only with the whole ledger. Requiring a node's
+assigned segments before it registers would restore that in a small mesh, with a join time that grows with the chain. It is not
+built. No run had over 60 nodes or a `--keep-history` node.
+
+The initial weights of a successor run cannot be recomputed either, and have only the delta replicas of epoch 1.
