@@ -48,7 +48,7 @@ nodes then leave at once, and a newcomer fetches the entries in order and recomp
 |---|---|---|---|---|---|---|---|---|
 | 20 | 30% | 3 | No | 151 | 0 | 3 | 21 | 15 of 165, then a timeout of 3,000 s |
 | 20 | 30% | 3 | Yes | 152 | 0 | 16 | 11 | 167 of 167 |
-| 60 | 30% | 1 | Yes | 49 | 0 | 52 | 0 | Not run |
+| 60 | 30% | 2 | Yes | 98 | 0 | 50 | 0 | Not run |
 | 20 | 300% | 3 | No | 587 | 9 | 0 | 396 | 0 of 588 (without recomputation) |
 | 20 | 300% | 3 | Yes | 553 | 0 | 10 | 357 | 554 of 554 |
 | 60 | 300% | 2 | No | 257 | 0 | 24 | 11 | Not run |
