@@ -37,7 +37,7 @@ found six that halted the mesh, because attackers are then a third of the public
 | Method | Result |
 |---|---|
 | Simulated: `benchmarks/steered_draws.py`, 40 runs of 20 to 120 nodes, 10,120 epochs | 10% hostile nodes led 7.8% of the blocks (14.1% in the worst run) and held at most 11.1% of the registry. 3 of the 20 runs on home links evicted 4 running honest nodes |
-| Real: `scenarios/adaptive-attack.toml`, seed 2, `time_compression=6` | 95.7% of the updates merged, and `loom verify` passed. Only P5 broke, in one epoch (2.24%) |
+| Real: `scenarios/adaptive-attack.toml`, and seed 2 at `time_compression=6` | In both, 95.7% of the updates merged and `loom verify` passed. Only P5 broke (2.08% and 2.24%) |
 | Simulated: 256 campaign seeds of nine families, from seed 5000 | No safety violation. 24 broke P5, 11 missed progress, and 3 of the 6 `home_long_tasks` seeds stalled |
 | Real: `scenarios/regressions/`, seeds 101 to 105, before the last fixes | 21 of 35 runs passed, but none of `churn-outruns-eviction` or `uneven-links-with-joiners` |
 
