@@ -64,3 +64,12 @@ assigned segments before it registers would restore that in a small mesh, with a
 built. No run had over 60 nodes or a `--keep-history` node.
 
 The initial weights of a successor run cannot be recomputed either, and have only the delta replicas of epoch 1.
+
+## A request that its own reservation blocked
+
+Backfill stalled for 16 epochs whenever the reservation for a reply took a window's last bytes. The budget then refused the
+54-byte request, and the resolver waited for its timeout. In the test, 64 entries took 27 to 48 epochs instead of 16.
+
+Making every resolver leave room for its open requests fixed that. It also changed when repairs of the exchange are sent, and two
+regression scenarios got worse, one of them to a halt; whether by cause or by chance is unknown. So only backfill leaves that
+room. The exchange can still lose a request this way. Charging the request together with its reservation would cover both.
