@@ -37,4 +37,4 @@ sigma of 0.5, so the mean task time is too low a roofline.
   for 44 emulated minutes, and resumed by itself.
 - After 950 epochs of 64 nodes, the final check of P1 had not ended in ten minutes, and we stopped it.
 
-We did not launch 4,000 processes, because the simulator predicts violations of the cap in most epochs.
+We did not launch 4,000 processes, because the simulator predicts violations of the cap in many epochs.
