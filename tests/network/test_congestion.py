@@ -83,7 +83,7 @@ class RenoFlow:
         self._send_segments()
 
 
-@pytest.mark.parametrize(("rate", "loss"), [(RATE, 0), (RATE / 4, 0), (1.5 * RATE, 0), (RATE, 0.02)])
+@pytest.mark.parametrize(("rate", "loss"), [(RATE, 0), (RATE / 4, 0), (1.5 * RATE, 0), (RATE, 0.02), (RATE, 0.05)])
 def test_uplink_is_filled_with_a_short_queue(network, rate, loss):
     upload = Upload(network, uplink := Bottleneck(rate), loss)
     upload.measure_goodput(4)
@@ -97,7 +97,7 @@ def test_rate_follows_a_link_that_slows_down_and_recovers(network):
     for uplink.rate in (RATE, RATE / 4, RATE):
         upload.measure_goodput(8)
         uplink.delays.clear()
-        assert upload.measure_goodput(4) >= 0.88 * uplink.rate
+        assert upload.measure_goodput(4) >= 0.9 * uplink.rate
         assert max(uplink.delays) < 0.1
 
 

@@ -103,7 +103,7 @@ def test_idle_home_node_uses_few_bytes(network):
     endpoint = add_home_node(network).endpoint
     finalize_epochs(network)
     start_hosts(network, seconds=3600)
-    assert (endpoint.sent_bytes + endpoint.received_bytes) / 3600 < 12
+    assert (endpoint.sent_bytes + endpoint.received_bytes) / 3600 < 10
 
 
 @pytest.mark.parametrize("reachability", [PUBLIC, PUNCHABLE])
@@ -120,7 +120,7 @@ def test_one_honest_directory_node_suffices(network, reachability, fault):
         if fault == "silence":
             host.endpoint.close()
     start_hosts(network, [sender])
-    assert is_delivered(sender, receiver, timeout_seconds=MAX_WAIT_SECONDS)
+    assert is_delivered(sender, receiver, timeout_seconds=15)
     assert BYSTANDER_ADDRESS not in {packet.destination for packet in network.packets}
 
 

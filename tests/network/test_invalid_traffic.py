@@ -25,8 +25,10 @@ def inject_datagram(sender, receiver, kind, sequence, body, source=None):
     receiver.endpoint.receive_datagram(data, source or sender.address)
 
 
-def test_datagram_is_bound_to_its_bytes_run_and_direction(network):
-    sender, receiver, other_run = network.add_host(), network.add_host(), network.add_host(run_id=b"other")
+@pytest.mark.parametrize("is_registered", [False, True])
+def test_datagram_is_bound_to_its_bytes_run_and_direction(network, is_registered):
+    sender, receiver = network.add_host(is_registered), network.add_host()
+    other_run = network.add_host(run_id=b"other")
     network.get_delays = lambda packet: []
     for host in (receiver, other_run):
         sender.endpoint.send_message(host.peer, b"vote", Priority.CONTROL)
@@ -41,6 +43,11 @@ def test_datagram_is_bound_to_its_bytes_run_and_direction(network):
     for host in (sender, receiver, other_run):
         assert (host.payloads, host.endpoint.received_bytes) == ([], 0)
     assert receiver.endpoint.budget.count_window_bytes() == 0
+    # A registered key gets its one session before authentication, so that forgeries cause no further key exchange.
+    sessions = receiver.endpoint._sessions
+    assert [(session.transport_key, session.received_mask, session.path.address) for session in sessions] == [
+        (sender.key, 0, None)
+    ] * is_registered
 
 
 @pytest.mark.parametrize("key", [bytes(32), b"short"])
@@ -140,7 +147,7 @@ def test_flood_from_many_keys_leaves_room_in_the_window(network, is_registered):
         inject_datagram(sender, receiver, Kind.PATH, 3, encode(Challenge(0, b"")))
     network.advance_time(50)
     assert receiver.endpoint.budget.try_spend(TrafficAccount.CONSENSUS, 6000)
-    assert receiver.endpoint.sent_bytes <= 0.25 * 80_000  # The ceiling of TrafficAccount.TRANSPORT.
+    assert receiver.endpoint.sent_bytes <= (0.25 if is_registered else 0.12) * 80_000
     assert is_registered or receiver.get_counter("sessions") == MAX_UNSOLICITED_SESSIONS
     honest.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
     receiver.endpoint.send_message(honest.peer, bytes(3000), Priority.BULK)

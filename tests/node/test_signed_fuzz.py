@@ -52,6 +52,5 @@ def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch)
     monkeypatch.setattr(LinearScheme, "verify_signature", accept_hostile_signature)
     monkeypatch.setattr(endpoint, "send_message", send_mutations)
     assert simulation.run_to_epoch(24)
-    assert "Contribution" in mutated_types
-    assert "Submission" in mutated_types or hostile.index in simulation.monitor.latest_state.banned
+    assert {"Contribution", "Submission"} <= mutated_types
     assert simulation.monitor.records.violations == []

@@ -103,7 +103,7 @@ def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download(j
     simulation.run_to_epoch(40)
     vote_epochs = [epoch for epoch in list_event_epochs(simulation, host, "locked") if epoch > 30]
     assert any(host.index in simulation.monitor.chain[epoch - 1].state.registry for epoch in vote_epochs)
-    assert any(newcomer.process.core.tip.state.epoch < 30 for newcomer in newcomers)
+    assert any(newcomer.process.core.tip.state.epoch < 20 for newcomer in newcomers)
 
 
 @pytest.mark.parametrize("replicas_answer", [True, False])
