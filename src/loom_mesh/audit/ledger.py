@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol, TypeAlias
 
 from loom_mesh.audit.light_client import LedgerSource, LightClient
-from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, compute_weights_root
+from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
 from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
@@ -53,7 +53,7 @@ def iterate_checkpoints(
             lambda change: load_verified_tip(source, learner, change.source_epoch, lambda _, epochs: epochs).checkpoint,
         )
         tip = Tip(state, apply_manifest(learner, tip, entry.manifest, payloads))
-        root = compute_weights_root(learner, tip.checkpoint, source.rules.genesis.plan.chunk_bytes)
+        root = source.rules.hash_checkpoint(learner, tip.checkpoint)
         if root != entry.block.weights_root:
             reason = f"the weights have root {root.hex()}, but the block has {entry.block.weights_root.hex()}"
             raise ChainError(state.epoch, reason)

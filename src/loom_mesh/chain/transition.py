@@ -15,6 +15,7 @@ from loom_mesh.chain.assignment import (
 )
 from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.credit import advance_periods, is_settled
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.operations import StateEditor
@@ -49,6 +50,7 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
+from loom_mesh.learning.interface import Checkpoint, Learner
 
 
 class ChainError(ValueError):
@@ -76,6 +78,10 @@ class ChainRules:
     def __init__(self, genesis: Genesis, scheme: SignatureScheme = BLS) -> None:
         self.genesis, self.scheme = genesis, scheme
         self._latest_transition: tuple[ChainState, BlockContent, ChainState] | None = None
+
+    def hash_checkpoint(self, learner: Learner, checkpoint: Checkpoint) -> bytes:
+        """Return the `weights_root` of a block with `checkpoint`."""
+        return compute_weights_root(learner, checkpoint, self.genesis.plan.chunk_bytes)
 
     def create_verifier(self, state: ChainState) -> Verifier:
         return Verifier(self.genesis.run_id, self.scheme, state.accounts)

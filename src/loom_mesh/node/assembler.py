@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import build_beacon_message
-from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, compute_weights_root
+from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
 from loom_mesh.chain.records import (
     AdoptWeights,
     Block,
@@ -289,11 +289,11 @@ class BlockAssembler:
     def _compute_checkpoint(self, manifest: Manifest) -> tuple[Checkpoint, bytes]:
         if manifest not in self._checkpoints:
             self._checkpoints.clear()
-            learner, chunk_bytes = self._environment.learner, self._local.plan.chunk_bytes
+            learner = self._environment.learner
             checkpoint = apply_manifest(
                 learner, adopt_weights(self._parent, self._read_adopted_checkpoint), manifest, self._blobs
             )
-            self._checkpoints[manifest] = checkpoint, compute_weights_root(learner, checkpoint, chunk_bytes)
+            self._checkpoints[manifest] = checkpoint, self._local.rules.hash_checkpoint(learner, checkpoint)
         return self._checkpoints[manifest]
 
     def _read_adopted_checkpoint(self, change: AdoptWeights) -> Checkpoint:

@@ -2,6 +2,7 @@
 
 import argparse
 import functools
+import gc
 import multiprocessing
 import statistics
 import sys
@@ -18,6 +19,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.diagnostics import format_node_states, format_trace
 from loom_mesh.testbed.simulator.random_scenarios import HEALING_SECONDS, SCENARIO_FAMILIES
 from loom_mesh.testbed.simulator.records import Violation
+from loom_mesh.testbed.simulator.shards import GC_THRESHOLDS
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 EPOCHS_AFTER_HEALING = 13  # The last ten count for the progress verdict.
@@ -111,7 +113,7 @@ def main(arguments: Sequence[str] | None = None) -> int:
         parser.error(f"--seed-count={options.seed_count} must be positive")
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     results, failure_counts = [], Counter[str]()
-    with multiprocessing.get_context("spawn").Pool(options.process_count) as pool:
+    with multiprocessing.get_context("spawn").Pool(options.process_count, gc.set_threshold, GC_THRESHOLDS) as pool:
         for result in pool.imap_unordered(
             functools.partial(run_seed, options.family, trace_pattern=options.trace), seeds
         ):

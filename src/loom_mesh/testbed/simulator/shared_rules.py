@@ -1,6 +1,7 @@
-"""Memoizes the pure chain functions whose cost grows with the registry, so that all nodes share each result."""
+"""Memoizes the costly pure functions of the chain, so that all nodes share each result."""
 
 import functools
+import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import SignatureScheme
+from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 
 MAX_CACHED_RESULTS = 2**14
@@ -52,9 +54,15 @@ class SharedRules(ChainRules):
         self.states = {genesis.run_id: super().create_initial_state()}  # By block hash.
         self._scheduler, self._successors, self._verdicts = scheduler, TimedCache(scheduler), TimedCache(scheduler)
         self._latest_contents: dict[object, BlockContent] = {}  # By process. A real node caches that result.
+        self._weights_roots = weakref.WeakKeyDictionary[Checkpoint, bytes]()
 
     def create_initial_state(self) -> ChainState:
         return self.states[self.genesis.run_id]
+
+    def hash_checkpoint(self, learner: Learner, checkpoint: Checkpoint) -> bytes:
+        if checkpoint not in self._weights_roots:
+            self._weights_roots[checkpoint] = super().hash_checkpoint(learner, checkpoint)
+        return self._weights_roots[checkpoint]
 
     def create_verifier(self, state: ChainState) -> Verifier:
         return SharedVerifier(self.genesis.run_id, self.scheme, state.accounts, self._verdicts)
