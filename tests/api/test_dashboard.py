@@ -15,6 +15,7 @@ from loom_mesh.api.client import MeshClient
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import Ban
+from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -54,13 +55,16 @@ def test_dashboard_follows_the_chain_and_shows_names_as_text(create_stored_chain
     replace_state(chain, banned={0: Ban("false_result", 3)})
     chain.status_fields = {
         "stall_reason": "no quorum",
+        "network": NetworkStatus(warnings=("the key is in use twice",)),
         "audit_alarm_epochs": [2],
         "credit_refusals": {1: "too late", 2: "offline", 3: "offline"},
     }
     loss = chain.learner.compute_validation_loss(chain.learner.get_weights(chain.tip.checkpoint))
     wait_for_text(browser, "loss-note", f"{loss:.3f} at epoch 4")
     wait_for_text(browser, "bans", f"{MARKUP_NAME} {chain.keys[0].public_key.hex()[:8]} signed a false result, epoch 3")
-    wait_for_text(browser, "alerts", "epoch 2 failed replay.\nStalled for 0 s: no quorum")
+    wait_for_text(
+        browser, "alerts", "epoch 2 failed replay.\nWarning: the key is in use twice.\nStalled for 0 s: no quorum"
+    )
     assert len(browser.find_elements(By.CSS_SELECTOR, "#loss-chart circle")) == 5
     assert browser.find_element(By.ID, "refusals").text == "2\N{EN DASH}3 offline\n1 too late"
     assert browser.find_elements(By.TAG_NAME, "img") == []
@@ -135,11 +139,26 @@ def test_curve_starts_at_the_snapshot_of_a_joiner(stored_chain, start_api, brows
     assert browser.find_element(By.ID, "loss-note").text.endswith("at epoch 6")
 
 
-def test_late_progress_fills_the_chart(create_stored_chain, start_api, browser, monkeypatch):
-    points = [{"epoch": 100 * index, "loss": 1 + 4 / (1 + index) ** 2} for index in range(40)]
-    monkeypatch.setattr(Monitor, "poll_losses", lambda *_: {"points": points, "pending_count": 0, "error": None})
-    browser.get(start_api(create_stored_chain()))
-    wait_for_text(browser, "loss-chart", "Epoch\nLoss (nats per token)")
+@pytest.fixture
+def show_curve(create_stored_chain, start_api, browser, monkeypatch):
+    def show(indices):
+        points = [{"epoch": 100 * index, "loss": 1 + 4 / (1 + index) ** 2} for index in indices]
+        curve = {"points": points, "stride_epochs": 100, "pending_count": 0, "error": None}
+        monkeypatch.setattr(Monitor, "poll_losses", lambda *_: curve)
+        browser.get(start_api(create_stored_chain()))
+        wait_for_text(browser, "loss-chart", "Epoch\nLoss (nats per token)")
+
+    return show
+
+
+def test_no_line_crosses_epochs_that_are_not_evaluated_yet(show_curve, browser):
+    show_curve([20, 21, 22, 39])
+    commands = browser.find_element(By.CSS_SELECTOR, "#loss-chart path").get_dom_attribute("d").split()
+    assert [command[0] for command in commands] == ["M", "L", "L", "M"]
+
+
+def test_late_progress_fills_the_chart(show_curve, browser):
+    show_curve(range(40))
     circles = browser.find_elements(By.CSS_SELECTOR, "#loss-chart circle")
     assert circles[-1].rect["y"] - circles[-10].rect["y"] > 30
 

@@ -112,6 +112,7 @@ class Monitor:
         points = [{"epoch": epoch, "loss": loss} for epoch, loss in sorted(self._losses.items())]
         return {
             "points": [point for point in points if point["epoch"] >= self._first_curve_epoch],
+            "stride_epochs": select_loss_epochs(self.node.tip.state.epoch).step,
             "pending_count": len(self._list_missing_epochs()),
             "error": self._error,
         }
@@ -146,6 +147,7 @@ class Monitor:
         missing = [
             epoch for epoch in epochs if epoch not in covered and self._first_curve_epoch <= epoch < latest_epoch
         ]
+        missing.sort(key=lambda epoch: 2 * epoch < latest_epoch)  # The chart shows the second half by default.
         return missing if latest_epoch in self._losses else [latest_epoch, *missing]
 
     async def _evaluate_missing_epochs(self, history: History) -> None:
@@ -155,7 +157,7 @@ class Monitor:
             try:
                 await self._evaluate_tip(await history.load_tip(epoch, may_restore=False))
             except ChainError:
-                self._first_curve_epoch = epoch + 1
+                self._first_curve_epoch = max(self._first_curve_epoch, epoch + 1)
             except OSError as error:
                 self._error = str(error)
             await asyncio.sleep((time.monotonic() - start_time) * (1 / MAX_CURVE_TIME_SHARE - 1))

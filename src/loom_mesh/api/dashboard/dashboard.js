@@ -48,6 +48,7 @@ function renderStatus(status, overview) {
   const alerts = [
     ...status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`),
     ...Object.values(training.alarms).map((text) => `Alarm: ${text}.`),
+    ...status.network.warnings.map((text) => `Warning: ${text}.`),
     status.stall_reason && `Stalled for ${Math.round(status.seconds_since_finalization)} s: ${status.stall_reason}.`,
     status.data_error && `Training waits for its data, and retries by itself: ${status.data_error}`,
   ];

@@ -7,10 +7,11 @@ const MIN_ZOOMED_POINT_COUNT = 8;
 // The loss falls so fast at first that later progress is invisible on a scale that includes the start.
 function selectVisiblePoints(points) {
   if (getElement("whole-curve").checked) return points;
-  return points.slice(-Math.max(MIN_ZOOMED_POINT_COUNT, Math.ceil(points.length / 2)));
+  const firstEpoch = points.at(-1)?.epoch / 2;
+  return points.filter(({ epoch }, index) => epoch >= firstEpoch || index >= points.length - MIN_ZOOMED_POINT_COUNT);
 }
 
-export function renderLosses({ points: allPoints, pending_count: pendingCount, error }) {
+export function renderLosses({ points: allPoints, stride_epochs: strideEpochs, pending_count: pendingCount, error }) {
   const points = selectVisiblePoints(allPoints);
   const latest = points.at(-1);
   const notes = [
@@ -45,7 +46,10 @@ export function renderLosses({ points: allPoints, pending_count: pendingCount, e
       createShape("text", { x: getX(epoch), y: height - bottom + 16, "text-anchor": "middle" }, epoch),
     );
   }
-  shapes.push(createShape("polyline", { points: points.map(({ epoch, loss }) => [getX(epoch), getY(loss)]).join(" ") }));
+  // No line crosses epochs that have not been evaluated yet.
+  const isConnected = (index) => index > 0 && points[index].epoch - points[index - 1].epoch < 2 * strideEpochs;
+  const commands = points.map(({ epoch, loss }, index) => `${isConnected(index) ? "L" : "M"}${getX(epoch)},${getY(loss)}`);
+  shapes.push(createShape("path", { d: commands.join(" ") }));
   for (const { epoch, loss } of points) {
     const title = createShape("title", {}, `epoch ${epoch}: ${loss.toFixed(4)}`);
     shapes.push(createShape("circle", { cx: getX(epoch), cy: getY(loss), r: 2.5 }, title));

@@ -3,9 +3,7 @@
 import functools
 import itertools
 import math
-import multiprocessing
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from loom_mesh.api.client import MeshClient, RemoteArchive
@@ -17,8 +15,7 @@ from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.testbed.checker.history import ChainEvaluated
 from loom_mesh.testbed.cluster.node_image import NodeImage
-
-_worker_image: NodeImage
+from loom_mesh.testbed.emulation.processes import open_fork_pool
 
 
 def divide_eras(era_starts: list[int], last_epoch: int, machine_count: int) -> list[range]:
@@ -59,11 +56,8 @@ def _compute_losses(
 ) -> tuple[dict[int, float], str | None]:
     scenario = image.population.scenario
     client, failure = MeshClient(url, image.population.genesis.run_id.hex()), None
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork"), _start_worker, (image,)) as pool,
-    ):
-        futures = {0: pool.submit(_compute_loss, None)}
+    with tempfile.TemporaryDirectory() as directory, open_fork_pool(image, worker_count) as submit:
+        futures = {0: submit(_compute_loss, None)}
         for epoch in epochs:
             if (epoch - scenario.duration_epochs) % scenario.validation_interval_epochs and epoch != epochs[-1]:
                 continue
@@ -73,22 +67,17 @@ def _compute_losses(
             except (ApiError, ChainError) as error:
                 failure = f"the weights of epoch {epoch} were not served: {error}"
                 break
-            futures[epoch] = pool.submit(_compute_loss, path)
+            futures[epoch] = submit(_compute_loss, path)
             list(futures.values())[-2 * worker_count :][0].result()  # Bounds the files that wait on disk.
         return {epoch: round(future.result(), 5) for epoch, future in futures.items()}, failure
 
 
-def _start_worker(image: NodeImage) -> None:
-    global _worker_image
-    _worker_image = image
-
-
-def _compute_loss(path: Path | None) -> float:
+def _compute_loss(image: NodeImage, path: Path | None) -> float:
     """Evaluate and delete a downloaded checkpoint. None stands for the initial one."""
-    learner = _worker_image.learner
+    learner = image.learner
     checkpoint = learner.deserialize_checkpoint([path.read_bytes()]) if path else learner.create_initial_checkpoint()
     if path:
         path.unlink()
     return learner.compute_validation_loss(
-        learner.get_weights(checkpoint), _worker_image.population.scenario.validation_sequence_count
+        learner.get_weights(checkpoint), image.population.scenario.validation_sequence_count
     )

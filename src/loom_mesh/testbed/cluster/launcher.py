@@ -244,7 +244,9 @@ class Launcher:
         lagging = [node for node in self.supervisor.list_honest_nodes() if node.finalized_epoch < observer.state.epoch]
         self._log_statuses("behind at the end", lagging)
         server_share = min(1, PROBE_REDUNDANCY / max(1, self.image.network.machine_count - 1))
-        source = observer.probe_holdings(math.ceil(server_share * (observer.max_registry_size // 3 + 1)))
+        server_count = math.ceil(server_share * (observer.max_registry_size // 3 + 1))
+        self.log_event(f"downloading every epoch from {server_count} nodes")
+        source = observer.probe_holdings(server_count, self._core_count)
         progress.phases[self._index] = Phase.SETTLED
         if self.image.network.machine_count > 1:
             self._wait_until(

@@ -18,6 +18,7 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
+from loom_mesh.testbed.emulation.processes import open_fork_pool
 from loom_mesh.testbed.hosts import create_random
 
 LIVE_TIMEOUT_SECONDS = 2.0
@@ -77,13 +78,20 @@ class Observer:
         self._record_hash(node, status.finalized_epoch, status.finalized_hash)
         return status
 
-    def probe_holdings(self, required_server_count: int) -> Node | None:
+    def probe_holdings(self, required_server_count: int, worker_count: int) -> Node | None:
         """Download every epoch from `required_server_count` registered nodes. Return the node that stores the most."""
         registered = {self.state.accounts[node_id].identity.name for node_id in self.state.registry}
         nodes = [node for node in self._supervisor.list_honest_nodes() if node.name in registered]
         nodes.sort(key=lambda node: node.start_epoch)
         missing_counts = {entry.block.epoch: required_server_count for entry in self.entries}
-        holdings = [self._probe_disk(node, missing_counts) for node in nodes]
+        holdings: list[tuple[list[int], list[int]]] = []
+        with open_fork_pool(self, worker_count) as submit:
+            while remaining_nodes := nodes[len(holdings) :]:
+                epochs = [epoch for epoch, count in missing_counts.items() if count]
+                batch = remaining_nodes[: max(missing_counts.values(), default=0) or None]
+                for future in [submit(Observer._probe_disk, node.slot, epochs) for node in batch]:
+                    holdings.append(future.result())
+                    missing_counts.update({epoch: max(0, missing_counts[epoch] - 1) for epoch in holdings[-1][0]})
         requests = []
         for _, block_only_epochs in holdings:
             requests.append([epoch for epoch in block_only_epochs if missing_counts[epoch]])
@@ -98,14 +106,13 @@ class Observer:
         stored_counts = [len(stored) for stored, _ in holdings]
         return nodes[stored_counts.index(max(stored_counts))] if nodes else None
 
-    def _probe_disk(self, node: Node, missing_counts: dict[int, int]) -> tuple[list[int], list[int]]:
-        """Return the epochs whose delta `node` stores, deducted from `missing_counts`, and those with only a block."""
-        self.fetch_status(node)
+    def _probe_disk(self, slot: int, epochs: list[int]) -> tuple[list[int], list[int]]:
+        """Return those of `epochs` whose delta the node on `slot` stores, and those for which it has only a block."""
+        self.fetch_status(node := self._supervisor.nodes[slot])
         stored_epochs, block_only_epochs = [], []
-        for epoch, entry in enumerate(self.entries, start=1):
-            if missing_counts[epoch] and self._is_block_served(node, entry):
+        for epoch in epochs:
+            if self._is_block_served(node, entry := self.entries[epoch - 1]):
                 if self._probe_delta(node, entry, "/v1/blobs", FINAL_TIMEOUT_SECONDS):
-                    missing_counts[epoch] -= 1
                     stored_epochs.append(epoch)
                 else:
                     block_only_epochs.append(epoch)

@@ -143,7 +143,7 @@ class ProcessLink:
 
     def open_socket(self, address: Address) -> UdpSocket:
         node_socket = EncapsulatingSocket(address[1], self._get_addressing, self._socket.getsockname())
-        self._node_port[0] = node_socket.local_address[1]
+        self._node_port[0] = node_socket.loopback_port
         return node_socket
 
     def update_addresses(self) -> None:
@@ -160,6 +160,8 @@ class EncapsulatingSocket(UdpSocket):
     def __init__(self, port: int, get_addressing: Callable[[], Addressing], router_address: Address) -> None:
         super().__init__((LOOPBACK_HOST, 0))
         self._port, self._get_addressing, self._router_address = port, get_addressing, router_address
+        # A node would advertise the loopback address, and then warn that no peer reaches it.
+        self.loopback_port, self.local_address = self.local_address[1], ("0.0.0.0", port)
 
     def send_datagram(self, data: bytes, address: Address) -> None:
         self._send_packet(self._port, address, data, DEFAULT_HOP_LIMIT)
