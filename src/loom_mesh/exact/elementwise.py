@@ -68,7 +68,9 @@ _TRITON_KERNEL = f"""def run_kernel({{parameters}}, width):
     {{row_lines}}
     {{lines}}
 """
+_MAX_SCRATCH_LENGTH = 2**24
 _build_lock = threading.Lock()
+_scratch_buffers = threading.local()
 
 
 def round_to_codes(values: Values, limit: Values) -> Values:
@@ -180,6 +182,19 @@ def allocate_tensor(backend: Backend, shape: tuple[int, ...], dtype: str) -> Ten
     import torch
 
     return backend.create_zeros((0,)).new_empty(shape, dtype=getattr(torch, dtype))
+
+
+def get_scratch_matrix(backend: Backend, name: str, shape: tuple[int, ...]) -> Tensor:
+    """Return an uninitialized float32 matrix, which the calling thread's next call with `name` may overwrite.
+
+    The C library maps each large array anew, and unmaps it while the caller holds the GIL.
+    """
+    buffers, length = vars(_scratch_buffers), math.prod(shape)
+    if backend.name == "cuda" or length > _MAX_SCRATCH_LENGTH:
+        return allocate_tensor(backend, shape, "float32")
+    if len(buffers.get(name, ())) < length:
+        buffers[name] = np.empty(length, np.float32)
+    return buffers[name][:length].reshape(shape)
 
 
 def upload_tensor(backend: Backend, values: NDArray[Any]) -> Tensor:

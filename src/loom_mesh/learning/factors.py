@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from loom_mesh.exact.elementwise import (
     download_tensor,
+    get_scratch_matrix,
     map_elements,
     measure_rms,
     round_to_codes,
@@ -49,7 +50,9 @@ def create_factor(axis: Axis) -> dict[str, NDArray[Any]]:
 
 
 def _load_basis(backend: Backend, codes: Tensor) -> Tensor:
-    return map_elements(backend, expand_codes, (codes, 1 / BASIS_SCALE), "float32")[0]
+    """The thread's next call overwrites the result."""
+    basis = get_scratch_matrix(backend, "basis", codes.shape)
+    return map_elements(backend, expand_codes, (codes, 1 / BASIS_SCALE), basis)[0]
 
 
 def rotate_matrix(

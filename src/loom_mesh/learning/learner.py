@@ -50,16 +50,16 @@ PREFETCHED_STEP_COUNT = 64
 
 def _interleave_slices(
     settings: EpochSettings, averages: Sequence[tuple[FloatArray, int]], start: int, end: int
-) -> FloatArray:
+) -> tuple[FloatArray, FloatArray]:
     """Return the values and the confidences of a delta from `start` to `end`. Slices take its coefficients in turn."""
-    result = np.zeros((2, end - start), np.float32)
-    for offset in range(len(averages)):
-        position, index = divmod(start + offset, len(averages))
-        (average, weight), (values, confidences) = averages[index], result[:, offset :: len(averages)]
-        part = average[position:][: len(values)]
-        values[: len(part)] = part * math.sqrt(settings.group_count)  # Noise then has the same moment at any count.
-        confidences[: len(part)] = math.sqrt(min(1, weight / settings.group_count))
-    return result
+    position, offset = divmod(start, len(averages))
+    parts = np.zeros((len(averages), end // len(averages) + 1 - position), np.float32)
+    for part, (average, _) in zip(parts, averages, strict=True):
+        part[: max(0, len(average) - position)] = average[position : position + len(part)]
+    parts *= math.sqrt(settings.group_count)  # Noise then has the same moment at any count.
+    confidences = np.array([math.sqrt(min(1, weight / settings.group_count)) for _, weight in averages], np.float32)
+    selected = slice(offset, offset + end - start)
+    return parts.T.ravel()[selected], np.tile(confidences, parts.shape[1])[selected]
 
 
 class SketchLearner:
@@ -113,14 +113,14 @@ class SketchLearner:
         batches = self._sample_task_batches(task)
         with self._memory_lock:
             results = self._train_matrices(base, task, residual, batches)
-        digests = self._map_jobs(lambda item: hashlib.sha256((item.change + 0.0).astype("<f4").data).digest(), results)
         sketch = np.concatenate([result.sketch for result in results])
         slices = self._map_jobs(
             lambda index: encode_slice(settings, sketch[index :: settings.slice_count], settings.sketch_slice_bytes),
             range(settings.slice_count),
         )
         tensors = {name: tensor for result in results for name, tensor in result.residual_tensors.items()}
-        return Update(hashlib.sha256(b"".join(digests)).digest(), tuple(slices), Residual(task.epoch, tensors))
+        change_hash = hashlib.sha256(b"".join(result.change_digest for result in results)).digest()
+        return Update(change_hash, tuple(slices), Residual(task.epoch, tensors))
 
     def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
         byte_limit = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
@@ -223,6 +223,7 @@ class SketchLearner:
             self.pipeline_depth,
         )
         trainers: dict[Matrix, MatrixTrainer] = {}
+        results: dict[Matrix, MatrixResult] = {}
         tensors: dict[str, Tensor] = dict(base.tensors)
         pending_jobs = PendingJobs(self._map_jobs)
 
@@ -236,6 +237,8 @@ class SketchLearner:
             def train_matrix(matrix: Matrix) -> None:
                 trainers[matrix].add_gradient(gradient.reshape(-1, matrix.columns.length)[matrix.row_range], is_last)
                 tensors[f"{matrix.name}/codes"] = None if is_last else trainers[matrix].compute_codes()
+                if is_last:
+                    results[matrix] = trainers.pop(matrix).finish_task()
 
             pending_jobs.start_jobs(train_matrix, split_weights(self.model)[name])
 
@@ -251,7 +254,7 @@ class SketchLearner:
                 micro_batch_size=-(-len(tokens) // micro_batch_count),
             )
             pending_jobs.wait_for_jobs()
-        return list(self._map_jobs(lambda matrix: trainers.pop(matrix).finish_task(), self._matrices))
+        return [results[matrix] for matrix in self._matrices]
 
     def _average_slices(self, settings: EpochSettings, delta: Delta) -> list[tuple[FloatArray, int]]:
         """Return for each slice the robust average of its valid inputs, and the number of groups in them."""

@@ -6,13 +6,21 @@ are cleared on a public schedule, so they depend only on the tasks of a short wi
 """
 
 import functools
+import hashlib
 import math
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from loom_mesh.exact.elementwise import download_tensor, map_elements, measure_rms, round_to_codes, scale_values
+from loom_mesh.exact.elementwise import (
+    download_tensor,
+    get_scratch_matrix,
+    map_elements,
+    measure_rms,
+    round_to_codes,
+    scale_values,
+)
 from loom_mesh.exact.formulas import Values, clip_values
 from loom_mesh.exact.interface import Backend, FloatArray, Tensor
 from loom_mesh.learning import window
@@ -42,7 +50,7 @@ class TaskContext(NamedTuple):
 
 
 class MatrixResult(NamedTuple):
-    change: FloatArray  # The task's own share of the selected coefficients.
+    change_digest: bytes  # Of the task's own share of the selected coefficients.
     sketch: FloatArray
     residual_tensors: Arrays
 
@@ -113,7 +121,8 @@ class MatrixTrainer:
         backend, tensors, (rows, columns, rms) = self._context.backend, self._context.base_tensors, self._damping
         lag = self._momentum_decay * self._momentum_decay
         operands = self._offset, self._offset_decay, self._momentum, lag, rows[:, None], columns[None]
-        (coefficients,) = map_elements(backend, _damp_offset, operands, "float32")
+        coefficients = get_scratch_matrix(backend, "coefficients", self._schedule.matrix.shape)
+        map_elements(backend, _damp_offset, operands, coefficients)
         change = rotate_matrix(backend, tensors, self._schedule.matrix, coefficients, is_inverse=True)
         row_scales = self._rate / (self._context.private_format.task_rms * rms) / tensors[f"{self._name}/units"]
         return map_elements(backend, _move_weights, (change, row_scales, tensors[f"{self._name}/codes"]), "int16")[0]
@@ -158,7 +167,8 @@ class MatrixTrainer:
         sketch: FloatArray = change * leads.take(selection.levels)
         sketch += errors + (offsets - errors) * hyperparameters.offset_share
         sketch /= self._schedule.predict_deviations(selection, deviations * context.private_format.task_rms)
-        return MatrixResult(change, sketch, tensors | {f"{self._name}/offset": offset, f"{self._name}/error": error})
+        digest = hashlib.sha256((change + 0.0).astype("<f4").data).digest()
+        return MatrixResult(digest, sketch, tensors | {f"{self._name}/offset": offset, f"{self._name}/error": error})
 
     def _track_sent_offsets(self, offset: NDArray[Any], selection: Selection, offsets: FloatArray) -> dict[str, Any]:
         """Return what is in flight, by age. It leaves `offset` when the next base includes its epoch.

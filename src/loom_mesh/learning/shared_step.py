@@ -9,9 +9,11 @@ import math
 from typing import Any, NamedTuple
 
 import numpy as np
+from numba import types
 from numpy.typing import NDArray
 
-from loom_mesh.exact.elementwise import download_tensor, map_elements, round_to_codes, upload_tensor
+from loom_mesh.exact.cpu.compiler import INDICES, compile_kernel
+from loom_mesh.exact.elementwise import download_tensor, get_scratch_matrix, map_elements, round_to_codes, upload_tensor
 from loom_mesh.exact.formulas import Values, clear_mantissa
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray
 from loom_mesh.exact.random_numbers import generate_uniform
@@ -64,9 +66,15 @@ def create_forecast(tensors: Arrays, matrix: Matrix) -> VarianceCodes:
     return encode_variances(np.concatenate([*spectra, _estimate_line_moments(statistics), level_moments]))
 
 
-def _add_samples(statistics: FloatArray, keys: IntegerArray, squares: FloatArray) -> None:
-    statistics[0] += np.bincount(keys, squares, statistics.shape[1])  # It adds in order, so the bits are portable.
-    statistics[1] += np.bincount(keys, None, statistics.shape[1])
+@compile_kernel(types.Array(types.float32, 2, "A"), INDICES, types.Array(types.float32, 1, "C"))
+def _add_samples(statistics: FloatArray, keys: IntegerArray, values: FloatArray) -> None:
+    """Add the squares and the count of `values` by key. It adds in order, so the bits are portable."""
+    totals = np.zeros(statistics.shape)
+    for index, key in enumerate(keys):
+        totals[0, key] += values[index] * values[index]
+        totals[1, key] += 1
+    for position in np.ndindex(totals.shape):
+        statistics[position] += totals[position]
 
 
 @functools.lru_cache(16)
@@ -116,18 +124,18 @@ def step_matrix(
 
     values = values * confidences * schedule.predict_deviations(selection)
     statistics = np.maximum(parent.tensors[f"{matrix.name}/moments"] * MOMENT_DECAY, MIN_STATISTIC)
-    _add_samples(statistics[:, -LEVEL_COUNT:], levels, values * values)
+    _add_samples(statistics[:, -LEVEL_COUNT:], levels, values)
     values /= np.sqrt(_estimate_level_moments(statistics)).take(levels)
-    squares = values * values
-    _add_samples(statistics[:, :row_count], rows, squares)
-    _add_samples(statistics[:, row_count:-LEVEL_COUNT], columns, squares)
+    _add_samples(statistics[:, :row_count], rows, values)
+    _add_samples(statistics[:, row_count:-LEVEL_COUNT], columns, values)
     deviations = np.sqrt(_estimate_line_moments(statistics))
     values /= deviations.take(rows) * deviations[row_count:].take(columns)
 
     row_factors, column_factors, damping_rms = schedule.compute_damping_factors(hyperparameters.damping_variance)
     values = values.clip(-MAX_DEVIATIONS, MAX_DEVIATIONS) * confidences * sizes.take(levels)
     values *= compute_damping(row_factors.take(rows), column_factors.take(columns))
-    coefficients = backend.create_zeros(matrix.shape)
+    coefficients = get_scratch_matrix(backend, "coefficients", matrix.shape)
+    coefficients[...] = 0
     coefficients.reshape(-1)[indices] = upload_tensor(backend, values)
     change = rotate_matrix(backend, parent.tensors, matrix, coefficients, is_inverse=True)
 
