@@ -83,19 +83,9 @@ def test_upgrade_activates_at_85_percent_and_deregisters_the_rest(create_chain):
         chain.append_block()
 
 
-@pytest.mark.parametrize("hostile_speed", [1, 2**30])
-def test_task_size_follows_the_speed_that_most_members_have(create_chain, hostile_speed):
-    chain = create_chain(20, task_seconds=10)
-    sequence_length = chain.genesis.config.model.sequence_length
-    speeds = [hostile_speed] * 3 + [sequence_length] * 8 + [9 * sequence_length] * 9
-    presences = [chain.create_presence(node_id, tokens_per_second=speed) for node_id, speed in enumerate(speeds)]
-    assert chain.append_block(*presences[:10]).controls == chain.state.recent[0].assignment.controls
-    assert chain.append_block(*presences[10:]).assignments[-1].settings.sequence_count == 10
-    assert chain.append_block(create_steering(chain, ChangeTraining(sequence_count=50))).controls.sequence_count == 50
-
-
 def test_tasks_continue_the_shuffled_data_after_a_change_of_their_size(create_chain):
-    chain = create_chain(20)
+    chain = create_chain(20, task_seconds=10)
+    chain.append_block(*(chain.create_presence(node_id, tokens_per_second=1) for node_id in range(10)))
     states = [chain.append_block(create_steering(chain, ChangeTraining(sequence_count=count))) for count in (7, 50, 3)]
     tasks = [create_task(state, state.assignments[-1].epoch, 0) for state in states]
     offsets = [task.first_sequence_index - tasks[0].first_sequence_index for task in tasks]

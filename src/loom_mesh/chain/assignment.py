@@ -14,7 +14,8 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability
 from loom_mesh.chain.planner import create_epoch_settings, plan_exchange
 from loom_mesh.chain.records import Manifest
-from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, Assignment, ChainState, Era, Roster, TrainingControls
+from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, Assignment, ChainState, Era, Roster
+from loom_mesh.chain.task_sizes import list_task_sizes
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, VIEWS_PER_ROUND, compute_frozen_threshold
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.crypto.hashing import hash_values
@@ -129,10 +130,12 @@ def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignm
     )
 
 
-def _derive_settings(genesis: Genesis, era: Era, controls: TrainingControls) -> EpochSettings:
+def _derive_settings(genesis: Genesis, state: ChainState, era: Era) -> EpochSettings:
+    controls, task_sizes = state.controls, list_task_sizes(state, era, genesis.config)
     return replace(
         create_epoch_settings(genesis.config, era.exchange),
-        sequence_count=controls.sequence_count,
+        sequence_count=round(sum(task_sizes) / len(task_sizes)),
+        task_sizes=task_sizes,
         learning_rate_scale=controls.learning_rate_scale,
         final_epoch=controls.final_epoch or None,
         data=controls.data,
@@ -140,7 +143,7 @@ def _derive_settings(genesis: Genesis, era: Era, controls: TrainingControls) -> 
 
 
 def _count_assigned_sequences(latest: Assignment) -> int:
-    return latest.first_sequence_index + latest.has_task * latest.settings.group_count * latest.settings.sequence_count
+    return latest.first_sequence_index + latest.has_task * sum(latest.settings.task_sizes)
 
 
 def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment | None) -> ChainState:
@@ -168,7 +171,7 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         state.roster.public_nodes or state.registry,
         leader,
         state.controls,
-        _derive_settings(genesis, era, state.controls),
+        _derive_settings(genesis, state, era),
         mergers,
         _count_assigned_sequences(previous) if previous else 0,
     )

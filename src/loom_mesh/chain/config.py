@@ -45,7 +45,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     audit_run_epochs: Annotated[int, Meta(gt=0, le=1024)] = 256
     # The run ends with this epoch, and its nodes keep serving the chain. By default it has no end.
     final_epoch: Annotated[int, Meta(gt=0, lt=2**31)] | None = None
-    # If set, the task size follows the members' speeds, so that three quarters of them finish in this time.
+    # If set, each group's task size follows its members' speeds, so that enough of them finish in this time.
     task_seconds: TaskSeconds | None = None
 
 

@@ -37,9 +37,11 @@ class Member(Struct, frozen=True, forbid_unknown_fields=True):
     version: Literal[1] = 1
     reachability: Reachability = 0  # By default it follows from `address`.
     uplink_bytes_per_second: Index = 0
+    tokens_per_second: Index = 0
 
     def create_profile(self) -> Profile:
-        return Profile(self.reachability or (PUBLIC if self.address else PUNCHABLE), self.uplink_bytes_per_second)
+        reachability = self.reachability or (PUBLIC if self.address else PUNCHABLE)
+        return Profile(reachability, self.uplink_bytes_per_second, tokens_per_second=self.tokens_per_second)
 
 
 class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):

@@ -74,11 +74,11 @@ class Ban(NamedTuple):
 class TrainingControls(Record, frozen=True):
     """The settings that steering can change."""
 
-    sequence_count: int  # Per task.
+    sequence_count: int  # Per task, unless declared speeds and `task_seconds` give another size.
     learning_rate_scale: float = 1.0
     final_epoch: int = 0  # The last epoch with a task; 0 if the run has no end.
     is_paused: bool = False
-    task_seconds: float = 0.0  # If positive, `sequence_count` follows the members' speeds.
+    task_seconds: float = 0.0  # If positive, each group's task size follows its members' speeds.
     data: DataConfig | None = None  # By default that of the genesis.
     adoption: AdoptWeights | None = None  # The latest.
     adoption_epoch: int = 0  # The block that performs `adoption`.

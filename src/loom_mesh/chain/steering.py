@@ -4,18 +4,14 @@ import operator
 
 from msgspec.structs import asdict, replace
 
-from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.records import AdoptWeights, Block, ChangeTraining, Steering, Upgrade
 from loom_mesh.chain.state import ChainState, TrainingControls
-from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
 
 MAX_PENDING_COUNT = 16
 READY_PERCENT = 85  # A quorum is then ready even if 15% of the nodes have declared it falsely.
 RESTORE_POINT_DENSITY = 16  # A restore point is kept for this many times the largest power of two that divides it.
-MAX_TASK_SIZE_RATIO = 8  # Between a task size that follows the members' speeds and that of the genesis.
-TASK_SIZE_TOLERANCE = 0.15
 
 
 def build_steering_message(run_id: bytes, steering: Steering) -> bytes:
@@ -89,16 +85,3 @@ def add_restore_point(state: ChainState, block: Block) -> tuple[tuple[int, bytes
 def change_controls(controls: TrainingControls, change: ChangeTraining) -> TrainingControls:
     controls = replace(controls, task_seconds=0.0) if change.sequence_count else controls
     return replace(controls, **{name: value for name, value in asdict(change).items() if value is not None})
-
-
-def adapt_task_size(state: ChainState, config: RunConfig) -> TrainingControls:
-    """Size the task for the lower quartile of a quorum's declared speeds, which hostile nodes cannot fill."""
-    controls, initial_count = state.controls, config.training.get_sequence_count()
-    node_ids = state.registry if controls.task_seconds else ()
-    speeds = sorted(filter(None, (state.accounts[node_id].profile.tokens_per_second for node_id in node_ids)))
-    if len(speeds) < compute_quorum(len(state.registry)):
-        return controls
-    count = int(speeds[len(speeds) // 4] * controls.task_seconds) // config.model.sequence_length
-    count = min(max(count, initial_count // MAX_TASK_SIZE_RATIO, 1), initial_count * MAX_TASK_SIZE_RATIO)
-    is_close = abs(count - controls.sequence_count) <= TASK_SIZE_TOLERANCE * controls.sequence_count
-    return controls if is_close else replace(controls, sequence_count=count)

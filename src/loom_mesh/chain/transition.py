@@ -45,7 +45,7 @@ from loom_mesh.chain.state import (
     Roster,
     TrainingControls,
 )
-from loom_mesh.chain.steering import adapt_task_size, add_restore_point
+from loom_mesh.chain.steering import add_restore_point
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
@@ -195,7 +195,7 @@ class ChainRules:
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))
         periods = advance_periods(state.credit_periods, merged.assignment, merged_groups)
-        task_token_count = merged.assignment.controls.sequence_count * self.genesis.config.model.sequence_length
+        sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = 0 < state.controls.final_epoch <= block.epoch and not any(
             item.has_task for item in parent.assignments[1:]
         )
@@ -212,8 +212,8 @@ class ChainRules:
             merger_miss_counts=count_merger_misses(parent, content.manifest),
             credit_periods=periods,
             restore_points=add_restore_point(parent, block),
-            merged_token_count=parent.merged_token_count + len(merged_groups) * task_token_count,
+            merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
             is_finished=has_ended and all(is_settled(period, block.epoch) for period in periods),
         )
-        state = replace(state, audits=advance_audits(state, mesh), controls=adapt_task_size(state, self.genesis.config))
+        state = replace(state, audits=advance_audits(state, mesh))
         return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

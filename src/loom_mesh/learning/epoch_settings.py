@@ -16,10 +16,14 @@ class EpochSettings(msgspec.Struct, frozen=True, array_like=True):
     sketch_slice_bytes: int
     partial_slice_bytes: int  # The output of the first of two merge rounds; otherwise 0.
     delta_slice_bytes: int  # The output of the last merge round; 0 if every node merges the sketches directly.
-    sequence_count: int  # Per task, including the shared batch.
+    sequence_count: int  # Of the mean task, including the shared batch.
     learning_rate_scale: float = 1.0
     final_epoch: int | None = None  # The learning rate reaches zero there.
     data: DataConfig | None = None  # Replaces the data of the genesis for tasks, but not for shared batches.
+    task_sizes: tuple[int, ...] = ()  # The sequence count by group. By default each is `sequence_count`.
+
+    def get_task_size(self, group: int) -> int:
+        return self.task_sizes[group] if self.task_sizes else self.sequence_count
 
 
 def split_payload(payload_bytes: int, group_count: int, slice_count: int, round_count: int) -> tuple[int, int, int]:

@@ -189,9 +189,9 @@ class SketchLearner:
     def _sample_task_batches(self, task: Task) -> list[IntegerArray]:
         """Return the batch of each local step. They leave time for the shared batch."""
         shared_count = rules.has_shared_batch(task.epoch) * rules.count_shared_sequences(self.model, self.training)
-        count = max(1, task.settings.sequence_count - shared_count)
+        count = max(1, task.settings.get_task_size(task.group) - shared_count)
         step_count = rules.derive_hyperparameters(self.model, self.training, task.settings).local_step_count
-        shape = task.settings.group_count, task.settings.sequence_count, self.model.sequence_length
+        shape = list(map(task.settings.get_task_size, range(task.settings.group_count))), self.model.sequence_length
         dataset = self._open_task_data(task.settings.data) if task.settings.data else self.dataset
         tokens = dataset.sample_task_batch(task.batch_seed, task.first_sequence_index, task.group, *shape)
         return np.array_split(tokens[:count], min(count, step_count))

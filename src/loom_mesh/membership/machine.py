@@ -205,14 +205,13 @@ class Membership:
         if epoch <= state.epoch:
             self._timers.schedule("claims", self._get_collection_seconds(), self._send_claims)
 
-    def record_task_duration(self, epoch: int, seconds: float) -> None:
+    def record_task_duration(self, epoch: int, group: int, seconds: float) -> None:
         """Declare the median speed of the latest tasks, if the task size follows it and it has changed."""
         local, assignment = self._local, self._local.state.find_assignment(epoch)
         if not (assignment and assignment.controls.task_seconds and seconds > 0) or local.node_id is None:
             return
-        self._speeds.append(
-            assignment.controls.sequence_count * local.rules.genesis.config.model.sequence_length / seconds
-        )
+        token_count = assignment.settings.get_task_size(group) * local.rules.genesis.config.model.sequence_length
+        self._speeds.append(token_count / seconds)
         speed, declared = statistics.median(self._speeds), local.state.accounts[local.node_id].profile.tokens_per_second
         if len(self._speeds) == SPEED_SAMPLE_COUNT and abs(speed - declared) > SPEED_TOLERANCE * declared:
             self.update_profile(tokens_per_second=min(math.ceil(speed), 2**30))

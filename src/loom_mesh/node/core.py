@@ -203,7 +203,7 @@ class NodeCore:
                 self._update_timing()
             case TaskFinished(epoch, group, update, is_signable, seconds):
                 self.membership.record_result(epoch, group, update.change_hash)
-                self.membership.record_task_duration(epoch, seconds)
+                self.membership.record_task_duration(epoch, group, seconds)
                 self._reporter.record_task(epoch, update if is_signable else None)
                 if is_signable:
                     self._submit_update(epoch, group, update)

@@ -4,6 +4,7 @@ A slot is one emulated host. The founders come first, then the hosts of `join` f
 keys. Each new identity on a slot is a new generation, with its own name, key and port.
 """
 
+import math
 import random
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
@@ -47,6 +48,7 @@ def create_run_config(scenario: Scenario) -> RunConfig:
         training = replace(training, sequence_count=max(1, round(sequence_count)))
     uplink = 8 * plan.uplink_bytes_per_second * scenario.time_compression
     mesh = replace(config.mesh, uplink_bits_per_second=uplink, final_epoch=scenario.duration_epochs)
+    mesh = replace(mesh, task_seconds=mesh.task_seconds and mesh.task_seconds / scenario.time_compression)
     return replace(config, mesh=mesh, training=training)
 
 
@@ -55,6 +57,7 @@ class HostProfile(NamedTuple):
     slowdown: float  # The factor on the durations of its jobs.
     adversary: AdversaryConfig | None
     has_unforwarded_port: bool = False
+    tokens_per_second: int = 0  # The emulated speed, if task sizes follow it.
 
     def get_advertised_address(self, addressing: Addressing, port: int) -> Address | None:
         if addressing.is_outbound_only and not self.has_unforwarded_port:
@@ -62,10 +65,11 @@ class HostProfile(NamedTuple):
         return str(addressing.ipv6_host or addressing.ipv4_host), port
 
     def create_member(self, key: NodeKey, name: str, port: int) -> Member:
-        """Return a founder that declares its class and uplink."""
+        """Return a founder that declares its class, uplink and speed."""
         member = create_member(key, name, self.get_advertised_address(self.link.addressing, port))
         rate = self.link.uplink_bytes_per_second * (get_declared_uplink_factor(self.adversary) if self.adversary else 1)
         reachability = member.reachability if self.has_unforwarded_port else self.link.addressing.reachability
+        member = replace(member, tokens_per_second=self.tokens_per_second)
         return replace(member, reachability=reachability, uplink_bytes_per_second=min(int(rate), 2**31 - 1))
 
 
@@ -180,4 +184,6 @@ class HostTable:
             mtu_bytes=network.mtu_bytes if slot in self._small_mtu_slots else MTU_BYTES,
             is_flooding=adversary is not None and is_flooding(adversary),
         )
-        return HostProfile(link, self._draw_slowdown(slot), adversary, slot in self._unforwarded_slots)
+        slowdown, mean_speed = self._draw_slowdown(slot), scenario.mesh.task_seconds and scenario.cpu.tokens_per_second
+        speed = math.ceil((mean_speed or 0) * scenario.time_compression / slowdown)
+        return HostProfile(link, slowdown, adversary, slot in self._unforwarded_slots, speed)

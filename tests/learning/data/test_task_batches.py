@@ -25,7 +25,7 @@ class OffsetDataset(TokenStreamDataset):
 def sample_epochs(dataset, epochs):
     return np.concatenate(
         [
-            dataset.sample_task_batch(b"%d" % epoch, 20 * epoch, group, 5, 4, 128)
+            dataset.sample_task_batch(b"%d" % epoch, 20 * epoch, group, [4, 2, 6, 3, 5], 128)
             for epoch in epochs
             for group in range(5)
         ]
@@ -47,7 +47,7 @@ def test_each_pass_covers_the_training_split_in_another_order():
 
 
 def test_seed_selects_a_stored_batch():
-    batches = [OffsetDataset(10**12).sample_task_batch(seed, 7, 0, 1, 2, 2048)[:, 0].tolist() for seed in (b"a", b"b")]
+    batches = [OffsetDataset(10**12).sample_task_batch(seed, 7, 0, [2], 2048)[:, 0].tolist() for seed in (b"a", b"b")]
     assert batches == [[982384244746, 71854944355], [982384244791, 71854944371]]
 
 
@@ -69,7 +69,7 @@ def test_mixture_is_pinned_and_checked_by_component(tmp_path):
     config = pin_data_config(
         DataConfig("shards", str(tmp_path), mixture=(MixtureComponent("a", 3), MixtureComponent("b", 1)))
     )
-    assert sorted(open_dataset(config, 256).sample_task_batch(b"", 1, 0, 1, 4, 8)[:, 0]) == list(b"aaab")
+    assert sorted(open_dataset(config, 256).sample_task_batch(b"", 1, 0, [4], 8)[:, 0]) == list(b"aaab")
     (tmp_path / "c/manifest.json").replace(tmp_path / "b/manifest.json")
     with pytest.raises(OSError, match=config.mixture[1].content_hash):
         open_dataset(config, 256)

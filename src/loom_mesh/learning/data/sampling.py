@@ -2,6 +2,7 @@
 
 import hashlib
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from typing import Literal, TypeAlias
 
 import numpy as np
@@ -54,20 +55,20 @@ class Dataset(ABC):
         epoch_seed: bytes,
         first_index: int,
         group_index: int,
-        group_count: int,
-        sequence_count: int,
+        task_sizes: Sequence[int],
         sequence_length: int,
     ) -> TokenArray:
         """Return one group's training sequences. No two tasks share one until the training split is used up.
 
         An epoch takes the sequences from `first_index` of a shuffled order. `epoch_seed`, which is the same for all
-        groups, divides them among the groups.
+        groups, divides them among the groups. `task_sizes` has the sequence count of each group.
         """
-        _check_batch_shape(sequence_count, sequence_length)
+        group_count = len(task_sizes)
         if not 0 <= group_index < group_count or first_index < 0:
             raise DataError(f"{group_index=} must be in [0, {group_count=}), and {first_index=} must not be negative")
-        total_count, seed = group_count * sequence_count, b"loom-data-v1/task/" + epoch_seed
-        rows = range(group_index * sequence_count, (group_index + 1) * sequence_count)
+        _check_batch_shape(min(task_sizes), sequence_length)
+        total_count, seed = sum(task_sizes), b"loom-data-v1/task/" + epoch_seed
+        rows = range(sum(task_sizes[:group_index]), sum(task_sizes[: group_index + 1]))
         indices = [first_index + permute_index(row, total_count, seed) for row in rows]
         return self.read_shuffled_rows(indices, b"%b/%d/%d" % (seed, first_index, group_index), sequence_length + 1)
 

@@ -111,7 +111,8 @@ class NodeImage:
         if self._results:
             learner = self._results.wrap_learner(learner)
         if task_seconds:
-            learner = create_slow_learner(learner, lambda: task_seconds * self.slowdowns[slot])
+            sequence_seconds = task_seconds / self.population.run_config.training.get_sequence_count()
+            learner = create_slow_learner(learner, lambda: sequence_seconds * self.slowdowns[slot])
         jobs = SlowJobRunner(
             environment.jobs, lambda: 1 if task_seconds else self.slowdowns[slot], lambda: self.audit_stalls[slot]
         )

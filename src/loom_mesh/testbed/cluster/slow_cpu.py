@@ -32,11 +32,11 @@ class SlowJobRunner:
         self._jobs.submit_job(queue, run_slowly, on_done)
 
 
-def create_slow_learner(learner: Learner, get_task_seconds: Callable[[], float]) -> Learner:
-    """Return a learner whose tasks and replays take at least `get_task_seconds()` each."""
+def create_slow_learner(learner: Learner, get_sequence_seconds: Callable[[], float]) -> Learner:
+    """Return a learner whose tasks and replays take at least `get_sequence_seconds()` per sequence."""
 
     def compute_update(base: Checkpoint, task: Task, residual: Residual | None) -> Update:
-        end_time = time.monotonic() + get_task_seconds()
+        end_time = time.monotonic() + task.settings.get_task_size(task.group) * get_sequence_seconds()
         update = learner.compute_update(base, task, residual)
         while (remaining_seconds := end_time - time.monotonic()) > 0:
             if task.is_cancelled():

@@ -64,7 +64,8 @@ class SharedLearner:
             raise TaskCancelledError
         if self.cost.is_mirror_down:
             raise DataUnavailableError("the simulated data mirror is down", MIRROR_RETRY_SECONDS)
-        self.cost.seconds += self._config.training_seconds
+        size_ratio = task.settings.get_task_size(task.group) / self._config.run.training.get_sequence_count()
+        self.cost.seconds += size_ratio * self._config.training_seconds
         self.cost.task = task
         return self._compute_update(base, dataclasses.replace(task, is_cancelled=Task.is_cancelled), residual)
 
