@@ -1,7 +1,7 @@
 """Records what the honest nodes report and send, and checks the invariants as it happens."""
 
 import sys
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -58,7 +58,7 @@ class Monitor:
         self._received_bytes: dict[Host, Counter[str]] = defaultdict(Counter)
         self._hosts_with_lost_disks: set[Host] = set()  # Until their next start.
         self._restarted_hosts: set[Host] = set()  # Until their first live finalization.
-        self._live_epochs: dict[Host, deque[int]] = defaultdict(lambda: deque(maxlen=32))  # Finalized on time.
+        self._live_epochs: dict[Host, int] = {}  # The first that it finalized on time since its latest fault.
         self._reported_epochs: dict[Host, int] = {}
         self._votes = VoteChecker(hosts, self.add_violation)
         self._votes.add_state(self.latest_state)
@@ -94,6 +94,7 @@ class Monitor:
 
     def record_stop(self, host: Host) -> None:
         self.pauses.record_stop(self._scheduler.now, host.name)
+        self._live_epochs.pop(host, None)
         self._close_window(host)
 
     def record_end(self) -> None:
@@ -118,7 +119,7 @@ class Monitor:
         if name == "finalized" and fields["is_live"]:
             self._restarted_hosts.discard(host)
             if fields["epoch"] >= self.latest_state.epoch and self.pauses.is_undisturbed(host.name):
-                self._live_epochs[host].append(fields["epoch"])
+                self._live_epochs.setdefault(host, fields["epoch"])
         if name in ("started", "finalized"):
             self._check_rollback(host, fields["epoch"])
         if name == "finalized":
@@ -142,6 +143,7 @@ class Monitor:
             self.chain[state.epoch] = FinalizedEpoch(time, entry, state)
             self._votes.add_state(state)
         if state.epoch > self.latest_state.epoch:
+            self._check_evictions(self._rules.states[entry.block.parent_hash], state)
             self.latest_state = state
             self.pauses.record_state(self._scheduler.now, state)
             for invariant, description in self._replay.check_block(entry, state):
@@ -166,7 +168,6 @@ class Monitor:
         self._check_durability(parent, entry)
         state = self._rules.states[bytes.fromhex(hash_hex)]
         self._check_bans(parent, state)
-        self._check_evictions(parent, state)
         self.new_entries.append((self._scheduler.now, entry))
         self.record_entry(self._scheduler.now, entry)
 
@@ -188,17 +189,19 @@ class Monitor:
                 self.add_violation("honest_ban", f"host {host.index} was banned in epoch {state.epoch}")
 
     def _check_evictions(self, parent: ChainState, state: ChainState) -> None:
-        keys = {
-            parent.accounts[node_id].identity.transport_key for node_id in set(parent.registry) - set(state.registry)
+        """A node that was live before its misses, and has had no fault since, must stay however far it lags."""
+        self._live_epochs = {
+            host: epoch for host, epoch in self._live_epochs.items() if self.pauses.is_undisturbed(host.name)
         }
-        recent_epochs = set(range(state.epoch - self._rules.genesis.config.mesh.eviction_miss_count - 2, state.epoch))
-        for host in self._hosts if keys else ():
-            if (
-                host.settings.key.transport_key in keys
-                and not host.is_leaving
-                and recent_epochs.issubset(self._live_epochs[host])
-            ):
-                self.add_violation("honest_eviction", f"host {host.index} was live, but evicted in epoch {state.epoch}")
+        miss_counts = {
+            parent.accounts[node_id].identity.transport_key: parent.missed_heartbeats.get(node_id, 0)
+            for node_id in set(parent.registry).difference(state.registry)
+        }
+        for host, live_epoch in self._live_epochs.items():
+            miss_count = miss_counts.get(host.settings.key.transport_key)
+            if miss_count is not None and live_epoch <= parent.epoch - miss_count and not host.is_leaving:
+                tip_epoch = self._reported_epochs[host]
+                self.add_violation("honest_eviction", f"block {state.epoch} evicted host {host.index} at {tip_epoch=}")
 
     def _create_abstention_test(self, host: Host) -> Callable[[int], bool]:
         adversary = host.adversary
