@@ -176,10 +176,11 @@ def test_audits_cover_every_update_once_in_runs_that_end_with_the_era(create_cha
     assert runs == [(1, 4), (5, 6), (7, 10), (11, 12)]
 
 
-def test_jury_dismisses_a_false_accusation(chain_with_jury):
+def test_jury_dismisses_a_false_accusation_and_its_author_is_banned(chain_with_jury):
     chain, case = chain_with_jury, chain_with_jury.state.audits.pending[0]
     state = chain.append_block(*create_verdicts(chain, case, is_valid=True), create_forgery(chain, case))
-    assert (state.audits.alarms, state.audits.passed_count, state.banned) == ((), 1, {})
+    assert (state.audits.alarms, state.audits.passed_count, len(case.accusers)) == ((), 1, 1)
+    assert state.banned == {case.accusers[0]: ("false_accusation", state.epoch)}
 
 
 def test_audit_backlog_is_bounded_without_any_verdict(create_chain):

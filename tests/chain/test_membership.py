@@ -1,14 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.absence import EVICTION_LEADER_COUNT, EVICTION_MISS_COUNT, list_witnesses
 from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.operations import MAX_OPERATION_COUNTS
-from loom_mesh.chain.records import Attendance, hash_public_key
+from loom_mesh.chain.records import Absence, Attendance, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS, MIN_REGISTRY_SIZE
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Ban
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
-
-MISS_COUNT = 8
 
 
 def select_body(chain, *operations):
@@ -146,10 +146,54 @@ def test_presence_expires(chain):
 def test_eviction_takes_consecutive_misses_under_distinct_leaders(create_chain, is_empty):
     chain, leaders = create_chain(24), []
     chain.append_block()
-    while 3 in chain.state.registry and len(leaders) < 4 * MISS_COUNT:
+    while 3 in chain.state.registry and len(leaders) < 4 * EVICTION_MISS_COUNT:
         leaders.append(chain.state.assignments[0].leader)
         chain.append_block(chain.create_attendance([3]), is_empty=is_empty)
-    assert len(set(leaders[:-1])) + 1 == len(set(leaders)) == MISS_COUNT
+    assert len(leaders) == EVICTION_MISS_COUNT and len(set(leaders)) >= EVICTION_LEADER_COUNT
+
+
+def test_misses_under_too_few_distinct_leaders_evict_nobody(create_chain):
+    chain = create_chain(24)
+    chain.append_block()
+    for leader in [*range(EVICTION_LEADER_COUNT - 1)] * 3 + [EVICTION_LEADER_COUNT]:
+        assert 20 in chain.state.registry
+        current, *later = chain.state.assignments
+        chain.state = replace(chain.state, assignments=(replace(current, leader=leader), *later))
+        chain.append_block(chain.create_attendance([20]))
+    assert 20 not in chain.state.registry
+
+
+def create_absences(chain, suspect):
+    assignment = chain.state.recent[-1].assignment
+    suspects = encode_mask(1 << assignment.registry.index(suspect))
+    return [chain.sign_operation(Absence(node, assignment.epoch, suspects, b"")) for node in list_witnesses(assignment)]
+
+
+def count_misses(chain, node_id, miss_count):
+    chain.append_block()
+    for _ in range(miss_count):
+        chain.append_block(chain.create_attendance([node_id]))
+    return chain
+
+
+@pytest.mark.parametrize(
+    ("miss_count", "report_count", "is_cancelled", "is_evicted"),
+    [(3, 6, False, True), (2, 10, False, False), (3, 5, False, False), (3, 10, True, False)],
+)
+def test_six_witnesses_evict_at_the_fourth_miss(create_chain, miss_count, report_count, is_cancelled, is_evicted):
+    chain = count_misses(create_chain(40), 3, miss_count)
+    operations = create_absences(chain, 3)[:report_count] * 2 + [chain.create_presence(3)] * is_cancelled
+    assert (3 not in chain.append_block(chain.create_attendance([3]), *operations).registry) == is_evicted
+
+
+def test_reports_of_other_nodes_epochs_or_blocks_do_not_add_up(create_chain):
+    chain = count_misses(create_chain(40), 3, 3)
+    earlier = create_absences(chain, 3)
+    outsider = min(set(range(40)) - {absence.node_id for absence in earlier})
+    assert not chain.is_accepted(chain.sign_operation(replace(earlier[0], node_id=outsider)))
+    assert not chain.is_accepted(replace(earlier[0], signature=earlier[1].signature))
+    chain.append_block(chain.create_attendance([3]), *earlier[:5])
+    assert 3 in chain.append_block(chain.create_attendance([3]), *earlier[5:], *create_absences(chain, 3)[:5]).registry
 
 
 def test_block_counts_one_miss_however_many_attendances_it_holds(chain):
@@ -177,7 +221,7 @@ def test_body_holds_only_the_latest_version_of_a_repeated_presence(chain):
 
 def test_heartbeat_or_presence_cancels_an_eviction(chain):
     chain.append_block()
-    for _ in range(MISS_COUNT - 1):
+    for _ in range(EVICTION_MISS_COUNT - 1):
         chain.append_block(chain.create_attendance([3, 4]))
     state = chain.append_block(chain.create_attendance([3]), chain.create_presence(3))
     assert (len(state.registry), state.missed_heartbeats) == (16, {})
@@ -192,7 +236,7 @@ def test_attendance_needs_a_quorum(chain):
 def test_nodes_that_keep_leaving_and_returning_block_neither_joins_nor_evictions(chain):
     chain.keys.append(chain.create_key("joiner"))
     chain.append_block(chain.create_departure(0, 1))
-    for _ in range(3 * MISS_COUNT):
+    for _ in range(3 * EVICTION_MISS_COUNT):
         hostile = [
             (chain.create_departure if node in chain.state.registry else chain.create_presence)(node)
             for node in range(4)

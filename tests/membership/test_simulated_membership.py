@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 
 from loom_mesh.chain import registry
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.records import Attendance, Departure, Join
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.machine import MAX_PRESENCE_LAG_EPOCHS, Membership
@@ -26,7 +27,6 @@ def start_mesh(mesh_settings=None, **settings):
 
 def start_long_epoch_mesh(mesh_settings=None, **settings):
     """Return a mesh in epoch 3, after the heartbeats of epoch 2 have been submitted."""
-    mesh_settings = {"eviction_miss_count": 4} | (mesh_settings or {})
     simulation = start_mesh(mesh_settings, training_seconds=LONG_TASK_SECONDS, apply_seconds=5, **settings)
     simulation.advance_time(25)
     return simulation
@@ -215,7 +215,7 @@ def test_node_that_lacks_a_certified_block_in_a_spent_traffic_window_downloads_t
 
 
 def test_node_without_deltas_for_twelve_epochs_stays_registered_while_a_crashed_one_is_evicted(monkeypatch):
-    simulation = start_mesh({"eviction_miss_count": 4})
+    simulation = start_mesh()
     core = simulation.hosts[3].process.core
     drop_weight_chunks(monkeypatch, core)
     simulation.stop_process(simulation.hosts[4])
@@ -232,6 +232,6 @@ def test_node_that_never_gets_deltas_is_evicted_after_the_lag_limit(monkeypatch)
     drop_weight_chunks(monkeypatch, core)
     assert simulation.run_until(lambda: 3 not in simulation.monitor.latest_state.registry)
     epoch = simulation.monitor.latest_state.epoch
-    miss_count = core.local.config.eviction_miss_count
+    miss_count = EVICTION_MISS_COUNT
     assert miss_count <= epoch - core.ledger.tip_epoch - MAX_PRESENCE_LAG_EPOCHS <= 2 * miss_count
     assert all(3 not in get_state(simulation, epoch + offset).registry for offset in range(10))

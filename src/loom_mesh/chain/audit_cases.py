@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from loom_mesh.chain.assignment import select_candidates
 from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
 from loom_mesh.chain.config import MeshConfig
-from loom_mesh.chain.records import Verdict
+from loom_mesh.chain.records import Mismatch, Verdict
+from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import AuditCase, AuditState, ChainState
 from loom_mesh.chain.thresholds import compute_frozen_threshold
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS
@@ -27,9 +28,24 @@ def record_verdict(audits: AuditState, verdict: Verdict) -> AuditState | None:
                 auditors=tuple(node_id for node_id in case.auditors if node_id != verdict.node_id),
                 valid_count=case.valid_count + (verdict.mismatch is None),
                 mismatches=(*case.mismatches, *filter(None, [verdict.mismatch])),
+                accusers=case.accusers + (verdict.node_id,) * bool(verdict.mismatch),
             )
             return replace(audits, pending=(*audits.pending[:index], updated, *audits.pending[index + 1 :]))
     return None
+
+
+def _list_confirmed_mismatches(case: AuditCase) -> list[Mismatch]:
+    return [mismatch for mismatch in case.mismatches if case.mismatches.count(mismatch) >= case.threshold]
+
+
+def list_false_accusers(audits: AuditState) -> list[int]:
+    """Return the nodes that reported a mismatch in updates that a jury, and so an honest node, has found valid."""
+    return [
+        node_id
+        for case in audits.pending
+        if case.is_jury and case.valid_count >= case.threshold and not _list_confirmed_mismatches(case)
+        for node_id in case.accusers
+    ]
 
 
 def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_jury: bool) -> AuditCase:
@@ -39,6 +55,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     order = shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.group)
     auditors = tuple(filter(registry.__contains__, order[: JURY_SIZE if is_jury else AUDITOR_COUNT]))
     threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
+    expiry_epoch = state.epoch - EXPIRY_MARGIN_EPOCHS  # The id of a node removed by then can be reused in this draw.
     return replace(
         case,
         auditors=auditors,
@@ -46,6 +63,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         threshold=max(1, threshold),
         valid_count=0,
         mismatches=(),
+        accusers=tuple(node for node in case.accusers if state.removal_epochs.get(node, state.epoch) > expiry_epoch),
         deadline_epoch=state.epoch + 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS),
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
     )
@@ -70,7 +88,7 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
     pending: list[AuditCase] = []
     alarms, passed_count, dropped_count = state.audits.alarms, state.audits.passed_count, state.audits.dropped_count
     for case in (*state.audits.pending, *_sample_cases(state, config)):
-        confirmed = [mismatch for mismatch in case.mismatches if case.mismatches.count(mismatch) >= case.threshold]
+        confirmed = _list_confirmed_mismatches(case)
         if case.mismatches and not case.is_jury:
             pending.append(_draw_auditors(case, state, config, is_jury=True))
         elif case.is_jury and confirmed:

@@ -35,8 +35,6 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     pipeline_depth: Annotated[int, Meta(ge=1, le=3)] = 3
     # Epochs between two draws of the groups, each of which resets the residuals.
     era_epochs: Annotated[int, Meta(ge=4, lt=2**31)] = 256
-    # Consecutive missed heartbeats, under distinct leaders, that evict a node. Use 4 if epochs take minutes.
-    eviction_miss_count: Annotated[int, Meta(ge=4, le=16)] = 8
     snapshot_interval_epochs: PositiveInt = 32
     max_hostile_fraction: Annotated[float, Meta(ge=0, lt=1 / 3)] = 0.15
     max_forgery_probability: Annotated[float, Meta(ge=0, lt=1)] = 1e-9

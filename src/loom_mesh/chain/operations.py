@@ -8,11 +8,13 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.audit_cases import JURY_SIZE, record_verdict
+from loom_mesh.chain.absence import WITNESS_COUNT
+from loom_mesh.chain.audit_cases import JURY_SIZE, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.credit import apply_receipt
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import (
+    Absence,
     AdoptWeights,
     Attendance,
     Authority,
@@ -47,6 +49,7 @@ MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Presence: 256,
     Departure: 4,
     Attendance: 3,
+    Absence: 2 * WITNESS_COUNT,
     Receipt: 16,
     Equivocation: 4,
     FalseResult: 16,
@@ -88,6 +91,7 @@ class StateEditor:
                 self._activate_change(steering.change)
             else:
                 pending.append(steering)
+        self._registry.ban_nodes(list_false_accusers(self._audits), "false_accusation")
         periods = tuple(self._periods.values())
         state = replace(self._state, credit_periods=periods, audits=self._audits, pending_steering=tuple(pending))
         return self._registry.build_state(state, leader)
@@ -101,7 +105,9 @@ class StateEditor:
             case Departure():
                 return self._registry.apply_departure(operation)
             case Attendance():
-                return self._registry.apply_attendance(operation)
+                return self._registry.absences.apply_attendance(operation)
+            case Absence():
+                return self._registry.absences.apply_absence(operation)
             case Receipt():
                 return self._apply_receipt(operation)
             case Equivocation():
@@ -182,7 +188,7 @@ class StateEditor:
         if audits is None or not self._verifier.verify_message([verdict.node_id], message, verdict.signature):
             return False
         self._audits = audits
-        self._registry.cancel_misses(verdict.node_id)
+        self._registry.absences.cancel_misses(verdict.node_id)
         return True
 
     def _apply_forgery(self, evidence: Forgery) -> bool:

@@ -167,6 +167,15 @@ class Attendance(Record, frozen=True, tag=2):
     aggregate: Aggregate
 
 
+class Absence(Record, frozen=True, tag=10):
+    """A witness of `epoch` has received nothing that cancels the misses of `suspects`."""
+
+    node_id: Index
+    epoch: Index
+    suspects: Bitmap  # Over the registry of the assignment of `epoch`.
+    signature: Signature
+
+
 class Receipt(Record, frozen=True, tag=3):
     """A collector lists the members that proved to it which updates of a credit period they computed."""
 
@@ -285,9 +294,8 @@ class Steering(Record, frozen=True, tag=9):
     signatures: Annotated[tuple[tuple[Index, Signature], ...], Meta(max_length=MAX_STEERING_KEY_COUNT)] = ()  # By key.
 
 
-Operation: TypeAlias = (
-    Join | Presence | Departure | Attendance | Receipt | Equivocation | FalseResult | Verdict | Forgery | Steering
-)
+QuorumOperation: TypeAlias = Presence | Departure | Attendance | Absence  # They keep a quorum of the registry running.
+Operation: TypeAlias = QuorumOperation | Join | Receipt | Equivocation | FalseResult | Verdict | Forgery | Steering
 Body: TypeAlias = tuple[Operation, ...]
 
 

@@ -1,15 +1,14 @@
-"""Edits the accounts and the registry: joins, presences, departures, missed heartbeats and bans."""
+"""Edits the accounts and the registry: joins, presences, departures, evictions and bans."""
 
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from loom_mesh.chain.absence import AbsenceEditor
 from loom_mesh.chain.admission import verify_admission
-from loom_mesh.chain.assignment import count_required_leaders
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import (
-    Attendance,
     Certificate,
     Departure,
     ExpiredAccount,
@@ -30,8 +29,6 @@ GROWTH_DIVISOR = 8
 EVICTION_DIVISOR = 16
 MIN_REGISTRY_SIZE = 4
 MAX_REGISTRY_SIZE = 2**15
-MAX_ATTENDANCE_LEADER_COUNT = 64
-MAX_CLEARING_COUNT = 2  # Attendances in a block that only cancel misses. More could displace the one that counts them.
 EXPIRY_MARGIN_EPOCHS = 128  # Beyond two eras, so that no draw, audit or credit period still names an expired account.
 
 
@@ -54,29 +51,6 @@ def verify_departure(verifier: Verifier, state: ChainState, departure: Departure
     return assignment is not None and verifier.verify_certificate(certificate, assignment.registry, 1)
 
 
-def _list_present_nodes(state: ChainState, attendance: Attendance) -> set[int]:
-    assignment = state.find_assignment(attendance.epoch)
-    return set(select_members(decode_mask(attendance.aggregate.signers), assignment.registry if assignment else ()))
-
-
-def can_count_misses(state: ChainState, attendance: Attendance) -> bool:
-    """That takes a quorum. Any heartbeats can cancel misses, since hostile aggregators may hold the only quorum."""
-    assignment = state.find_assignment(attendance.epoch)
-    if assignment is None or attendance.epoch <= state.attendance_epoch:
-        return False
-    return decode_mask(attendance.aggregate.signers).bit_count() >= compute_quorum(len(assignment.registry))
-
-
-def _select_cleared_misses(miss_counts: dict[int, int], present: set[int], age: int) -> dict[int, int]:
-    """A heartbeat from before a node's first miss says nothing about its absence."""
-    return {node_id: count for node_id, count in miss_counts.items() if node_id in present and count > age}
-
-
-def list_cleared_miss_counts(state: ChainState, attendance: Attendance) -> Iterable[int]:
-    age = state.attendance_epoch - attendance.epoch
-    return _select_cleared_misses(state.missed_heartbeats, _list_present_nodes(state, attendance), age).values()
-
-
 class RegistryEditor:
     """Each `apply_*` method returns whether its operation is valid and changed the state."""
 
@@ -92,8 +66,7 @@ class RegistryEditor:
         self._used_invitations = {key: epoch for key, epoch in state.used_invitations.items() if epoch >= state.epoch}
         self._joined_keys: set[bytes] = set()
         self._departures: list[tuple[Assignment, Departure]] = []
-        self._missed = dict(state.missed_heartbeats)
-        self._attendance_epoch, self._clearing_count = state.attendance_epoch, 0
+        self.absences = AbsenceEditor(self.verifier, state)
 
     def apply_join(self, join: Join) -> bool:
         state, identity, scheme, invitation = self._state, join.identity, self.verifier.scheme, join.invitation
@@ -147,7 +120,7 @@ class RegistryEditor:
         )
         self._registry.add(node_id)
         self._removal_epochs.pop(node_id, None)
-        self.cancel_misses(node_id)
+        self.absences.cancel_misses(node_id)
         return True
 
     def apply_departure(self, departure: Departure) -> bool:
@@ -158,33 +131,6 @@ class RegistryEditor:
             return False
         self._departures.append((assignment, departure))
         return True
-
-    def apply_attendance(self, attendance: Attendance) -> bool:
-        assignment = self._state.find_assignment(attendance.epoch)
-        if assignment is None:
-            return False
-        committee, present = assignment.registry, _list_present_nodes(self._state, attendance)
-        # One block counts at most one miss, so an eviction takes the blocks of several leaders.
-        counts_misses = self._attendance_epoch == self._state.attendance_epoch and can_count_misses(
-            self._state, attendance
-        )
-        cleared = _select_cleared_misses(self._missed, present, self._attendance_epoch - attendance.epoch)
-        if not (counts_misses or (cleared and self._clearing_count < MAX_CLEARING_COUNT)):
-            return False
-        certificate = Certificate(Topic(Kind.HEARTBEAT, attendance.epoch), b"", attendance.aggregate)
-        if not self.verifier.verify_certificate(certificate, committee, 1):
-            return False
-        self._missed = {node_id: count for node_id, count in self._missed.items() if node_id not in cleared}
-        self._clearing_count += not counts_misses
-        if counts_misses:
-            self._attendance_epoch = attendance.epoch
-            for node_id in committee:
-                if node_id not in present and self._accounts[node_id].presence_epoch < attendance.epoch:
-                    self._missed[node_id] = self._missed.get(node_id, 0) + 1
-        return True
-
-    def cancel_misses(self, node_id: int) -> None:
-        self._missed.pop(node_id, None)
 
     def add_credit(self, node_id: int, update_count: int) -> None:
         if node_id not in self.banned:
@@ -210,34 +156,28 @@ class RegistryEditor:
 
     def build_state(self, state: ChainState, leader: int) -> ChainState:
         """Remove outdated, leaving, banned and absent nodes, and return `state` with the edited fields."""
-        leaders, epoch = state.attendance_leaders, state.epoch + 1
-        if self._attendance_epoch > state.attendance_epoch:
-            leaders = (leader, *leaders)[:MAX_ATTENDANCE_LEADER_COUNT]
         registry, leavers = set(self._registry), sorted(self._list_leavers())
         if (version := state.upgrade.protocol_version) > self._state.upgrade.protocol_version:
             registry = {node_id for node_id in registry if self._accounts[node_id].profile.protocol_version >= version}
         # If too few nodes stay to finalize, the whole mesh is stopping. Any quorum of it can then resume the run.
         if len(registry.difference(leavers)) >= compute_quorum(MIN_REGISTRY_SIZE):
             registry.difference_update(leavers[: max(0, len(registry) - MIN_REGISTRY_SIZE)])
-        evicted = [
-            node for node in dict.fromkeys([*self.banned, *self._list_absent_nodes(leaders)]) if node in registry
-        ]
+        absent = self.absences.list_absent_nodes(leader)
+        evicted = [node for node in dict.fromkeys([*self.banned, *absent]) if node in registry]
         eviction_limit = min(max(1, len(registry) // EVICTION_DIVISOR), max(0, len(registry) - MIN_REGISTRY_SIZE))
         registry.difference_update(evicted[:eviction_limit])
-        return replace(
+        state = replace(
             state,
             accounts=tuple(self._accounts),
-            removal_epochs=self._removal_epochs | dict.fromkeys(sorted(self._registry - registry), epoch),
+            removal_epochs=self._removal_epochs | dict.fromkeys(sorted(self._registry - registry), state.epoch + 1),
             expired_accounts=self._expired_accounts,
             used_invitations=self._used_invitations,
             registry=tuple(sorted(registry)),
             retained_leavers=tuple(filter(registry.__contains__, leavers)),
             banned=self.banned,
             credits=tuple(self._credits),
-            missed_heartbeats={node_id: count for node_id, count in self._missed.items() if node_id in registry},
-            attendance_epoch=self._attendance_epoch,
-            attendance_leaders=leaders,
         )
+        return self.absences.build_state(state, leader)
 
     def _can_register(self) -> bool:
         size = len(self._state.registry)
@@ -273,10 +213,3 @@ class RegistryEditor:
     def _list_leavers(self) -> set[int]:
         """A Presence cancels a departure in the same block, whichever comes first."""
         return {node for item in self._departures for node in _list_leavers(self._accounts, self._registry, *item)}
-
-    def _list_absent_nodes(self, leaders: tuple[int, ...]) -> list[int]:
-        """Return the nodes whose misses enough distinct leaders have counted, the longest absent first."""
-        miss_count = self._genesis.config.mesh.eviction_miss_count
-        overdue = sorted((-count, node_id) for node_id, count in self._missed.items() if count >= miss_count)
-        leader_count = count_required_leaders(self._state, miss_count) if overdue else 0
-        return [node_id for _, node_id in overdue if len(set(leaders[: self._missed[node_id]])) >= leader_count]

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.records import Certificate, Join, Kind, Presence, Topic, Verdict
+from loom_mesh.chain.records import Absence, Certificate, Join, Kind, Presence, Topic, Verdict
 from loom_mesh.chain.state import Account, Assignment
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
@@ -16,7 +16,7 @@ def build_vote_message(run_id: bytes, topic: Topic, digest: bytes) -> bytes:
     return hash_values("vote", run_id, topic, digest)
 
 
-def build_operation_message(run_id: bytes, operation: Join | Presence | Verdict) -> bytes:
+def build_operation_message(run_id: bytes, operation: Join | Presence | Absence | Verdict) -> bytes:
     return hash_values("operation", run_id, msgspec.structs.replace(operation, signature=b""))
 
 

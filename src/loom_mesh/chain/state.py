@@ -34,7 +34,7 @@ RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks afte
 STATE_CHUNK_BYTES = 4096
 MAX_UNMATCHED_FOUNDER_COUNT = 8
 
-Offence = Literal["equivocation", "false_result", "forgery", "removal"]
+Offence = Literal["equivocation", "false_result", "false_accusation", "forgery", "removal"]
 
 
 class Account(Record, frozen=True):
@@ -240,6 +240,7 @@ class AuditCase(Record, frozen=True):
     threshold: int = 0
     valid_count: int = 0
     mismatches: tuple[Mismatch, ...] = ()  # One for each verdict that reports one.
+    accusers: tuple[int, ...] = ()  # The authors of such verdicts, in all draws.
     deadline_epoch: int = 0
     draw_count: int = 0
 

@@ -18,7 +18,6 @@ CPU_CORE_SPEED = 2e10
 GPU_SPEED = 4e12
 MAX_CPU_PARAMETER_COUNT = 50_000_000
 MIN_EFFECTIVE_PARAMETER_COUNT = 1_000_000  # Fixed costs dominate a step of a smaller model.
-LONG_TASK_SECONDS = 60  # In eight longer epochs, churn would take too much of the quorum's margin.
 
 
 class RunFile(RunConfig, frozen=True, forbid_unknown_fields=True):
@@ -53,7 +52,6 @@ def read_run_config(
     settings = document.get("training", {})
     stated_names, derived = sorted(settings.keys() & {"local_step_count", "sequence_count"}), {}
     tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
-    task_seconds = config.training.get_task_token_count(config.model) / tokens_per_second
     if not stated_names:
         task_seconds = config.mesh.task_seconds or create_plan(config, planned_count).roofline_epoch_seconds
         token_count = tokens_per_second * task_seconds
@@ -62,8 +60,6 @@ def read_run_config(
         derived["sequence_count"] = max(1, int(token_count / config.model.sequence_length))
     elif node_tokens_per_second:
         raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.{stated_names[0]}; remove one")
-    if task_seconds > LONG_TASK_SECONDS and "eviction_miss_count" not in document.get("mesh", {}):
-        config = replace(config, mesh=replace(config.mesh, eviction_miss_count=4))
     return convert_document(asdict(config) | {"training": derived | settings}, RunConfig, path)
 
 

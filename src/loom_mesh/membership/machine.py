@@ -9,16 +9,15 @@ import statistics
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import TypeAlias
 
 from msgspec import field
 from msgspec.structs import replace
 
+from loom_mesh.chain.absence import find_cancelled_misses
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
-    Attendance,
     Body,
     Departure,
     Equivocation,
@@ -27,6 +26,7 @@ from loom_mesh.chain.records import (
     Join,
     Operation,
     Presence,
+    QuorumOperation,
     Record,
     Steering,
 )
@@ -47,6 +47,7 @@ from loom_mesh.membership.relay import (
     estimate_relayed_bytes,
     list_departure_collectors,
 )
+from loom_mesh.membership.witnesses import create_absence, select_witnesses
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import AdmissionRefusal, Claim, LeaveRequest, MembershipMessage, Submission
@@ -71,8 +72,6 @@ RECEIPT_BYTES = 230
 LEAVE_TIMEOUT_EPOCHS = 5
 LEAVE_TIMEOUT_HOPS = 128
 
-QuorumOperation: TypeAlias = Attendance | Departure | Presence
-
 
 class MembershipLog(Record, frozen=True):
     """What must survive a restart."""
@@ -95,6 +94,7 @@ class Membership:
         self._bodies: dict[int, Body] = {}  # Published but not final, by epoch.
         self._pending_state: ChainState | None = None  # The state after `_bodies`, computed on demand.
         self._filter: RegistrationFilter | None = None
+        self._deferred: list[Join | Presence] = []  # The previous epoch's filter had no quota for them.
         self._held: dict[object, tuple[float, Operation]] = {}  # By subject, with the epoch after which it is dropped.
         self._departures: dict[int, Departure] = {}  # Collected but not yet aggregated, by sender.
         self._sent: dict[Operation, None] = {}  # To leaders, in this epoch.
@@ -110,7 +110,10 @@ class Membership:
         self._local, self._finalization_time, epoch = local, self._outbox.time(), local.state.epoch
         self._bodies = {body_epoch: body for body_epoch, body in self._bodies.items() if body_epoch > epoch}
         self._held = {subject: item for subject, item in self._held.items() if item[0] >= epoch}
+        self._deferred = list(self._filter.deferred) if self._filter else []
         self._pending_state, self._filter, self._sent, self._view = None, None, {}, 0
+        if absence := create_absence(local, self._pool):
+            self._held[absence] = epoch, absence
         if local.node_id not in self._list_leaders():
             self._pool.discard_operations(epoch)
         if self._is_leaving:
@@ -118,6 +121,9 @@ class Membership:
 
     def start_epoch(self) -> None:
         """This node is caught up."""
+        self._random.shuffle(self._deferred)
+        for registration in sort_by_priority(self._local.state, self._deferred):
+            self._forward_registration(None, registration)
         self._send_claims()
         self._send_held_operations()
 
@@ -148,6 +154,7 @@ class Membership:
     def select_body(self, epoch: int) -> Body:
         local = self._local
         bodies = [body for body_epoch, body in sorted(self._bodies.items()) if body_epoch < epoch]
+        self._pool.shuffle_senders(self._random)
         return self._pool.select_body(local.rules, local.rules.apply_bodies(local.state, bodies))
 
     def submit_operations(self, operations: Iterable[Operation]) -> None:
@@ -274,7 +281,8 @@ class Membership:
     def _select_leaders(self, operation: Operation, state: ChainState) -> list[int]:
         """Return the receivers of `operation`, and mark it as sent."""
         self._sent[operation] = None
-        return self._list_leaders(state) + self._list_backup_leaders() * isinstance(operation, QuorumOperation)
+        backups = self._list_backup_leaders() * isinstance(operation, QuorumOperation)
+        return self._list_leaders(state) + backups + select_witnesses(self._local, state, operation)
 
     def _write_log(self, log: MembershipLog) -> None:
         self._log = log
@@ -310,17 +318,13 @@ class Membership:
 
         self.submit_operations(merge_departures(local.rules, local.state, senders, check_departure))
 
-    def _forward_registration(self, sender_key: bytes, operation: Join | Presence) -> None:
-        self._filter, leaders = (
-            self._filter or RegistrationFilter(self._local, self._get_pending_state()),
-            self._list_leaders(),
-        )
+    def _forward_registration(self, sender_key: bytes | None, operation: Join | Presence) -> None:
+        local, state, leaders = self._local, self._local.state, self._list_leaders()
+        self._filter = self._filter or RegistrationFilter(local, self._get_pending_state())
         receivers = self._filter.select_receivers(sender_key, operation, leaders)
-        state = self._local.state
-        cancels_misses = isinstance(operation, Presence) and operation.node_id in state.missed_heartbeats
-        if cancels_misses and receivers and receivers == leaders:
+        if receivers and receivers == leaders and find_cancelled_misses(state, operation):
             # `leaders` may have published bodies that have not arrived here, and the author is slow to repeat it.
-            receivers = list(dict.fromkeys([*leaders, state.next_leader]))
+            receivers = [*leaders, state.next_leader, *select_witnesses(local, state, operation)]
             self._held[get_subject(operation)], self._sent[operation] = (state.epoch + 1, operation), None
         self._outbox.send_message(receivers, Submission(operation), TrafficAccount.MEMBERSHIP)
 

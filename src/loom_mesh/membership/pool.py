@@ -2,15 +2,19 @@
 
 import functools
 import heapq
+import random
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.chain.absence import can_count_misses, find_cancelled_misses
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
+    Absence,
     Aggregate,
     Attendance,
     Body,
@@ -21,7 +25,7 @@ from loom_mesh.chain.records import (
     Receipt,
     Steering,
 )
-from loom_mesh.chain.registry import can_count_misses, list_cleared_miss_counts, list_leaving_nodes, verify_departure
+from loom_mesh.chain.registry import list_leaving_nodes, verify_departure
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -31,8 +35,10 @@ MAX_SENDER_COUNT = 1024
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
 ARRAY_HEADER_BYTES = 5
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
-_KIND_RANKS: dict[type[Operation], int] = {Attendance: 0, Departure: 1, Steering: 2, Receipt: 3}
+_KIND_RANKS: dict[type[Operation], int] = {Attendance: 0, Departure: 1, Absence: 2, Steering: 3, Receipt: 4}
 _DEFAULT_RANK = len(_KIND_RANKS)
+
+AnyOperation = TypeVar("AnyOperation", bound=Operation)
 
 
 def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
@@ -84,18 +90,20 @@ def _get_order(state: ChainState, operation: Operation) -> int:
     """Nodes that send a Presence in every epoch must not take every registration. Only one attendance counts misses."""
     if isinstance(operation, Presence) and operation.node_id < len(state.accounts):
         return state.accounts[operation.node_id].presence_epoch
+    if isinstance(operation, Absence):
+        return -operation.epoch
     if isinstance(operation, Attendance):
         if can_count_misses(state, operation):
             return -operation.epoch
-        return -(2**31) - sum(count**2 for count in list_cleared_miss_counts(state, operation))
+        return -(2**31) - sum(count**2 for count in find_cancelled_misses(state, operation).values())
     return operation.last_epoch if isinstance(operation, Receipt) else -1
 
 
-def sort_by_priority(state: ChainState, operations: Sequence[Operation]) -> list[Operation]:
+def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> list[AnyOperation]:
     """The fullest version of each subject precedes all further versions, and redundant presences come last."""
     # A receipt for a period that the chain has already credited counts as a further version.
     version_counts = Counter[object]((item.last_epoch, item.group) for item in state.credit_periods if item.key)
-    ranks: dict[Operation, tuple[bool, int, int, int]] = {}
+    ranks: dict[AnyOperation, tuple[bool, int, int, int]] = {}
     endangered = heapq.nlargest(
         MAX_URGENT_PRESENCE_COUNT,
         {item.node_id for item in operations if isinstance(item, Presence)} & state.missed_heartbeats.keys(),
@@ -145,6 +153,10 @@ class OperationPool:
             for operation in operations.values():
                 if isinstance(operation, Presence) and abs(epoch - operation.epoch) < RECENT_EPOCH_COUNT:
                     self.add_operation(sender_key, operation)
+
+    def shuffle_senders(self, generator: random.Random) -> None:
+        """Among operations of equal priority, such as Joins, the earliest sender then has no advantage."""
+        self._operations = dict(generator.sample(list(self._operations.items()), len(self._operations)))
 
     def select_body(self, rules: ChainRules, state: ChainState) -> Body:
         """Return the operations that apply to `state`, as far as they fit a body.

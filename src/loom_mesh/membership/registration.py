@@ -5,6 +5,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.admission import Ticket, explain_unusable_invitation
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import (
@@ -21,9 +22,9 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
 from loom_mesh.chain.state import ChainState
+from loom_mesh.membership.witnesses import expects_reports
 from loom_mesh.overlay.local_state import LocalState
 
-CANCELLATION_EPOCHS = 5  # A Presence needs up to three blocks, so this leaves two more attempts before an eviction.
 MAX_UNVERIFIED_EPOCHS = 2  # On the claims of peers, a Presence may name an epoch this far beyond the ledger.
 
 
@@ -57,7 +58,7 @@ def create_registration(
         possession_proof = key.sign_message(build_possession_message(identity))
         join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
         return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
-    account, miss_limit = state.accounts[node_id], max(2, local.config.eviction_miss_count - CANCELLATION_EPOCHS)
+    account, miss_limit = state.accounts[node_id], SUSPECT_MISS_COUNT - expects_reports(local)
     profile = replace(profile, tokens_per_second=profile.tokens_per_second or account.profile.tokens_per_second)
     departed = state.find_assignment(departure_epoch)
     if node_id not in state.registry:

@@ -1,6 +1,7 @@
 """Carries registrations and departures to the next leaders, whose input stays bounded however many nodes send them.
 
 A registration enters a tree of the public nodes at random ones, each of which forwards only a few per epoch.
+Those beyond that quota take part in a random draw for the next epoch's quota, so sending first blocks nobody.
 A departure goes to the collectors of its author's range of the registry, which aggregate the signatures.
 """
 
@@ -53,17 +54,21 @@ class RegistrationFilter:
         )
         self._forwarded_counts: Counter[type] = Counter()
         self._received_counts: Counter[bytes] = Counter()
+        self.deferred: dict[Join | Presence, None] = {}  # They arrived after the quota of their kind was used.
 
-    def select_receivers(self, sender_key: bytes, operation: Join | Presence, leaders: list[int]) -> list[int]:
+    def select_receivers(self, sender_key: bytes | None, operation: Join | Presence, leaders: list[int]) -> list[int]:
+        """`sender_key` is None for an operation that the previous epoch deferred."""
         local, relays = self._local, self._state.assignments[-1].relays
-        if local.node_id not in relays or self._forwarded_counts[type(operation)] >= MAX_FORWARDED_COUNT:
+        if local.node_id not in relays or is_redundant_presence(self._state, operation):
             return []
-        self._received_counts[sender_key] += 1
-        if (
-            self._received_counts[sender_key] > 2 * MAX_FORWARDED_COUNT + 1
-            or is_redundant_presence(self._state, operation)
-            or not self._editor.apply_operation(operation)
-        ):
+        has_quota = self._forwarded_counts[type(operation)] < MAX_FORWARDED_COUNT
+        if sender_key is not None:
+            self._received_counts[sender_key] += 1
+            if self._received_counts[sender_key] > 2 * MAX_FORWARDED_COUNT + 1:
+                return []
+            if not has_quota:
+                self.deferred[operation] = None
+        if not (has_quota and self._editor.apply_operation(operation)):
             return []
         self._forwarded_counts[type(operation)] += 1
         top_count = count_top_relays(local)

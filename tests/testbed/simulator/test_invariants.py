@@ -5,8 +5,8 @@ import dataclasses
 import pytest
 
 from loom_mesh.chain import registry, transition
+from loom_mesh.chain.absence import AbsenceEditor
 from loom_mesh.chain.records import Aggregate, Kind, Topic
-from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.consensus import hotstuff
 from loom_mesh.network.messages import Contribution
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -84,7 +84,7 @@ def test_update_from_other_inputs_is_an_invalid_merge(simulation, monkeypatch, a
 
 def test_eviction_of_a_live_node_is_reported(simulation, monkeypatch):
     assert simulation.run_to_epoch(14)
-    monkeypatch.setattr(RegistryEditor, "_list_absent_nodes", lambda *_: [0])
+    monkeypatch.setattr(AbsenceEditor, "list_absent_nodes", lambda *_: [0])
     monkeypatch.setattr(registry, "MIN_REGISTRY_SIZE", 3)
     assert simulation.run_to_epoch(17)
     assert list_invariants(simulation) == {"honest_eviction"}
