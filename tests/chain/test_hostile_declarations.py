@@ -1,5 +1,7 @@
 """What hostile members achieve with false profiles and invalid operations."""
 
+import random
+
 from msgspec.structs import replace
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
@@ -49,6 +51,17 @@ def select_body(chain, operations):
     for index, operation in enumerate(operations):
         pool.add_operation(bytes([index]), operation)
     return pool.select_body(chain.rules, chain.state)
+
+
+def test_joins_that_arrive_first_do_not_fill_every_body(chain):
+    pool, generator, joins = OperationPool(), random.Random(0), [chain.create_join(name) for name in "abc"]
+    for join in joins:
+        pool.add_operation(join.identity.transport_key, join)
+    bodies = set()
+    for _ in range(20):
+        pool.shuffle_senders(generator)
+        bodies.add(pool.select_body(chain.rules, chain.state))
+    assert bodies == {(join,) for join in joins}
 
 
 def test_late_heartbeats_of_colluders_do_not_displace_the_attendance_that_counts(create_chain):

@@ -4,7 +4,7 @@ import pytest
 
 from loom_mesh.chain import registry
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
-from loom_mesh.chain.records import Attendance, Departure, Join
+from loom_mesh.chain.records import Attendance, Departure, Join, Presence
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.machine import MAX_PRESENCE_LAG_EPOCHS, Membership
 from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
@@ -154,6 +154,19 @@ def test_hostile_node_neither_evicts_a_running_node_nor_protects_a_crashed_one(b
     assert set.intersection(*registries) == set(range(10)) - {crashed.index}
 
 
+def test_witnesses_protect_a_node_that_eight_leaders_in_a_row_omit_in_long_epochs(monkeypatch):
+    simulation, select_body = start_long_epoch_mesh(), Membership.select_body
+
+    def omit_presences(membership, epoch):
+        return tuple(item for item in select_body(membership, epoch) if not isinstance(item, Presence))
+
+    monkeypatch.setattr(Membership, "select_body", omit_presences)
+    monkeypatch.setattr(simulation.hosts[3].process.core.consensus, "_send_heartbeat", lambda epoch: None)
+    simulation.stop_process(simulation.hosts[4])
+    state = get_state(simulation, 12)
+    assert state.missed_heartbeats[3] >= 8 and set(state.registry) == set(range(10)) - {4}
+
+
 def test_node_whose_heartbeats_are_all_lost_cancels_its_eviction(monkeypatch):
     simulation = start_mesh()
     monkeypatch.setattr(simulation.hosts[3].process.core.consensus, "_send_heartbeat", lambda epoch: None)
@@ -234,4 +247,6 @@ def test_node_that_never_gets_deltas_is_evicted_after_the_lag_limit(monkeypatch)
     epoch = simulation.monitor.latest_state.epoch
     miss_count = EVICTION_MISS_COUNT
     assert miss_count <= epoch - core.ledger.tip_epoch - MAX_PRESENCE_LAG_EPOCHS <= 2 * miss_count
+    assert [violation.invariant for violation in simulation.monitor.records.violations] == ["honest_eviction"]
+    simulation.monitor.records.violations.clear()
     assert all(3 not in get_state(simulation, epoch + offset).registry for offset in range(10))

@@ -85,7 +85,8 @@ def test_handlers_survive_mutations_of_all_traffic(seed):
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(5))
     for host in simulation.hosts:  # Without a template, each leader sends a proposal.
         host.process.core.consensus.publish_template = lambda epoch, body_digest: None
-    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(9))
+    last_epoch = simulation.monitor.latest_state.epoch + 4
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(last_epoch))
     assert {
         "BlockTemplate",
         "Certificate",

@@ -11,7 +11,9 @@ from loom_mesh.chain.admission import create_invitation, create_ticket
 from loom_mesh.chain.records import Identity, Join, Kind, Presence, Profile, Topic
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT
 from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
+from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.registration import Applicant, create_registration
+from loom_mesh.membership.relay import RegistrationFilter
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, PollReply, Submission, TicketProof
 from loom_mesh.node.assembler import BlockAssembler
@@ -135,6 +137,31 @@ def test_heartbeats_of_consecutive_epochs_have_independent_aggregators():
     assert len(aggregator_sets) >= 6
 
 
+def create_join(simulation, key, epoch):
+    identity, run_id = Identity(key.public_key, key.transport_key, ""), simulation.genesis.run_id
+    applicant = Applicant("", create_ticket(run_id, simulation._admission_key, identity, 0, run_id), Profile())
+    local = dataclasses.replace(simulation.hosts[0].process.core.local, key=key)
+    return create_registration(local, replace(local.state, epoch=epoch), applicant, b"", -1).operation
+
+
+def test_join_passes_relays_that_receive_two_hostile_joins_first_in_every_epoch(monkeypatch):
+    simulation = Simulation(create_small_config(node_count=8))
+    keys, start_epoch = [simulation._create_key(f"hostile{index}") for index in range(2)], Membership.start_epoch
+
+    def use_relay_quota(membership):
+        start_epoch(membership)
+        state = membership._local.state
+        membership._filter = membership._filter or RegistrationFilter(membership._local, state)
+        for key in keys:  # They reach no leader, so the same admissions serve in every epoch.
+            membership._filter.select_receivers(key.transport_key, create_join(simulation, key, state.epoch), [])
+
+    monkeypatch.setattr(Membership, "start_epoch", use_relay_quota)
+    assert simulation.run_to_epoch(1)
+    newcomer = simulation.admit_host()
+    assert simulation.run_to_epoch(16)
+    assert simulation.monitor.latest_state.has_public_key(newcomer.settings.key.public_key)
+
+
 def test_joins_that_would_expire_before_their_block_take_no_room_in_it(start_attack):
     simulation = Simulation(create_small_config(node_count=10))
     keys = [simulation._create_key(f"unused{index}") for index in range(4)]
@@ -145,19 +172,10 @@ def test_joins_that_would_expire_before_their_block_take_no_room_in_it(start_att
         def accept_inbound(self, peer, message):
             return not isinstance(message, Submission)
 
-        def create_join(self, key, state):
-            identity = Identity(key.public_key, key.transport_key, "")
-            ticket = create_ticket(self.context.run_id, simulation._admission_key, identity, 0, self.context.run_id)
-            local, old_state = (
-                dataclasses.replace(self.core.local, key=key),
-                replace(state, epoch=state.epoch + 1 - RECENT_EPOCH_COUNT),
-            )
-            return create_registration(local, old_state, Applicant("", ticket, Profile()), b"", -1).operation
-
         def handle_tick(self):
             state = self.context.state
             for key in keys if state.epoch > self.submitted_epoch else ():
-                message = Submission(self.create_join(key, state))
+                message = Submission(create_join(simulation, key, state.epoch + 1 - RECENT_EPOCH_COUNT))
                 self.context.send_message([state.assignments[1].leader], message)
             self.submitted_epoch = state.epoch
 

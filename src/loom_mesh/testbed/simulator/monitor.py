@@ -5,7 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from loom_mesh.chain.records import LedgerEntry, list_part_digests
+from loom_mesh.chain.records import Departure, LedgerEntry, list_part_digests
+from loom_mesh.chain.registry import list_leaving_nodes
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
@@ -143,7 +144,7 @@ class Monitor:
             self.chain[state.epoch] = FinalizedEpoch(time, entry, state)
             self._votes.add_state(state)
         if state.epoch > self.latest_state.epoch:
-            self._check_evictions(self._rules.states[entry.block.parent_hash], state)
+            self._check_evictions(self._rules.states[entry.block.parent_hash], entry, state)
             self.latest_state = state
             self.pauses.record_state(self._scheduler.now, state)
             for invariant, description in self._replay.check_block(entry, state):
@@ -188,14 +189,15 @@ class Monitor:
             if host.adversary is None and host.settings.key.transport_key in keys:
                 self.add_violation("honest_ban", f"host {host.index} was banned in epoch {state.epoch}")
 
-    def _check_evictions(self, parent: ChainState, state: ChainState) -> None:
+    def _check_evictions(self, parent: ChainState, entry: LedgerEntry, state: ChainState) -> None:
         """A node that was live before its misses, and has had no fault since, must stay however far it lags."""
         self._live_epochs = {
             host: epoch for host, epoch in self._live_epochs.items() if self.pauses.is_undisturbed(host.name)
         }
+        leavers = [list_leaving_nodes(parent, item) for item in entry.body if isinstance(item, Departure)]
         miss_counts = {
             parent.accounts[node_id].identity.transport_key: parent.missed_heartbeats.get(node_id, 0)
-            for node_id in set(parent.registry).difference(state.registry)
+            for node_id in set(parent.registry).difference(state.registry, *leavers)
         }
         for host, live_epoch in self._live_epochs.items():
             miss_count = miss_counts.get(host.settings.key.transport_key)
