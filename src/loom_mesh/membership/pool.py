@@ -35,7 +35,7 @@ MAX_SENDER_COUNT = 1024
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
 ARRAY_HEADER_BYTES = 5
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
-_KIND_RANKS: dict[type[Operation], int] = {Attendance: 0, Departure: 1, Absence: 2, Steering: 3, Receipt: 4}
+_KIND_RANKS: dict[type, int] = {Attendance: 0, Departure: 1, Absence: 2, Steering: 3, Receipt: 4}
 _DEFAULT_RANK = len(_KIND_RANKS)
 
 AnyOperation = TypeVar("AnyOperation", bound=Operation)
