@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
-from loom_mesh.sync.replicas import rank_replicas
 
 
 def test_classes_that_only_hostile_nodes_declare_do_not_shrink_the_exchange(create_chain):
@@ -83,10 +82,11 @@ def test_heartbeats_below_a_quorum_prevent_an_eviction_by_those_who_hold_the_onl
     assert len(chain.state.registry) == 30
 
 
-def test_key_and_node_id_do_not_determine_a_newcomers_rank_among_the_replicas(chain):
-    ranks = set()
-    for _ in range(20):
-        state = chain.rules.apply_entry(chain.state, chain.create_entry((chain.create_join("joiner"),)))
-        ranks.add(rank_replicas(state, 0).index(16))
-        chain.append_block()
-    assert len(ranks) > 5
+def test_nodes_that_lack_the_history_register_only_while_its_holders_stay_a_quorum(create_chain):
+    chain = create_chain(node_count=19)
+    chain.append_block(chain.create_departure(16, 17, 18))
+    chain.append_block(*(chain.create_presence(node_id, lacks_history=True) for node_id in range(4)))
+    chain.append_block(*(chain.create_presence(node_id, lacks_history=True) for node_id in (16, 17)))
+    assert chain.state.registry == tuple(range(17))
+    chain.append_block(chain.create_presence(17, lacks_history=True), chain.create_presence(18))
+    assert chain.state.registry == (*range(17), 18)

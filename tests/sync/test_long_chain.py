@@ -10,7 +10,6 @@ from loom_mesh.chain.planner import create_plan
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.storage import layout
-from loom_mesh.sync.replicas import rank_replicas
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -104,21 +103,6 @@ def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download(j
     vote_epochs = [epoch for epoch in list_event_epochs(simulation, host, "locked") if epoch > 30]
     assert any(host.index in simulation.monitor.chain[epoch - 1].state.registry for epoch in vote_epochs)
     assert any(newcomer.process.core.tip.state.epoch < 20 for newcomer in newcomers)
-
-
-@pytest.mark.parametrize("replicas_answer", [True, False])
-def test_old_deltas_are_deleted_only_after_their_replicas_show_custody(monkeypatch, replicas_answer):
-    monkeypatch.setattr(layout.StorageLayout, "count_delta_replicas", lambda *arguments: 3)
-    monkeypatch.setattr("loom_mesh.sync.replicas.MIN_REPLICA_COUNT", 3)
-    monkeypatch.setattr(layout, "MIN_PRUNED_REPLICA_COUNT", 3)
-    monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0.004)
-    simulation = start_mesh(16, node_count=5)
-    replicas = [simulation.hosts[node_id] for node_id in rank_replicas(simulation.monitor.latest_state, 0)[:3]]
-    if not replicas_answer:
-        replicas[0].process.core._sync.server.handle_request = lambda peer, request: True
-    simulation.run_to_epoch(44)
-    holders = [host for host in simulation.hosts if has_delta(simulation, host, 10)]
-    assert set(holders) == set(replicas if replicas_answer else simulation.hosts)
 
 
 def test_large_snapshots_stay_within_the_write_budget_while_every_interval_has_holders():

@@ -1,24 +1,35 @@
 """P1 for the epochs whose voters have all left. A segment has 16 epochs here."""
 
 import asyncio
+import math
 
 import pytest
 
 from loom_mesh.api import restoration
 from loom_mesh.chain.records import list_part_digests
-from loom_mesh.sync import history, replicas
+from loom_mesh.storage import layout
+from loom_mesh.sync import history_scan, history_server, replicas
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
-from tests.sync.test_long_chain import has_delta, start_mesh, wait_for_registration
+from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
 
 OLD_EPOCHS = range(1, 65)
 
 
+def script_replicas(monkeypatch, simulation, replica_count, node_count):
+    """Of any `node_count` consecutive hosts, `replica_count` hold a segment. The first ones hold the first segment."""
+
+    def compute_rank(transport_key, epoch):
+        index = [host.settings.key.transport_key for host in simulation.hosts].index(transport_key)
+        return 0 if (index + epoch // 16) % node_count < replica_count else math.inf
+
+    monkeypatch.setattr(replicas, "compute_rank", compute_rank)
+
+
 def replace_founders(simulation):
-    """Each founder leaves 20 epochs after its replacement has registered, whatever that has repaired by then."""
+    """Each founder leaves once its replacement has registered, whatever that has repaired by then."""
     founders = list(simulation.hosts)
     for founder in founders:
         assert wait_for_registration(simulation, simulation.admit_host())
-        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 20)
         simulation.request_leave(founder)
     assert simulation.run_until(lambda: not any(founder.is_running for founder in founders))
     return simulation.hosts[len(founders) :]
@@ -45,21 +56,21 @@ async def fetch_epochs(simulation, core, epochs):
     restorer.close()
 
 
-@pytest.mark.parametrize("entry_replica_count", [64, 3])
-def test_every_old_epoch_is_fetched_or_recomputed_after_all_founders_have_left(monkeypatch, entry_replica_count):
-    monkeypatch.setattr(replicas, "MAX_REPLICA_COUNT", entry_replica_count)
+@pytest.mark.parametrize("replica_count", [4, 3])
+def test_every_old_epoch_is_fetched_or_recomputed_after_all_founders_have_left(monkeypatch, replica_count):
     monkeypatch.setattr(restoration, "POLL_INTERVAL_SECONDS", 0)
     simulation, lost_epochs = start_mesh(OLD_EPOCHS[-1] + 8), (3, 20, OLD_EPOCHS[-1])
     chain = simulation.monitor.chain
+    script_replicas(monkeypatch, simulation, replica_count, 4)
     hosts = replace_founders(simulation)
-    expected_holder_count = min(entry_replica_count, len(hosts))
-    assert simulation.run_until(lambda: count_min_entry_holders(hosts) >= expected_holder_count)
+    assert count_min_entry_holders(hosts) > (len(hosts) - 1) // 3
+    assert simulation.run_until(lambda: count_min_entry_holders(hosts) >= replica_count)
     for host in hosts:
         for epoch in lost_epochs:
             host.disk.delete_blobs(list_part_digests(chain[epoch].entry.manifest))
     entry_counts = {host: sum(f"entry/{epoch}" in host.disk.records for epoch in OLD_EPOCHS) for host in hosts}
     reader = min(hosts, key=entry_counts.get)
-    assert (entry_counts[reader] == len(OLD_EPOCHS)) == (expected_holder_count == len(hosts))
+    assert (entry_counts[reader] == len(OLD_EPOCHS)) == (replica_count == len(hosts))
 
     # In descending order, the first replay must fetch the earlier entries itself.
     asyncio.run(fetch_epochs(simulation, reader.process.core, reversed(OLD_EPOCHS)))
@@ -70,10 +81,53 @@ def test_every_old_epoch_is_fetched_or_recomputed_after_all_founders_have_left(m
 
 
 def test_entry_backfill_is_not_limited_by_the_scan_rate(monkeypatch):
-    monkeypatch.setattr(history, "MAX_SCANNED_BYTES", 0)  # Two epochs per tick, as with deltas of over 5.6 MB.
+    monkeypatch.setattr(history_scan, "MAX_STRIPE_BYTES", 0)  # Two epochs per tick, as with deltas of over 5.6 MB.
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     joiner = simulation.admit_host()
     assert wait_for_registration(simulation, joiner)
     assert joiner.process.core.archive.read_first_epoch() >= OLD_EPOCHS[-1]
     assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + len(OLD_EPOCHS) // 2)
     assert all(map(joiner.process.core.archive.find_entry, OLD_EPOCHS))
+
+
+def test_newcomers_without_the_ledger_register_only_while_a_quorum_holds_it(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    with monkeypatch.context() as patch:
+        patch.setattr(history_server, "MAX_PEER_SHARE", 0)
+        assert wait_for_registration(simulation, first := simulation.admit_host())
+        second = simulation.admit_host()
+        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 40)
+        assert second.process.core.ledger.is_caught_up
+        assert len(simulation.monitor.latest_state.registry) == 5
+    assert wait_for_registration(simulation, second)
+    assert count_min_entry_holders([first, second]) >= 1
+    assert simulation.monitor.records.violations == []
+
+
+def test_lost_segment_blocks_no_join_and_no_other_segment():
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    for host in simulation.hosts:
+        del host.disk.records["entry/20"]
+    joiners = [simulation.admit_host() for _ in range(2)]
+    for joiner in joiners:
+        assert wait_for_registration(simulation, joiner)
+    assert any(17 in list_event_epochs(simulation, joiner, "repair_failed") for joiner in joiners)
+    for joiner in joiners:
+        assert all(map(joiner.process.core.archive.find_entry, [*range(1, 20), *OLD_EPOCHS[32:]]))
+
+
+@pytest.mark.parametrize("withholder_count", [1, 2])
+def test_old_deltas_are_deleted_only_after_a_quorum_of_their_replicas_shows_custody(monkeypatch, withholder_count):
+    monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0.004)
+    simulation = start_mesh(16, node_count=8)
+    script_replicas(monkeypatch, simulation, 6, 8)
+    withholders = {host.settings.key.transport_key for host in simulation.hosts[:withholder_count]}
+    compute_proof = history_server.compute_custody_proof
+    monkeypatch.setattr(
+        history_server,
+        "compute_custody_proof",
+        lambda archive, replica, key: key.digest if replica in withholders else compute_proof(archive, replica, key),
+    )
+    assert simulation.run_to_epoch(44)
+    holders = [host for host in simulation.hosts if has_delta(simulation, host, 10)]
+    assert holders == simulation.hosts[: 6 if withholder_count == 1 else 8]

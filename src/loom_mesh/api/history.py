@@ -1,6 +1,7 @@
 """Rebuilds old checkpoints, on one thread that starts with the first request."""
 
 import asyncio
+import functools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar, TypeVarTuple
@@ -79,9 +80,9 @@ class History:
         if 0 < epoch == self._node.tip.state.epoch:
             return self._node.tip
         archive, deadline = self._node.archive, None
-        if may_restore and archive.rules.genesis.predecessor and epoch < min(archive.store.list_snapshots(), default=0):
-            self._node.fetch_epoch(1, True)  # Its replicas hold the initial weights.
-        tip = await self.run_job(self._load_nearest_tip, epoch, self._cached_tip)
+        load_nearest_tip = functools.partial(self._load_nearest_tip, epoch, self._cached_tip)
+        is_fetchable = may_restore and archive.rules.genesis.predecessor  # Its initial weights cannot be recomputed.
+        tip = await (self.read_restored(0, load_nearest_tip) if is_fetchable else self.run_job(load_nearest_tip))
         try:
             while tip.state.epoch < epoch:
                 if may_restore:

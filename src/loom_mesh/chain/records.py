@@ -60,6 +60,7 @@ class Profile(Record, frozen=True):
     protocol_version: Index = 1  # The latest that the node implements.
     tokens_per_second: Index = 0  # 0 until the node has measured it, and in a run with a fixed task size.
     prepared_epoch: Index = 0  # The node has stored the weights of this epoch for an adoption.
+    lacks_history: bool = False  # The node has not yet fetched its share of the old ledger.
 
 
 class Kind(IntEnum):

@@ -15,6 +15,7 @@ from loom_mesh.chain.records import (
     Join,
     Kind,
     Presence,
+    Profile,
     Topic,
     build_possession_message,
     hash_public_key,
@@ -73,7 +74,7 @@ class RegistryEditor:
         keys, key_hash = {identity.public_key, identity.transport_key}, hash_public_key(identity.public_key)
         expired = state.find_expired_account(key_hash)
         if not (
-            self._can_register()
+            self._can_register(join.profile)
             and self._is_current(join)
             and not state.has_public_key(identity.public_key)
             and state.find_node_id(identity.transport_key) is None
@@ -91,9 +92,9 @@ class RegistryEditor:
             self._replace_expired_account(key_hash)
         elif invitation:
             self.revoke_invitation(invitation.invitation_id, invitation.expiry_epoch)
-        node_id, salt = self._allocate_node_id(), int.from_bytes(state.beacon[:2])
+        node_id = self._allocate_node_id()
         self._accounts[node_id : node_id + 1] = [
-            Account(identity, state.epoch, join.profile, join.nonce, join.possession_proof, salt)
+            Account(identity, state.epoch, join.profile, join.nonce, join.possession_proof)
         ]
         self._credits[node_id : node_id + 1] = [expired.credit if expired else 0]
         self._registry.add(node_id)
@@ -107,7 +108,7 @@ class RegistryEditor:
             and node_id not in self.banned
             and self._accounts[node_id].presence_epoch < presence.epoch
             and self._is_current(presence)
-            and (node_id in self._registry or self._can_register())
+            and (node_id in self._registry or self._can_register(presence.profile))
             and self.verifier.verify_message([node_id], message, presence.signature)
         ):
             return False
@@ -179,7 +180,9 @@ class RegistryEditor:
         )
         return self.absences.build_state(state, leader)
 
-    def _can_register(self) -> bool:
+    def _can_register(self, profile: Profile) -> bool:
+        if profile.lacks_history and not self._state.has_history_quorum(len(self._registry) + 1):
+            return False
         size = len(self._state.registry)
         return len(self._registry) < min(MAX_REGISTRY_SIZE, size + max(1, size // GROWTH_DIVISOR))
 

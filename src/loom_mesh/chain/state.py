@@ -21,7 +21,7 @@ from loom_mesh.chain.records import (
     Steering,
     Upgrade,
 )
-from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_quorum
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
@@ -43,7 +43,6 @@ class Account(Record, frozen=True):
     profile: Profile = Profile()
     nonce: bytes = b""  # The latest recovery nonce.
     possession_proof: bytes = b""  # For light clients, which skip the Join. Empty for a genesis member.
-    salt: int = 0  # 16 bits of the beacon value before the Join.
 
 
 AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.
@@ -334,6 +333,14 @@ class ChainState(Record, frozen=True, dict=True):
     @property
     def has_many_absent_nodes(self) -> bool:
         return len(self.missed_heartbeats) > DEGRADED_ABSENT_FRACTION * len(self.registry)
+
+    @functools.cached_property
+    def _history_holder_count(self) -> int:
+        return sum(not self.accounts[node_id].profile.lacks_history for node_id in self.registry)
+
+    def has_history_quorum(self, registry_size: int) -> bool:
+        """Return whether the nodes that hold their share of the old ledger are a quorum of `registry_size`."""
+        return self._history_holder_count >= compute_quorum(registry_size)
 
     def has_public_key(self, public_key: bytes) -> bool:
         return public_key in self._account_index

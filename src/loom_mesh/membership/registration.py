@@ -50,7 +50,8 @@ def create_registration(
     key, (name, ticket, profile) = local.key, applicant
     profile = replace(profile, protocol_version=PROTOCOL_VERSION)
     node_id = state.find_node_id(key.transport_key)
-    if node_id in state.banned:
+    needs_history = node_id not in state.registry and not state.has_history_quorum(len(state.registry) + 1)
+    if node_id in state.banned or (needs_history and profile.lacks_history):
         return None
     if node_id is None:
         identity = Identity(key.public_key, key.transport_key, name)

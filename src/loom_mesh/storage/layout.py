@@ -13,10 +13,7 @@ MIN_RETAINED_SNAPSHOT_COUNT = 2
 MAX_RETAINED_SNAPSHOT_COUNT = 6
 NODES_PER_COHORT = 32
 STATES_PER_SEGMENT = 8
-MIN_REPLICA_COUNT = 8
-MAX_REPLICA_COUNT = 64
-MIN_PRUNED_REPLICA_COUNT = 32  # With fewer, every node keeps its copies.
-MIN_LARGE_NODE_COUNT = 1000  # Such a mesh always has enough replicas to prune.
+REPLICA_COUNT = 64  # Of each old segment.
 RETAINED_DELTA_SNAPSHOTS = 3.0  # The latest deltas are kept up to this multiple of a snapshot's size.
 
 
@@ -37,6 +34,10 @@ class StorageLayout:
     def find_segment_start(self, epoch: int) -> int:
         """Return the epoch of the state that precedes the segment with the entry of `epoch`."""
         return (epoch - 1) // self.segment_epochs * self.segment_epochs
+
+    def list_segments(self, last_epoch: int) -> list[range]:
+        epochs = range(1, last_epoch + 1)
+        return [epochs[start : start + self.segment_epochs] for start in range(0, last_epoch, self.segment_epochs)]
 
     def find_state_epoch(self, epoch: int, latest_epoch: int) -> int:
         """Return the latest epoch before `epoch` whose state stays stored for about one more segment."""
@@ -74,18 +75,6 @@ class StorageLayout:
         indices = range(latest_epoch // step, 0, -1)[: self.retained_snapshot_count * phase_count]
         min_count = min(NODES_PER_COHORT, max(holder_counts.values())) / 2
         return [index * step for index in indices if holder_counts[index % phase_count] >= min_count]
-
-    def count_delta_replicas(self, node_count: int, epoch_count: int) -> int:
-        """Return as many as keep the old deltas that a newcomer fetches within the size of a snapshot."""
-        count = node_count * self.snapshot_bytes // (max(1, epoch_count) * self.delta_bytes)
-        min_count = MIN_PRUNED_REPLICA_COUNT if node_count >= MIN_LARGE_NODE_COUNT else MIN_REPLICA_COUNT
-        return max(min_count, min(MAX_REPLICA_COUNT, count))
-
-    def find_last_prunable_epoch(self, state: ChainState) -> int:
-        """Return the end of the last segment whose deltas only its replicas must hold, or 0."""
-        if self.count_delta_replicas(len(state.registry), state.epoch) < MIN_PRUNED_REPLICA_COUNT:
-            return 0
-        return self.find_retention_start(state.epoch)
 
     def find_retention_start(self, latest_epoch: int) -> int:
         """Return the epoch after which no node has deleted a delta."""

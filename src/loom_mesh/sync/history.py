@@ -1,224 +1,222 @@
 """Keeps old epochs fetchable after the nodes that voted on them have left, and replaces corrupt records.
 
-A node scans the epochs that it must hold without end, and repairs one at a time. The mountain range in the current
-state proves any old block, that block proves the state before it, and that state verifies the following certificates.
+A node repairs one holding at a time: first for clients, then its share of the ledger, then whatever its scan finds.
 """
 
 import functools
-import itertools
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple, TypeAlias
+from collections import deque
+from collections.abc import Iterator, Mapping
 
 from loom_mesh.chain.records import Block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.overlay.effects import JobQueue, Outbox
-from loom_mesh.overlay.local_state import LocalState
-from loom_mesh.storage.archive import Archive, MissingBlobError
+from loom_mesh.storage.archive import Archive
+from loom_mesh.sync import history_scan
 from loom_mesh.sync.downloads import Channel, EntryDownload
-from loom_mesh.sync.replicas import HeldEpoch, iterate_held_epochs, sort_holders
-from loom_mesh.sync.state_sync import MAX_BLOCK_BYTES, StateSync
+from loom_mesh.sync.history_scan import Content, Holding, MissingBlobs, MissingData
+from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.replicas import sort_holders
+from loom_mesh.sync.state_sync import StateSync
 from loom_mesh.sync.streams import Stream
 
-MAX_SCANNED_EPOCH_COUNT = 32  # Per tick...
-MAX_SCANNED_BYTES = 16 << 20  # ...and at most this much of stored deltas.
-PARALLEL_FETCH_COUNT = 16
+SHARE_EPOCH_KEY = "ledger_share_epoch"
+PARALLEL_ENTRY_COUNT = 16
+PARALLEL_BLOB_COUNT = 4
 MAX_REQUEST_COUNT = 16
-REPAIR_TIMEOUT_TICKS = 16  # Without progress for this long, the scan moves on.
-
-
-class _MissingBlobs(NamedTuple):
-    digests: list[bytes]
-    max_bytes: int
-    is_proof: bool = False  # It uses the state stream, so that it does not wait for a slot behind delta repair.
-
-
-# A block stands for the state before it, and a state for the entries after it.
-_Missing: TypeAlias = _MissingBlobs | Block | ChainState | None
+REPAIR_TIMEOUT_TICKS = 8  # Without progress for this long, the next holding is repaired.
+SHARE_TIMEOUT_COUNT = 8  # After so many timeouts in a row, the rest of the share is unobtainable and blocks no join.
+RESCAN_REGISTRY_SHARE = 0.8  # A registry that shrinks to this assigns enough new segments to restart the scan.
 
 
 class History:
     def __init__(
         self,
         outbox: Outbox,
-        local: LocalState,
+        transport_key: bytes,
         archive: Archive,
-        channel: Channel,
-        states: Channel,
+        ledger: Ledger,
+        channels: Mapping[Stream, Channel],
         keeps_history: bool,
     ) -> None:
-        self._outbox, self._archive, self._layout = outbox, archive, archive.layout
-        self._channel, self._states, self._keeps_history = channel, states, keeps_history
-        self._entries = EntryDownload(channel, local.rules, self._store_entries)
-        self._blob_channel = channel
-        self._local, self._sources = local, list[bytes]()
-        self._scan: Iterator[HeldEpoch] = iter(())
-        self._items: list[HeldEpoch] = []  # The first one is being repaired.
-        self._requests: dict[HeldEpoch, None] = {}  # Of clients. They precede the scan.
+        self._outbox, self._transport_key, self._archive, self._ledger = outbox, transport_key, archive, ledger
+        self._layout, self._keeps_history = archive.layout, keeps_history
+        self._channels = {stream: channels[stream] for stream in (Stream.OLD_LEDGER, Stream.HISTORY)}
+        self._entries = EntryDownload(channels[Stream.OLD_LEDGER], archive.rules, self._store_entries)
+        self._sources: list[bytes] = []
+        self._requests: deque[Holding] = deque()
+        self._share: deque[Holding] = deque()
+        self._scan: Iterator[Holding] = iter(())
+        self._scan_state, self._scan_first_epoch, self._scan_tick_count = ledger.state, -1, 0
+        self._share_epoch = archive.read_value(SHARE_EPOCH_KEY, int)  # The `first_epoch` of the last complete share.
+        self._scanned: deque[Holding] = deque()  # Taken from `_scan`, and not yet complete.
+        self._queue: deque[Holding] | None = None  # Its first holding is being checked or repaired.
+        self._idle_tick_count: int | None = None  # None unless a download is in progress.
+        self._repair_epoch = self._share_timeout_count = 0
+        self._peer_delay_ticks = 0  # Until a peer's request may interrupt a repair again.
         self._parent: ChainState | None = None  # Of the next entry that is downloaded.
         self._state_sync: StateSync | None = None
-        self._idle_tick_count: int | None = None  # None unless a repair is in progress.
-        self._tick_count = archive.layout.state_interval_epochs  # Since the scan last started.
-        self._progress_tick_count = 0  # Those of them in which a repair has advanced.
-        self._peer_delay_ticks = 0  # Until a peer's request may interrupt a repair again.
-        self._is_scanning = False
-        self._was_registered = False  # When the scan last started. Only a registered node is assigned segments.
 
-    def handle_tick(self, local: LocalState, sources: list[bytes]) -> None:
-        """Call about once per epoch while the node is caught up."""
-        self._local, self._sources = local, sources
-        self._tick_count += 1
+    def lacks_ledger_share(self) -> bool:
+        if self._scan_first_epoch != self._ledger.first_epoch:
+            self._start_scan()
+        return bool(self._share) and self._share_epoch != self._ledger.first_epoch
+
+    def handle_tick(self, sources: list[bytes]) -> None:
+        """Call about once per epoch while the ledger is current."""
+        self._sources = sources
+        self._scan_tick_count += 1
         self._peer_delay_ticks -= 1
-        if self._parent:  # The servers have renewed their balances for entries.
-            self._channel.resolver.reset_backoff(Stream.HISTORY)
+        has_shrunk = len(self._ledger.state.registry) < RESCAN_REGISTRY_SHARE * len(self._scan_state.registry)
+        if has_shrunk or self._scan_first_epoch != self._ledger.first_epoch:
+            self._start_scan()
+        for stream, channel in self._channels.items():  # The servers have new budgets.
+            channel.resolver.reset_backoff(stream)
         if self._idle_tick_count is not None:
-            self._progress_tick_count += self._idle_tick_count == 0
             self._idle_tick_count += 1
             if self._idle_tick_count == REPAIR_TIMEOUT_TICKS:
-                self._skip_segment()
-        self._find_missing_data()
+                self._skip_holding()
+        self._check_next_holding()
 
     def request_epoch(self, epoch: int, needs_delta: bool) -> None:
-        """Fetch a finalized epoch for a client, ahead of the scan."""
-        if 0 < epoch <= self._local.state.epoch and len(self._requests) < MAX_REQUEST_COUNT:
+        """Fetch a finalized epoch and the next ones for a client. Epoch 0 stands for a successor's initial weights."""
+        ledger, layout = self._ledger, self._layout
+        epochs = range(epoch, min(ledger.state.epoch, layout.find_segment_start(epoch) + layout.segment_epochs) + 1)
+        if not epochs or len(self._requests) == MAX_REQUEST_COUNT:
+            return
+        if epoch == 0:
+            holding = history_scan.INITIAL_WEIGHTS
+        elif needs_delta:
+            holding = Holding(history_scan.split_stripes(layout, epochs)[0], Content.INTACT_DELTAS)
+        else:
+            holding = Holding(epochs, Content.PROOFS)
+        if not any(epoch in other.epochs and other.content >= holding.content for other in self._requests):
             if not self._requests:
                 self.cancel_repair()
-            self._requests[HeldEpoch(epoch, needs_delta, is_requested=True)] = None
-            self._find_missing_data()
+            self._requests.append(holding)
+            self._check_next_holding()
 
     def request_entry_for_peer(self, epoch: int) -> None:
         """Any peer can prompt this, so it must leave time for the scan."""
-        if not self._requests and (self._idle_tick_count is None or self._peer_delay_ticks <= 0):
-            self._peer_delay_ticks = 2 * REPAIR_TIMEOUT_TICKS
+        if epoch and not self._requests and (self._queue is None or self._peer_delay_ticks <= 0):
+            self._peer_delay_ticks = 4 * REPAIR_TIMEOUT_TICKS
             self.request_epoch(epoch, needs_delta=False)
 
     def cancel_repair(self) -> None:
+        if self._idle_tick_count is None:
+            return
         if self._state_sync:
             self._state_sync.cancel()
-        self._entries.request_entries(self._local.state, 0)
-        self._blob_channel.cancel_fetches()
-        self._blob_channel = self._channel  # The ledger uses the state stream while the node is behind.
-        self._idle_tick_count = self._parent = self._state_sync = None
+        self._entries.request_entries(self._ledger.state, 0)
+        for channel in self._channels.values():
+            channel.cancel_fetches()
+        self._queue = self._idle_tick_count = self._parent = self._state_sync = None
 
-    def _skip_segment(self) -> None:
-        """The following epochs have the same replicas, so each would cost another timeout."""
-        find_start, item = self._layout.find_segment_start, self._items.pop(0)
-        self._requests.pop(item, None)
+    def _start_scan(self) -> None:
         self.cancel_repair()
-        if not item.is_requested:
-            items, self._items = itertools.chain(self._items, self._scan), []
-            self._scan = itertools.dropwhile(lambda later: find_start(later.epoch) == find_start(item.epoch), items)
+        state, key, first_epoch = self._ledger.state, self._transport_key, self._ledger.first_epoch
+        self._scan_state, self._scan_first_epoch = state, first_epoch
+        self._scan_tick_count = self._share_timeout_count = 0
+        self._share = deque(history_scan.list_ledger_share(self._archive, state, key, first_epoch))
+        self._scanned, self._scan = deque(), self._iterate_holdings()
 
-    def _find_missing_data(self) -> None:
-        if self._is_scanning or self._idle_tick_count is not None:
+    def _iterate_holdings(self) -> Iterator[Holding]:
+        """The generator reads the ledger only once the share is complete."""
+        state, first_epoch = self._ledger.state, self._ledger.first_epoch
+        yield from history_scan.iterate_holdings(
+            self._layout, state, self._transport_key, first_epoch, self._keeps_history
+        )
+
+    def _check_next_holding(self) -> None:
+        if self._queue is not None:
             return
-        is_registered = self._local.node_id in self._local.state.registry
-        is_outdated = self._progress_tick_count >= max(REPAIR_TIMEOUT_TICKS, self._tick_count / 2)
-        if is_outdated or (is_registered and not self._was_registered):
-            self._items, self._scan = [], iter(())  # Churn has changed which segments are the most urgent.
-            self._tick_count = self._layout.state_interval_epochs
-        if not self._items:
-            count = max(2, min(MAX_SCANNED_EPOCH_COUNT, MAX_SCANNED_BYTES // self._layout.epoch_bytes))
-            self._items = list(itertools.islice(self._scan, count))
-            if len(self._items) < count and self._tick_count >= self._layout.state_interval_epochs:
-                self._tick_count = self._progress_tick_count = 0
-                self._was_registered = is_registered
-                self._scan = iterate_held_epochs(self._local, self._layout, self._archive.read_first_epoch())
-                epochs = range(1, self._local.state.epoch + 1) if self._keeps_history else ()
-                self._scan = itertools.chain(self._scan, (HeldEpoch(epoch, True) for epoch in epochs))
-        if items := list(dict.fromkeys([*self._requests, *self._items])):
-            self._is_scanning = True
-            job = functools.partial(_scan_items, self._archive, self._local.state, items)
-            self._outbox.submit_job(JobQueue.SNAPSHOT, job, lambda result: self._start_repair(items, *result))
+        if not (self._requests or self._share or self._scanned):
+            if holding := next(self._scan, None):
+                self._scanned.append(holding)
+            elif self._scan_tick_count >= self._layout.state_interval_epochs:
+                self._start_scan()
+        if queue := self._requests or self._share or self._scanned:
+            self._queue = queue
+            job = functools.partial(history_scan.find_missing_data, self._archive, self._ledger.state, queue[0])
+            on_done = functools.partial(self._start_repair, queue)
+            self._outbox.call_when_synced(lambda: self._outbox.submit_job(JobQueue.SNAPSHOT, job, on_done))
 
-    def _start_repair(self, items: list[HeldEpoch], index: int, missing: _Missing) -> None:
-        self._is_scanning, self._items = False, items[index:]
-        for item in items[:index]:
-            self._requests.pop(item, None)
+    def _skip_holding(self) -> None:
+        queue = self._queue
+        self.cancel_repair()
+        if queue is self._share and self._share_timeout_count < SHARE_TIMEOUT_COUNT:
+            self._share_timeout_count += self._ledger.state.epoch > self._repair_epoch  # Not during a partition.
+            queue.rotate(-1)
+        elif queue:
+            self._outbox.record_event("repair_failed", epoch=queue[0].epochs.start, content=queue[0].content.name)
+            self._remove_holding(queue)
+
+    def _remove_holding(self, queue: deque[Holding]) -> None:
+        queue.popleft()
+        if queue is self._share and not queue and self._share_epoch != self._scan_first_epoch:
+            self._share_epoch = self._scan_first_epoch
+            self._outbox.write_values({SHARE_EPOCH_KEY: self._share_epoch})
+
+    def _start_repair(self, queue: deque[Holding], missing: MissingData) -> None:
+        epochs, content = queue[0]
         if missing is None:
+            self._queue = None
+            self._remove_holding(queue)
+            if self._requests or content != Content.INTACT_DELTAS:  # The scan reads one stripe per tick.
+                self._check_next_holding()
             return
-        self._idle_tick_count, epoch = 0, items[index].epoch
-        self._channel.set_sources(holders := sort_holders(self._local.state, self._layout, epoch, self._sources))
-        if isinstance(missing, _MissingBlobs):
-            self._blob_channel = self._states if missing.is_proof else self._channel
-            self._blob_channel.set_sources(holders)
-            self._fetch_blobs(epoch, missing)
+        self._idle_tick_count, self._repair_epoch = 0, self._ledger.state.epoch
+        channel = self._channels[missing.stream if isinstance(missing, MissingBlobs) else Stream.OLD_LEDGER]
+        channel.set_sources(sort_holders(self._ledger.state, self._layout, epochs.start, self._sources))
+        if isinstance(missing, MissingBlobs):
+            self._fetch_blobs(channel, epochs.start, missing)
         elif isinstance(missing, Block):
-            self._states.set_sources(holders)
-            channels, rules = (self._states, self._states), self._local.rules
-            self._state_sync = StateSync(self._outbox, rules, *channels, missing.epoch - 1, self._store_state)
+            rules, epoch = self._archive.rules, missing.epoch - 1
+            self._state_sync = StateSync(self._outbox, rules, channel, channel, epoch, self._store_state)
             self._state_sync.start_from_block(missing)
         else:
             self._parent = missing
             self._store_entries()
 
-    def _end_step(self) -> None:
-        def continue_repair() -> None:
-            self._is_scanning = False
-            self._find_missing_data()
+    def _record_progress(self) -> None:
+        self._idle_tick_count = self._share_timeout_count = 0
 
-        self._idle_tick_count = self._parent = self._state_sync = None
-        self._is_scanning = True
-        self._outbox.call_when_synced(continue_repair)
+    def _end_download(self) -> None:
+        self.cancel_repair()
+        self._check_next_holding()
 
-    def _fetch_blobs(self, epoch: int, missing: _MissingBlobs) -> None:
-        pending = dict.fromkeys(missing.digests)
+    def _fetch_blobs(self, channel: Channel, epoch: int, missing: MissingBlobs) -> None:
+        pending, unrequested = set(missing.digests), iter(dict.fromkeys(missing.digests))
+
+        def fetch_next_blob() -> None:
+            if digest := next(unrequested, None):
+                channel.fetch_blob(epoch, digest, missing.max_bytes, functools.partial(store_blob, digest))
 
         def store_blob(digest: bytes, blob: bytes) -> None:
             self._outbox.write_values({}, [blob])
-            self._idle_tick_count = 0
-            del pending[digest]
+            self._record_progress()
+            pending.remove(digest)
+            fetch_next_blob()
             if not pending:
-                self._end_step()
+                self._end_download()
 
-        for digest in pending:
-            self._blob_channel.fetch_blob(epoch, digest, missing.max_bytes, functools.partial(store_blob, digest))
+        for _ in range(PARALLEL_BLOB_COUNT):
+            fetch_next_blob()
 
     def _store_state(self, state: ChainState | None) -> None:
         if state:
             self._outbox.write_values(self._archive.encode_state(state))
-        self._end_step()
+        self._end_download()
 
     def _store_entries(self) -> None:
-        if (parent := self._parent) is None:
+        if (parent := self._parent) is None or not self._queue:
             return
-        segment_end = self._layout.find_segment_start(parent.epoch + 1) + self._layout.segment_epochs
-        last_epoch = max(item.epoch for item in self._items if item.epoch <= segment_end)
-        if self._items[0].is_requested:
-            last_epoch = max(last_epoch, min(segment_end, self._archive.read_first_epoch()))
+        last_epoch = self._queue[0].epochs[-1]
         while entry := self._entries.take_successor(parent):
-            state = self._local.rules.apply_entry(parent, entry)
+            state = self._archive.rules.apply_entry(parent, entry)
             self._outbox.write_values(*self._archive.encode_entry(parent, entry, state, is_latest=False))
-            parent, self._idle_tick_count = state, 0
+            self._record_progress()
+            parent = state
         self._parent = parent
-        self._entries.request_entries(parent, min(last_epoch, parent.epoch + PARALLEL_FETCH_COUNT))
+        self._entries.request_entries(parent, min(last_epoch, parent.epoch + PARALLEL_ENTRY_COUNT))
         if parent.epoch >= last_epoch:
-            self._end_step()
-
-
-def _scan_items(archive: Archive, state: ChainState, items: Sequence[HeldEpoch]) -> tuple[int, _Missing]:
-    """Return the index of the first incomplete item, and what it lacks."""
-    for index, (epoch, needs_delta, is_requested) in enumerate(items):
-        start, entry = archive.layout.find_segment_start(epoch), archive.find_entry(epoch)
-        try:
-            if start and (epoch == start + 1 or entry is None):
-                block = archive.read_ancestor_block(state, start + 1)
-                if archive.find_stored_state(start) is None:
-                    return index, block
-            if is_requested and entry:
-                archive.read_ancestor_block(state, epoch)
-        except MissingBlobError as error:
-            return index, _MissingBlobs([error.digest], MAX_BLOCK_BYTES, is_proof=True)
-        if entry is None:
-            return index, archive.read_nearest_state(epoch - 1)
-        if needs_delta and (digests := archive.list_missing_parts(entry)):
-            for later in itertools.takewhile(lambda item: item.needs_delta, items[index + 1 :]):
-                is_in_segment = archive.layout.find_segment_start(later.epoch) == start
-                if len(digests) < PARALLEL_FETCH_COUNT and is_in_segment and (entry := archive.find_entry(later.epoch)):
-                    digests += archive.list_missing_parts(entry)
-            return index, _MissingBlobs(digests, archive.layout.part_bytes)
-        genesis = archive.rules.genesis
-        if needs_delta and epoch == 1 and genesis.predecessor and 0 not in archive.store.list_snapshots():
-            missing = archive.iterate_missing_blobs(genesis.predecessor.weights_root)
-            if digests := list(itertools.islice(missing, PARALLEL_FETCH_COUNT)):
-                return index, _MissingBlobs(digests, genesis.plan.chunk_bytes)
-    return len(items), None
+            self._end_download()

@@ -16,11 +16,12 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.custody import Custody
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.history import PARALLEL_FETCH_COUNT, History
+from loom_mesh.sync.history import PARALLEL_ENTRY_COUNT, History
+from loom_mesh.sync.history_server import HistoryServer
 from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
 from loom_mesh.sync.sources import SourceSelector
-from loom_mesh.sync.streams import Stream
+from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
 from loom_mesh.sync.weights import WeightSync
 
 DOWNLOAD_TIMEOUT_EPOCHS = 16
@@ -49,10 +50,10 @@ class SyncService:
         self._sources = SourceSelector(transport, local.key.transport_key)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._mesh_epoch = local.state.epoch
-        self._history_bytes = 0  # Received in this window of the traffic budget.
+        self._history_epoch = -1  # Of the ledger, at the latest tick of the history.
         self._channels = {}
         for stream in Stream:
-            account = TrafficAccount.SYNC if stream >= Stream.HISTORY else TrafficAccount.RESYNC
+            account = TrafficAccount.SYNC if stream in HISTORY_STREAMS else TrafficAccount.RESYNC
             resolver = Resolver(outbox, transport, account, Peer, local.timing, self._count_reserved_bytes)
             self._channels[stream] = Channel(resolver, stream)
         tip_epoch = local.state.epoch if has_weights else -1
@@ -60,10 +61,9 @@ class SyncService:
         self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
         snapshots = self._channels[Stream.SNAPSHOT]
         self.weights = WeightSync(outbox, archive, learner, self.ledger, self.fetcher, snapshots, checkpoint_bytes)
-        self.history = History(
-            outbox, local, archive, self._channels[Stream.HISTORY], self._channels[Stream.STATE], keeps_history
-        )
-        self._custody = None if keeps_history else Custody(outbox, local, archive, self._channels[Stream.CUSTODY])
+        self.history = History(outbox, local.key.transport_key, archive, self.ledger, self._channels, keeps_history)
+        self._history_server = HistoryServer(outbox, transport, archive, local.key.transport_key)
+        self._custody = None if keeps_history else Custody(outbox, local, archive)
         self.server = SyncServer(outbox, transport, archive, local.state)
 
     def start(self) -> None:
@@ -98,23 +98,24 @@ class SyncService:
         key = message.key
         if key.stream not in self._channels:
             return
-        if isinstance(message, Chunk) and key.stream == Stream.HISTORY and is_admitted:
-            self._history_bytes += len(message.data)
+        if isinstance(message, Chunk) and key.stream in HISTORY_STREAMS and is_admitted:
+            self._history_server.record_chunk(message)
+            if self._custody and key.stream == Stream.CUSTODY:
+                self._custody.handle_proof(sender, message)
         if isinstance(message, Chunk | ChunkStatus):
             self._channels[Stream(key.stream)].resolver.handle_message(sender, message)
+        elif is_admitted and isinstance(message, ChunkRequest) and key.stream in HISTORY_STREAMS:
+            self._history_server.handle_request(sender, message)
         elif is_admitted and isinstance(message, ChunkRequest):
             is_held = self.server.handle_request(sender, message)
             if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
                 self.history.request_entry_for_peer(key.index)  # The sender cannot know its replicas.
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
-        """Delta repair takes at most half of a window's spare bytes, since failed views can exceed the headroom.
-
-        Backfill leaves only the bytes of its requests, which are charged after their replies have been reserved.
-        """
-        if key.stream != Stream.HISTORY:
+        """Repair also leaves the bytes of its requests, which are charged after their replies have been reserved."""
+        if key.stream not in HISTORY_STREAMS:
             return 0
-        return self._history_bytes if key.digest else PARALLEL_FETCH_COUNT * STATUS_BYTES
+        return self._history_server.count_reserved_bytes(key) + PARALLEL_ENTRY_COUNT * STATUS_BYTES
 
     def _handle_tick(self) -> None:
         timing = self._local.timing
@@ -124,7 +125,7 @@ class SyncService:
         )
         is_near = self.ledger.estimate_latest_epoch() - self.ledger.tip_epoch <= MAX_URGENT_LAG_EPOCHS
         for stream, channel in self._channels.items():
-            is_background = stream in (Stream.SNAPSHOT, Stream.HISTORY) or (stream == Stream.DELTA and not is_near)
+            is_background = stream in (Stream.SNAPSHOT, *HISTORY_STREAMS) or (stream == Stream.DELTA and not is_near)
             factor = BACKGROUND_RATE_SHARE if is_background else ENTRY_SIZE_RATIO if stream == Stream.ENTRY else 1
             rate = factor * self._local.plan.uplink_bytes_per_second
             channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
@@ -132,10 +133,19 @@ class SyncService:
         self.server.start_window(self.ledger.state, timing.epoch_seconds, self._checkpoint_bytes)
         self.weights.check_progress(self._get_timeout_seconds())
         self._continue_ledger_download()
-        if self.ledger.is_caught_up and self.ledger.state.epoch == self.ledger.tip_epoch:
-            self.history.handle_tick(self._local, sources := self._sources.list_members(self.ledger.state))
+        self._continue_history()
+
+    def _continue_history(self) -> None:
+        """Repair advances with the chain, or with the renewals of a pause."""
+        ledger, state = self.ledger, self.ledger.state
+        if state.epoch == self._history_epoch and not (state.is_finished or self._transport.budget.is_extended()):
+            return
+        self._history_epoch = state.epoch
+        self._history_server.start_window(self._local.timing.epoch_seconds)
+        if ledger.is_caught_up:
+            self.history.handle_tick(sources := self._sources.list_members(state))
             if self._custody:
-                self._custody.handle_tick(self._local, sources)
+                self._custody.handle_tick(state, sources)
 
     def _update_sources(self) -> None:
         ledger, state = self.ledger, self.ledger.state
@@ -162,7 +172,6 @@ class SyncService:
         epoch = max(ledger.certified_epoch, ledger.trusted_epoch, ledger.reported_epoch)
         if self._window_index != budget.window_index:  # A window starts with a commit certificate.
             self._window_index, self._window_epoch = budget.window_index, ledger.certified_epoch
-            self._history_bytes = 0
         budget.set_lag(max(0, epoch - self._window_epoch - 1))
         budget.is_resyncing = epoch > ledger.tip_epoch + 1
         if epoch > self._mesh_epoch:  # The servers have new budgets.
