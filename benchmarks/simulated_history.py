@@ -1,6 +1,7 @@
-"""Replaces every simulated node several times, lets 60% leave at once, and fetches all epochs through a new node.
+"""Replaces every simulated node several times, lets 60% leave at once, and downloads every epoch through the others.
 
-A tenth of the nodes serve no data. Arguments are lines of TOML, as for the simulator.
+Nodes leave on schedule, the oldest first, whatever their replacements have fetched. A tenth of the nodes serve no data.
+No delta is recomputed. Arguments are lines of TOML, as for the simulator. Only the disks of shard 0 are inspected.
 """
 
 import argparse
@@ -10,69 +11,77 @@ import tomllib
 
 import msgspec
 
-from loom_mesh.audit.restore import restore_deltas
-from loom_mesh.chain.records import hash_block, list_part_digests
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
-from loom_mesh.testbed.simulator.config import SimulationConfig
-from loom_mesh.testbed.simulator.modelled_learner import HashLearner
+from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
-from loom_mesh.testbed.simulator.simulation import Simulation
+from loom_mesh.testbed.simulator.shards import open_simulation
 
 DEFAULTS = create_small_config(
-    node_count=40, checkpoint_bytes=30_000, hostile_fraction=0.1, adversary=AdversaryConfig(("withhold_data",))
+    {"era_epochs": 64},
+    node_count=40,
+    checkpoint_bytes=30_000,
+    hostile_fraction=0.1,
+    adversary=AdversaryConfig(("withhold_data",)),
 )
 DEPARTURE_FRACTION = 0.6
-TIMEOUT_SECONDS = 3000
+JOIN_SECONDS = 300  # A node leaves this long after its replacement has started.
+TIMEOUT_SECONDS = 6000
 
 
-def list_registered_hosts(simulation):
-    state = simulation.monitor.latest_state
-    keys = {state.accounts[node_id].identity.transport_key for node_id in state.registry}
-    return [host for host in simulation.hosts if not host.is_leaving and host.settings.key.transport_key in keys]
+def create_faults(config, replacement_count, lifetime_seconds):
+    faults, count, fraction = [], replacement_count * config.node_count, config.hostile_fraction
+    for index in range(count):
+        time = (index + 1) * lifetime_seconds / config.node_count
+        faults.append(Fault(time, "join", is_hostile=int((index + 1) * fraction) > int(index * fraction)))
+        faults.append(Fault(time + JOIN_SECONDS, "leave", (index,)))
+    departure_count = int(DEPARTURE_FRACTION * config.node_count)
+    indices = random.Random(config.seed).sample(range(count, count + config.node_count), departure_count)
+    return (*faults, Fault(faults[-1].start_seconds, "leave", tuple(indices)))
+
+
+def list_honest_cores(simulation):
+    return [host.process.core for host in simulation.hosts if host.process and not (host.adversary or host.is_leaving)]
+
+
+def has_epoch(simulation, core, epoch):
+    entry = core.archive.find_entry(epoch)
+    is_expected = entry is not None and entry.block == simulation.monitor.chain[epoch].entry.block
+    return is_expected and not core.archive.list_missing_parts(entry)
 
 
 def print_holder_counts(simulation, label):
-    disks = [host.disk for host in list_registered_hosts(simulation) if not host.adversary]
-    entry_counts, delta_counts = [], []
-    for epoch in range(1, simulation.monitor.latest_state.epoch):
-        digests = set(list_part_digests(simulation.monitor.chain[epoch].entry.manifest))
-        entry_counts.append(sum(disk.read_record(f"entry/{epoch}") is not None for disk in disks))
-        delta_counts.append(sum(disk.blobs.keys() >= digests for disk in disks))
+    cores, state = list_honest_cores(simulation), simulation.monitor.latest_state
+    epochs = range(1, state.epoch)
+    entry_counts = sorted(sum(bool(core.archive.find_entry(epoch)) for core in cores) for epoch in epochs)
+    delta_counts = sorted(sum(has_epoch(simulation, core, epoch) for core in cores) for epoch in epochs)
+    lacking_count = sum(state.accounts[node_id].profile.lacks_history for node_id in state.registry)
     summaries = [
-        f"{name}: {counts.count(0)} lost, holders minimum {counts[0]}, median {counts[len(counts) // 2]}"
-        for name, counts in (("entries", sorted(entry_counts)), ("deltas", sorted(delta_counts)))
+        f"{name}: {counts.count(0)} without a holder, holders minimum {counts[0]}, median {counts[len(counts) // 2]}"
+        for name, counts in (("entries", entry_counts), ("deltas", delta_counts))
     ]
-    header = f"{label}: {simulation.scheduler.now:.0f} s, {len(entry_counts)} epochs, {len(disks)} honest nodes"
-    print(header, *summaries, sep="; ", flush=True)
+    header = f"{label}: {simulation.scheduler.now:.0f} s, {state.epoch} epochs, {len(state.registry)} registered"
+    print(f"{header}, {lacking_count=}, {len(cores)} honest disks", *summaries, sep="; ", flush=True)
 
 
-def replace_nodes(simulation, churn_per_hour):
-    """Start as many nodes as the mesh has. The oldest one leaves whenever the registry exceeds its first size."""
-    config = simulation.config
-    for index in range(config.node_count):
-        simulation.admit_host(int((index + 1) * config.hostile_fraction) > int(index * config.hostile_fraction))
-        simulation.advance_time(3600 / churn_per_hour / config.node_count)
-        for host in list_registered_hosts(simulation)[: -config.node_count]:
-            simulation.request_leave(host)
+def count_fetched_epochs(simulation, last_epoch):
+    """Each epoch is downloaded by a node that lacks it, unless all hold it."""
+    cores = [core for core in list_honest_cores(simulation) if core.ledger.is_caught_up]
+    queues = {core: [] for core in cores}
+    for epoch in range(last_epoch, 0, -1):
+        if readers := [core for core in cores if not has_epoch(simulation, core, epoch)]:
+            queues[readers[(epoch - 1) * len(readers) // last_epoch]].append(epoch)
+    print(f"downloading {sum(map(len, queues.values()))} epochs", flush=True)
 
+    def poll_readers():
+        for core, epochs in queues.items():
+            while epochs and has_epoch(simulation, core, epochs[-1]):
+                epochs.pop()
+            if epochs:
+                core.fetch_epoch(epochs[-1], needs_delta=True)
+        return not any(queues.values())
 
-def fetch_epochs(simulation, host, last_epoch):
-    """Return the number of consecutive epochs whose entry `host` has fetched. It recomputes the deltas it lacks."""
-    core = host.process.core
-    restored_epochs = restore_deltas(core.archive, HashLearner(simulation.config.checkpoint_bytes), lambda: False)
-    for epoch in range(1, last_epoch + 1):
-
-        def poll_entry(epoch=epoch):
-            core.fetch_epoch(epoch, needs_delta=False)
-            return core.archive.find_entry(epoch)
-
-        if not (core.archive.find_entry(epoch) or simulation.run_until(poll_entry, TIMEOUT_SECONDS)):
-            return epoch - 1
-        expected = simulation.monitor.chain[epoch].entry
-        assert hash_block(core.archive.read_entry(epoch).block) == hash_block(expected.block)
-        assert epoch in restored_epochs  # This advances the replay up to `epoch`.
-        assert not core.archive.list_missing_parts(expected)
-    return last_epoch
+    simulation.run_until(poll_readers, TIMEOUT_SECONDS)
+    return last_epoch - sum(map(len, queues.values()))
 
 
 def main():
@@ -82,22 +91,18 @@ def main():
     parser.add_argument("--churn-per-hour", type=float, default=3.0, help="replaced nodes, as a share of all")
     arguments = parser.parse_args()
     settings = msgspec.to_builtins(DEFAULTS) | tomllib.loads("\n".join(arguments.settings))
-    simulation = Simulation(config := msgspec.convert(settings, SimulationConfig))
-    for index in range(arguments.replacement_count):
-        replace_nodes(simulation, arguments.churn_per_hour)
-        print_holder_counts(simulation, f"replacement {index + 1}")
-    old_count = arguments.replacement_count * config.node_count
-    simulation.run_until(lambda: max(simulation.list_lagging_hosts(1), default=0) < old_count, TIMEOUT_SECONDS)
-    last_epoch, departure_count = simulation.monitor.latest_state.epoch, int(DEPARTURE_FRACTION * config.node_count)
-    departing_hosts = random.Random(config.seed).sample(simulation.hosts[old_count:], departure_count)
-    for host in simulation.hosts[:old_count] + departing_hosts:
-        simulation.request_leave(host)
-    reader = simulation.admit_host()
-    simulation.run_until(lambda: reader in list_registered_hosts(simulation), TIMEOUT_SECONDS)
-    simulation.run_until(lambda: not any(host.is_running for host in departing_hosts), TIMEOUT_SECONDS)
-    print_holder_counts(simulation, "after the departure")
-    fetched_count = fetch_epochs(simulation, reader, last_epoch)
-    print(f"fetched {fetched_count} of {last_epoch} epochs by {simulation.scheduler.now:.0f} s")
+    config, lifetime_seconds = msgspec.convert(settings, SimulationConfig), 3600 / arguments.churn_per_hour
+    faults = create_faults(config, arguments.replacement_count, lifetime_seconds)
+    with open_simulation(msgspec.structs.replace(config, faults=faults)) as simulation:
+        simulation.advance_time(JOIN_SECONDS - 10)
+        for index in range(arguments.replacement_count):
+            simulation.advance_time(lifetime_seconds)
+            print_holder_counts(simulation, f"replacement {index + 1}")
+        last_epoch = simulation.monitor.latest_state.epoch
+        simulation.run_until(lambda: not any(simulation.hosts[index].is_running for index in faults[-1].nodes))
+        print_holder_counts(simulation, "after the departure")
+        fetched_count = count_fetched_epochs(simulation, last_epoch)
+        print(f"fetched {fetched_count} of {last_epoch} epochs by {simulation.scheduler.now:.0f} s")
     violations = simulation.monitor.records.violations
     print(f"{len(violations)} violations", *violations[:10], sep="\n")
     return 1 if violations or fetched_count < last_epoch else 0

@@ -35,6 +35,7 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True):
     duration_seconds: NonNegative | None = None  # None: the fault is permanent.
     disk: DiskState = "intact"  # What a node finds when it restarts after `crash` or `leave`.
     delay_seconds: NonNegative = 10.0  # `delay` holds each datagram for a random time up to this.
+    is_hostile: bool = False  # Of the host that `join` adds.
 
 
 class SimulationConfig(Struct, frozen=True, forbid_unknown_fields=True):

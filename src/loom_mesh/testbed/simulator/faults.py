@@ -67,7 +67,7 @@ class FaultInjector:
             names = [host.name for host in self._list_hosts(fault)]
             self._mesh.monitor.pauses.add_outage(self._clock.time(), fault, kind, names)
         if fault.action == "join":
-            self._mesh.admit_host()
+            self._mesh.admit_host(fault.is_hostile)
         elif fault.action in ("partition", "drop_outbound", "delay"):
             self._mesh.network.add_fault(fault)
         for host in self._list_hosts(fault):
