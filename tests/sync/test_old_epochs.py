@@ -1,14 +1,18 @@
 """P1 for the epochs whose voters have all left. A segment has 16 epochs here."""
 
 import asyncio
+import functools
 import math
 
 import pytest
 
 from loom_mesh.api import restoration
+from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.genesis import Predecessor, create_genesis
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.storage import layout
 from loom_mesh.sync import history_scan, history_server, replicas
+from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
 
@@ -102,6 +106,26 @@ def test_newcomers_without_the_ledger_register_only_while_a_quorum_holds_it(monk
     assert wait_for_registration(simulation, second)
     assert count_min_entry_holders([first, second]) >= 1
     assert simulation.monitor.records.violations == []
+
+
+def test_initial_weights_of_a_successor_outlive_all_founders(monkeypatch):
+    original = start_mesh(0)
+    learner = HashLearner(original.config.checkpoint_bytes)
+    checkpoint = learner.create_initial_checkpoint()
+    predecessor = Predecessor(bytes(32), 9, bytes(32), original.rules.hash_checkpoint(learner, checkpoint), ())
+    monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
+    simulation = start_mesh(0)
+    for host in simulation.hosts:
+        host.process.core.archive.write_snapshot(learner, Tip(simulation.rules.create_initial_state(), checkpoint))
+        simulation.restart_process(host, "intact")
+    assert simulation.run_to_epoch(40)
+    hosts = replace_founders(simulation)
+    archives = [host.process.core.archive for host in hosts]
+    assert not any(0 in archive.store.list_snapshots() for archive in archives)
+    holders = [archive for archive in archives if not any(archive.iterate_missing_blobs(predecessor.weights_root))]
+    assert len(holders) > (len(hosts) - 1) // 3
+    restored = holders[0].read_snapshot(learner, 0).checkpoint
+    assert simulation.rules.hash_checkpoint(learner, restored) == predecessor.weights_root
 
 
 def test_lost_segment_blocks_no_join_and_no_other_segment():

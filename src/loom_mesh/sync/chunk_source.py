@@ -36,11 +36,9 @@ class ChunkSource:
         archive = self._archive
         max_bytes = archive.rules.genesis.plan.chunk_bytes
         if max_bytes > MAX_MEASURED_BLOB_BYTES and key.digest and key.stream not in (Stream.BLOCK, Stream.STATE):
-            # The weights of a predecessor are repaired as history of epoch 1.
-            snapshot_epoch = {Stream.SNAPSHOT: key.index, Stream.HISTORY: key.index - 1}.get(Stream(key.stream))
             if archive.store.has_blob(key.digest):
                 return max_bytes if key.stream == Stream.SNAPSHOT else archive.layout.part_bytes
-            return max_bytes if snapshot_epoch in archive.store.list_snapshots() else None
+            return max_bytes if key.stream == Stream.SNAPSHOT and key.index in archive.store.list_snapshots() else None
         data = self.read_chunk(key)
         return None if data is None else len(data)
 

@@ -1,9 +1,8 @@
 """Serves nodes that are behind, with the link time and the bytes that this node's own epoch leaves.
 
 Equal shares would let every download of a burst fall behind the chain. All servers therefore admit few downloads at a
-time, in the same order. A node with an account that lacks few epochs bypasses that order. Repair of old epochs has
-slots of its own, since at steady churn a download is always waiting. Old entries cannot be recomputed, so their
-backfill needs no slot and has its own share of the uplink.
+time, in the same order. A node with an account that lacks few epochs bypasses that order. Requests of voters have
+slots of their own, since at steady churn a download is always waiting.
 """
 
 import functools
@@ -75,8 +74,6 @@ class SyncServer:
         self._quota_bytes = archive.layout.snapshot_bytes
         self._extra_slot_count = self._admitted_bytes = 0
         self._guaranteed_bytes = [0.0, 0.0]  # By `is_repair`.
-        self._backfill_bytes: Counter[bytes] = Counter()
-        self._backfill_balance = 0.0
 
     def list_requested_snapshots(self) -> list[int]:
         return sorted(self._snapshot_pins, reverse=True)
@@ -95,13 +92,11 @@ class SyncServer:
             self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * guaranteed_bytes)
         self._admitted_bytes = 0
         self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
-        self._backfill_balance = min(0, self._backfill_balance) + guaranteed_bytes
         if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
             self._voter_bytes, self._urgent_voter_bytes = Counter(), 0
         self._urgent_bytes = _decay_usage(self._urgent_bytes, URGENT_USAGE_DECAY)
         decay_share = DOWNLOAD_USAGE_DECAY * server_count / len(state.registry)  # A drain can use every server.
         self._download_bytes = _decay_usage(self._download_bytes, decay_share)
-        self._backfill_bytes = _decay_usage(self._backfill_bytes, 1 / (1 + state.epoch))
         self._snapshot_pins = {epoch: count - 1 for epoch, count in self._snapshot_pins.items() if count}
         self._lagging_peers -= Counter(self._lagging_peers.keys())
         admitted = self._list_admitted_peers()
@@ -122,9 +117,6 @@ class SyncServer:
         if request.action == ChunkAction.CANCEL or (size := self._chunks.estimate_size(key)) is None:
             self._idle_server.handle_request(peer, request)
             return request.action == ChunkAction.CANCEL
-        if self._is_backfill(peer, key):
-            self._answer_backfill(peer, request)
-            return True
         if self._exceeds_voter_limit(peer, key):
             return True
         if key.stream == Stream.SNAPSHOT and key.index in self._archive.store.list_snapshots():
@@ -133,7 +125,7 @@ class SyncServer:
             start_index = self._state.epoch // self._archive.layout.state_interval_epochs
             download = self._downloads.setdefault(peer, _Download(start_index, key))
             download.key, download.idle_window_count = key, 0
-            download.is_repair = key.stream == Stream.HISTORY or self._is_voting(peer)
+            download.is_repair = self._is_voting(peer)
             if len(self._downloads) > MAX_DOWNLOAD_COUNT:
                 del self._downloads[max(self._downloads, key=self._get_rank)]
             if peer in self._list_admitted_peers():  # A query counts too, since it holds a slot.
@@ -142,20 +134,6 @@ class SyncServer:
             self._lagging_peers[peer] = IDLE_TIMEOUT_WINDOWS
         self._answer_request(peer, request)
         return True
-
-    def _is_backfill(self, peer: bytes, key: ChunkKey) -> bool:
-        """Beyond the window's balance, or this server's share of the ledger per peer, an entry is ordinary repair."""
-        if key.stream != Stream.HISTORY or key.digest or self._backfill_balance <= 0 or not self._is_voting(peer):
-            return False
-        ledger_bytes = self._state.epoch * self._archive.rules.genesis.plan.entry_bytes
-        return self._backfill_bytes[peer] < QUOTA_DOWNLOAD_COUNT * ledger_bytes / len(self._state.registry)
-
-    def _answer_backfill(self, peer: bytes, request: ChunkRequest) -> None:
-        previous_bytes = self._urgent_server.sent_data_bytes
-        self._urgent_server.handle_request(peer, request)
-        sent_bytes = self._urgent_server.sent_data_bytes - previous_bytes
-        self._backfill_bytes[peer] += sent_bytes
-        self._backfill_balance -= sent_bytes
 
     def _adjust_slot_count(self, is_underused: bool) -> None:
         """Requesters that hold a slot and draw almost nothing must not block the others."""
@@ -197,7 +175,7 @@ class SyncServer:
     def _is_urgent(self, peer: bytes, key: ChunkKey) -> bool:
         is_recent = key.stream == Stream.DELTA and key.index > self._state.epoch - MAX_URGENT_LAG_EPOCHS
         has_quota = self._urgent_bytes[peer] < URGENT_QUOTA_EPOCHS * self._archive.layout.epoch_bytes
-        return has_quota and (is_recent or key.stream in (Stream.ENTRY, Stream.STATE, Stream.BLOCK, Stream.CUSTODY))
+        return has_quota and (is_recent or key.stream in (Stream.ENTRY, Stream.STATE, Stream.BLOCK))
 
     def _bypasses_order(self, peer: bytes, key: ChunkKey) -> bool:
         return self._is_urgent(peer, key) and self._state.find_node_id(peer) is not None
