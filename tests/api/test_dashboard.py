@@ -3,6 +3,7 @@
 import os
 import threading
 from types import SimpleNamespace
+from typing import get_args
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from loom_mesh.api import views
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.chain.records import list_part_digests
-from loom_mesh.chain.state import Ban
+from loom_mesh.chain.state import Ban, Offence
 from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
@@ -72,6 +73,14 @@ def test_dashboard_follows_the_chain_and_shows_names_as_text(create_stored_chain
 
     chain.status_fields = {"unknown_field": "makes get_status raise"}
     wait_for_text(browser, "stale", "The data below is stale")
+
+
+def test_every_offence_has_a_description(create_stored_chain, start_api, browser):
+    chain = create_stored_chain(names=get_args(Offence))
+    replace_state(chain, banned={index: Ban(offence, 1) for index, offence in enumerate(get_args(Offence))})
+    browser.get(start_api(chain))
+    wait_for_text(browser, "bans", "epoch 1")
+    assert "undefined" not in browser.find_element(By.ID, "bans").text
 
 
 def test_alarm_of_a_real_audit_reaches_the_dashboard(start_api, browser):

@@ -8,6 +8,7 @@ const OFFENCES = {
   equivocation: "signed two blocks",
   false_result: "signed a false result",
   forgery: "attested a forged update",
+  false_accusation: "accused a valid update",
   removal: "removed by the operator",
 };
 

@@ -14,7 +14,7 @@ from loom_mesh.testbed.checker.pauses import EpochConditions
 MIN_MERGED_SHARE = 0.9
 MAX_UNAVAILABLE_SHARE = 0.2
 REPAIR_EPOCHS = 3
-EVICTION_TIMEOUT_EPOCHS = 24  # Three times the misses that an eviction takes.
+EVICTION_TIMEOUT_EPOCHS = 24  # Twice the misses that an eviction takes.
 
 
 class ProgressVerdict(Struct, frozen=True):
