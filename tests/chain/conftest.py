@@ -24,7 +24,6 @@ from loom_mesh.chain.records import (
     Profile,
     SliceEntry,
     Topic,
-    build_possession_message,
     hash_block,
 )
 from loom_mesh.chain.signing import build_operation_message, build_vote_message
@@ -53,10 +52,6 @@ class ChainBuilder:
 
     def sign_operation(self, operation, key=None):
         key = key or self.keys[operation.node_id]
-        if isinstance(operation, Join):
-            operation = replace(
-                operation, possession_proof=key.sign_message(build_possession_message(operation.identity))
-            )
         return replace(operation, signature=key.sign_message(build_operation_message(self.genesis.run_id, operation)))
 
     def create_certificate(self, topic, digest, committee, signers, task_id=b""):

@@ -60,7 +60,7 @@ def test_joins_that_arrive_first_do_not_fill_every_body(chain):
     for _ in range(20):
         pool.shuffle_senders(generator)
         bodies.add(pool.select_body(chain.rules, chain.state))
-    assert bodies == {(join,) for join in joins}
+    assert max(map(len, bodies)) < len(joins) and set().union(*bodies) == set(joins)
 
 
 def test_late_heartbeats_of_colluders_do_not_displace_the_attendance_that_counts(create_chain):

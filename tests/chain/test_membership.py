@@ -134,9 +134,11 @@ def test_body_holds_the_departures_of_an_epoch_as_one_aggregate(chain):
     assert select_body(chain, *departures) == (chain.create_departure(*range(1, 7)),)
 
 
-def test_presence_expires(chain):
+@pytest.mark.parametrize("is_registered", [False, True])
+def test_presence_expires(chain, is_registered):
+    chain.append_block(chain.create_departure(4 if is_registered else 3))
     presence = chain.create_presence(3)
-    for _ in range(RECENT_EPOCH_COUNT):
+    for _ in range(RECENT_EPOCH_COUNT + is_registered * EVICTION_MISS_COUNT):
         assert chain.is_accepted(presence)
         chain.append_block()
     assert not chain.is_accepted(presence)

@@ -8,6 +8,7 @@ from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Account, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.crypto.signatures import SIGNATURE_BYTES
 
 
 class CertifiedBlock(Record, frozen=True):
@@ -51,5 +52,6 @@ def can_skip_to_block(rules: ChainRules, trusted: ChainState, parent: ChainState
 
 
 def _has_possession_proof(rules: ChainRules, account: Account) -> bool:
-    message = build_possession_message(account.identity)
-    return rules.scheme.verify_signature([account.identity.public_key], message, account.possession_proof)
+    identity, proof = account.identity, account.possession_proof
+    message = build_possession_message(identity, proof[SIGNATURE_BYTES:])
+    return rules.scheme.verify_signature([identity.public_key], message, proof[:SIGNATURE_BYTES])

@@ -136,12 +136,11 @@ class InvitationProof(Record, frozen=True):
 class Join(Record, frozen=True, tag=0):
     identity: Identity
     admission: OptionalSignature  # Over the identity or the invitation. An expired account needs none.
-    signature: Signature  # By the joiner, over all other fields.
+    signature: Signature  # By the joiner, over all other fields. It also proves possession of the key.
     profile: Profile = Profile()
     nonce: RecoveryNonce = b""  # From a node without a vote log. A block that holds it is newer than that loss.
     epoch: Index = 0  # The latest that the joiner knew. The Join expires, so that nobody can replay it.
     invitation: InvitationProof | None = None
-    possession_proof: OptionalSignature = b""
 
 
 class Presence(Record, frozen=True, tag=1):
@@ -330,8 +329,8 @@ class BlockContent(NamedTuple):
     manifest: Manifest
 
 
-def build_possession_message(identity: Identity) -> bytes:
-    return hash_values("possession", identity)
+def build_possession_message(identity: Identity, join_digest: bytes = b"") -> bytes:
+    return hash_values("possession", identity) + join_digest
 
 
 def hash_public_key(public_key: bytes) -> bytes:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.absence import AbsenceEditor
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT, AbsenceEditor
 from loom_mesh.chain.admission import verify_admission
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.genesis import Genesis
@@ -17,15 +17,14 @@ from loom_mesh.chain.records import (
     Presence,
     Profile,
     Topic,
-    build_possession_message,
     hash_public_key,
 )
-from loom_mesh.chain.signing import Verifier, build_operation_message
+from loom_mesh.chain.signing import Verifier, build_operation_message, hash_join
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Assignment, Ban, ChainState, Offence
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.signatures import SignatureScheme
 
-# A block adds, and evicts, at most these fractions of the registry, or one node. Departures have no limit.
+# A block adds, and evicts, about these fractions of the registry at most. Departures have no limit.
 GROWTH_DIVISOR = 8
 EVICTION_DIVISOR = 16
 MIN_REGISTRY_SIZE = 4
@@ -50,6 +49,12 @@ def verify_departure(verifier: Verifier, state: ChainState, departure: Departure
     assignment = state.find_assignment(departure.epoch)
     certificate = Certificate(Topic(Kind.LEAVE, departure.epoch), b"", departure.aggregate)
     return assignment is not None and verifier.verify_certificate(certificate, assignment.registry, 1)
+
+
+def count_valid_epochs(state: ChainState, registration: Join | Presence) -> int:
+    """A registered node can name only an epoch that it knows, and must cancel its misses while its ledger is behind."""
+    is_registered = isinstance(registration, Presence) and registration.node_id not in state.removal_epochs
+    return RECENT_EPOCH_COUNT + is_registered * EVICTION_MISS_COUNT
 
 
 class RegistryEditor:
@@ -81,9 +86,6 @@ class RegistryEditor:
             and keys.isdisjoint(self._joined_keys)
             and (not expired.is_banned if expired else self._is_admitted(join))
             and scheme.verify_signature(
-                [identity.public_key], build_possession_message(identity), join.possession_proof
-            )
-            and scheme.verify_signature(
                 [identity.public_key], build_operation_message(self._genesis.run_id, join), join.signature
             )
         ):
@@ -93,8 +95,9 @@ class RegistryEditor:
         elif invitation:
             self.revoke_invitation(invitation.invitation_id, invitation.expiry_epoch)
         node_id = self._allocate_node_id()
+        possession_proof = join.signature + hash_join(self._genesis.run_id, join)
         self._accounts[node_id : node_id + 1] = [
-            Account(identity, state.epoch, join.profile, join.nonce, join.possession_proof)
+            Account(identity, state.epoch, join.profile, join.nonce, possession_proof)
         ]
         self._credits[node_id : node_id + 1] = [expired.credit if expired else 0]
         self._registry.add(node_id)
@@ -165,7 +168,7 @@ class RegistryEditor:
             registry.difference_update(leavers[: max(0, len(registry) - MIN_REGISTRY_SIZE)])
         absent = self.absences.list_absent_nodes(leader)
         evicted = [node for node in dict.fromkeys([*self.banned, *absent]) if node in registry]
-        eviction_limit = min(max(1, len(registry) // EVICTION_DIVISOR), max(0, len(registry) - MIN_REGISTRY_SIZE))
+        eviction_limit = min(-(-len(registry) // EVICTION_DIVISOR), max(0, len(registry) - MIN_REGISTRY_SIZE))
         registry.difference_update(evicted[:eviction_limit])
         state = replace(
             state,
@@ -188,7 +191,7 @@ class RegistryEditor:
 
     def _is_current(self, operation: Join | Presence) -> bool:
         return (
-            0 <= self._state.epoch - operation.epoch < RECENT_EPOCH_COUNT
+            0 <= self._state.epoch - operation.epoch < count_valid_epochs(self._state, operation)
             and operation.profile.protocol_version >= self._state.upgrade.protocol_version
         )
 

@@ -6,17 +6,25 @@ from dataclasses import dataclass
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.records import Absence, Certificate, Join, Kind, Presence, Topic, Verdict
+from loom_mesh.chain.records import Absence, Certificate, Join, Kind, Presence, Topic, Verdict, build_possession_message
 from loom_mesh.chain.state import Account, Assignment
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
+
+JOIN_DIGEST_BYTES = 16  # The signer fixes the Join, so only second preimages matter.
 
 
 def build_vote_message(run_id: bytes, topic: Topic, digest: bytes) -> bytes:
     return hash_values("vote", run_id, topic, digest)
 
 
+def hash_join(run_id: bytes, join: Join) -> bytes:
+    return hash_values("join", run_id, msgspec.structs.replace(join, signature=b""))[:JOIN_DIGEST_BYTES]
+
+
 def build_operation_message(run_id: bytes, operation: Join | Presence | Absence | Verdict) -> bytes:
+    if isinstance(operation, Join):
+        return build_possession_message(operation.identity, hash_join(run_id, operation))
     return hash_values("operation", run_id, msgspec.structs.replace(operation, signature=b""))
 
 

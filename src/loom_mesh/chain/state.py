@@ -42,7 +42,7 @@ class Account(Record, frozen=True):
     presence_epoch: int  # Epoch of the last Presence applied; older ones are replays.
     profile: Profile = Profile()
     nonce: bytes = b""  # The latest recovery nonce.
-    possession_proof: bytes = b""  # For light clients, which skip the Join. Empty for a genesis member.
+    possession_proof: bytes = b""  # The Join's signature and digest, for light clients. Empty for a genesis member.
 
 
 AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.

@@ -30,12 +30,11 @@ from loom_mesh.chain.records import (
     Record,
     Steering,
 )
-from loom_mesh.chain.registry import MIN_REGISTRY_SIZE, verify_departure
+from loom_mesh.chain.registry import MIN_REGISTRY_SIZE, count_valid_epochs, verify_departure
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
 from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
 from loom_mesh.membership.registration import (
-    MAX_UNVERIFIED_EPOCHS,
     Applicant,
     create_departure,
     create_registration,
@@ -57,7 +56,7 @@ from loom_mesh.overlay.timers import Timers
 
 # When many nodes have cause to write to one leader, each does so with a probability that leaves about this many.
 EXPECTED_SENDER_COUNT = 16
-MAX_REGISTRATION_AGE_EPOCHS = 4  # An older one could expire before its block, and so take room in every body.
+MIN_REMAINING_EPOCHS = 4  # An older registration could expire before its block, and so take room in every body.
 ENTRY_RELAY_COUNT = 2
 MAX_PRESENCE_LAG_EPOCHS = 16  # A node whose tip is further behind cancels no miss, so it leaves the quorum's base.
 CATCH_UP_INTERVAL_EPOCHS = 2  # Between the presences of a node that is behind, whose uplink the downloads need.
@@ -99,7 +98,7 @@ class Membership:
         self._departures: dict[int, Departure] = {}  # Collected but not yet aggregated, by sender.
         self._sent: dict[Operation, None] = {}  # To leaders, in this epoch.
         self._speeds: deque[float] = deque(maxlen=SPEED_SAMPLE_COUNT)
-        self._view, self._registration_epoch, self._catch_up_epoch = 0, -1, -1
+        self._view, self._registration_epoch, self._catch_up_time = 0, -1, -math.inf
         self._finalization_time = outbox.time()
         self._is_leaving = self._is_released = self.has_left = False
 
@@ -192,13 +191,12 @@ class Membership:
         Its ledger shows misses late and names past leaders, so it sends early, and to relays, which know the next ones.
         """
         lag_epochs = latest_epoch - self._local.state.epoch
-        epoch = min(latest_epoch, state.epoch + MAX_UNVERIFIED_EPOCHS)
-        is_due = epoch >= self._catch_up_epoch + CATCH_UP_INTERVAL_EPOCHS and 1 < lag_epochs <= MAX_PRESENCE_LAG_EPOCHS
+        is_due = self._outbox.time() >= self._catch_up_time and 1 < lag_epochs <= MAX_PRESENCE_LAG_EPOCHS
         if self._is_leaving or not is_due:
             return
         local, departure_epoch = self._local, self._log.departure_epoch
         if registration := create_registration(local, state, self._applicant, nonce, departure_epoch, lag_epochs):
-            self._catch_up_epoch = epoch
+            self._catch_up_time = self._outbox.time() + CATCH_UP_INTERVAL_EPOCHS * local.timing.epoch_seconds
             relays = [relay for relay in state.assignments[-1].relays if relay < len(local.state.accounts)]
             receivers = self._random.sample(relays, min(CATCH_UP_RELAY_COUNT, len(relays)))
             self._send_message(receivers, Submission(registration.operation), Priority.LIVENESS)
@@ -232,10 +230,11 @@ class Membership:
 
     def handle_message(self, sender_key: bytes, message: MembershipMessage) -> None:
         """The sender has an account or has proved its admission."""
-        sender = self._local.state.find_node_id(sender_key)
+        state = self._local.state
+        sender = state.find_node_id(sender_key)
         match message:
-            case Submission(Join(epoch=epoch) | Presence(epoch=epoch)) if (
-                self._local.state.epoch - epoch > MAX_REGISTRATION_AGE_EPOCHS
+            case Submission(Join() | Presence() as item) if (
+                item.epoch + count_valid_epochs(state, item) < state.epoch + MIN_REMAINING_EPOCHS
             ):
                 pass
             case Submission(operation) if sender is not None or isinstance(operation, Join | Presence):

@@ -17,7 +17,6 @@ from loom_mesh.chain.records import (
     Presence,
     Profile,
     Topic,
-    build_possession_message,
     hash_public_key,
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
@@ -56,8 +55,7 @@ def create_registration(
     if node_id is None:
         identity = Identity(key.public_key, key.transport_key, name)
         admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
-        possession_proof = key.sign_message(build_possession_message(identity))
-        join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation, possession_proof)
+        join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation)
         return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
     account, miss_limit = state.accounts[node_id], SUSPECT_MISS_COUNT - expects_reports(local)
     profile = replace(profile, tokens_per_second=profile.tokens_per_second or account.profile.tokens_per_second)
