@@ -1,10 +1,14 @@
+import asyncio
 import math
 import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from loom_mesh.api import monitor
 from loom_mesh.api.http_client import fetch_json, stream_response
+from loom_mesh.api.monitor import limit_time_share
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.cli.main import main
 
@@ -70,3 +74,17 @@ def test_watch_writes_scalars_for_tensorboard(create_stored_chain, start_api, tm
     assert f"epoch 1: loss {loss:.3f}" in capsys.readouterr().out
     summary = pytest.importorskip("tensorboardX.summary").scalar("validation_loss", loss)
     assert summary.SerializeToString() in next((tmp_path / "logs").glob("events.out.tfevents.*")).read_bytes()
+
+
+@pytest.mark.parametrize(("cpu_seconds", "expected_delay"), [(0.5, 4.5), (100, 225)])
+def test_delay_after_an_evaluation_omits_the_time_of_a_suspension(monkeypatch, cpu_seconds, expected_delay):
+    clock = SimpleNamespace(monotonic=iter([0, 25]).__next__, process_time=iter([0, cpu_seconds]).__next__)
+    monkeypatch.setattr("loom_mesh.api.monitor.time", clock)
+    monkeypatch.setattr("loom_mesh.api.monitor.asyncio", SimpleNamespace(sleep=(sleep := AsyncMock())))
+
+    async def run_evaluation():
+        async with limit_time_share(0.1):
+            pass
+
+    asyncio.run(run_evaluation())
+    sleep.assert_awaited_once_with(expected_delay)

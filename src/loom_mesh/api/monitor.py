@@ -42,6 +42,14 @@ def select_loss_epochs(latest_epoch: int) -> range:
     return range(0, latest_epoch + 1, 1 << (latest_epoch // MAX_LOSS_POINT_COUNT).bit_length())
 
 
+@contextlib.asynccontextmanager
+async def limit_time_share(share: float) -> AsyncIterator[None]:
+    """Sleep after the block, so that it takes `share` of the time. Time in which the process did not run is free."""
+    start_time, start_cpu_time = time.monotonic(), time.process_time()
+    yield
+    await asyncio.sleep(min(time.monotonic() - start_time, time.process_time() - start_cpu_time) * (1 / share - 1))
+
+
 class Monitor:
     def __init__(self, node: NodeView, learner: Learner) -> None:
         self.node, self.learner = node, learner
@@ -135,10 +143,9 @@ class Monitor:
                     evaluation = tasks.create_task(self._evaluate_within_time_share())
 
     async def _evaluate_within_time_share(self) -> None:
-        start_time, is_first = time.monotonic(), not self._losses
-        await self._evaluate_tip(self.node.tip)
-        if not is_first:  # The first evaluation includes the compilation of kernels.
-            await asyncio.sleep((time.monotonic() - start_time) * (1 / MAX_EVALUATION_TIME_SHARE - 1))
+        # The first evaluation includes the compilation of kernels.
+        async with limit_time_share(MAX_EVALUATION_TIME_SHARE if self._losses else 1):
+            await self._evaluate_tip(self.node.tip)
 
     def _list_missing_epochs(self) -> list[int]:
         latest_epoch = self.node.tip.state.epoch
@@ -152,15 +159,15 @@ class Monitor:
 
     async def _evaluate_missing_epochs(self, history: History) -> None:
         for epoch in self._list_missing_epochs():
-            if (start_time := time.monotonic()) > self._curve_deadline:
+            if time.monotonic() > self._curve_deadline:
                 return
-            try:
-                await self._evaluate_tip(await history.load_tip(epoch, may_restore=False))
-            except ChainError:
-                self._first_curve_epoch = max(self._first_curve_epoch, epoch + 1)
-            except OSError as error:
-                self._error = str(error)
-            await asyncio.sleep((time.monotonic() - start_time) * (1 / MAX_CURVE_TIME_SHARE - 1))
+            async with limit_time_share(MAX_CURVE_TIME_SHARE):
+                try:
+                    await self._evaluate_tip(await history.load_tip(epoch, may_restore=False))
+                except ChainError:
+                    self._first_curve_epoch = max(self._first_curve_epoch, epoch + 1)
+                except OSError as error:
+                    self._error = str(error)
 
     async def _evaluate_tip(self, tip: Tip) -> None:
         sequence_count = max(1, VALIDATION_TOKEN_COUNT // self._config.model.sequence_length)
