@@ -22,51 +22,56 @@ def budget(counters):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_traffic_stays_within_the_limit_in_any_order_of_events(budget, counters, seed):
-    """CONSENSUS and TRANSPORT spend exactly their quotas, after all other accounts."""
+def test_no_account_but_consensus_spends_beyond_the_limit_in_any_order_of_events(budget, counters, seed):
     generator, reservations = random.Random(seed), {}
-    inbound_bytes = 3000 * len(TrafficAccount)
     for key in range(2000):
-        account, byte_count = generator.choice(list(TrafficAccount)[2:]), generator.randrange(1, 2000)
-        match generator.randrange(4):
-            case 0 if budget.try_spend(account, byte_count):
+        account, byte_count, is_spent = generator.choice(list(TrafficAccount)[1:]), generator.randrange(1, 2000), False
+        match generator.randrange(5):
+            case 0 if is_spent := budget.try_spend(account, byte_count):
                 counters.sent_bytes += byte_count
-            case 1 if budget.try_reserve(account, key, byte_count):
+            case 1 if is_spent := budget.try_reserve(account, key, byte_count):
                 reservations[key] = byte_count
             case 2 if reservations:
                 reply_key = generator.choice(list(reservations))
                 reply_bytes = generator.randint(0, reservations.pop(reply_key))
                 counters.received_bytes += reply_bytes
                 budget.release_reservation(reply_key, reply_bytes)
-            case 3:
-                counters.received_bytes += min(byte_count // 50, inbound_bytes)
-                inbound_bytes -= min(byte_count // 50, inbound_bytes)
-    for account in (TrafficAccount.TRANSPORT, TrafficAccount.CONSENSUS):
-        assert budget.try_spend(account, 5000)
-        counters.sent_bytes += 5000
-    total_bytes = counters.sent_bytes + counters.received_bytes + inbound_bytes + sum(reservations.values())
-    assert 0.99 * LIMIT_BYTES < total_bytes <= LIMIT_BYTES
+            case 3 if budget.find_closed_account() is None:
+                counters.received_bytes += byte_count
+            case 4:
+                budget.fund_repairs()
+        assert not is_spent or budget.count_window_bytes() + sum(reservations.values()) <= LIMIT_BYTES
+    assert 0.97 * LIMIT_BYTES < budget.count_window_bytes() + sum(reservations.values()) <= LIMIT_BYTES
 
 
-def test_flood_leaves_each_account_exactly_its_quota(budget, counters):
+def test_accounts_close_in_reverse_order_of_priority_whatever_their_quotas(budget, counters):
+    closed_accounts = {}
+    budget.set_headroom(10_000)
+    for counters.sent_bytes in range(0, LIMIT_BYTES + 1, 500):
+        closed_accounts[budget.find_closed_account()] = None
+        is_open = [budget.get_available_bytes(account) > 0 for account in TrafficAccount]
+        assert is_open == sorted(is_open, reverse=True)
+    assert is_open[0] and not any(is_open[1:])
+    assert [account.name for account in closed_accounts if account] == ["EXCHANGE", "SYNC", "TRANSPORT"]
+
+
+def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters):
     counters.received_bytes = 10 * LIMIT_BYTES
+    assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == LIMIT_BYTES // 4
+
+
+def test_flood_beyond_the_quota_of_a_peer_leaves_each_bulk_account_exactly_its_quota(budget, counters):
+    counters.received_bytes = 10 * LIMIT_BYTES
+    budget.exclude_flood(10 * LIMIT_BYTES)
+    assert budget.find_closed_account() is None
     assert budget.try_spend(TrafficAccount.EXCHANGE, 5000)
     assert not budget.try_spend(TrafficAccount.EXCHANGE, 1)
 
 
-def test_consensus_can_fill_the_window_at_the_expense_of_the_other_quotas(budget, counters):
-    counters.received_bytes = 10_000
-    byte_count = budget.get_available_bytes(TrafficAccount.CONSENSUS)
-    assert budget.try_spend(TrafficAccount.CONSENSUS, byte_count)
-    counters.sent_bytes = byte_count
-    assert budget.count_window_bytes() == LIMIT_BYTES
-    assert not any(budget.try_spend(account, 1) for account in TrafficAccount)
-
-
-def test_transport_borrows_up_to_its_ceiling_and_the_limit(budget, counters):
-    assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == LIMIT_BYTES // 4
-    counters.sent_bytes, counters.received_bytes = 80_000, 10_000
-    assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == 10_000 - 5000  # Less the quota of CONSENSUS.
+def test_renewal_funds_no_exchange(budget, counters):
+    counters.sent_bytes = LIMIT_BYTES
+    budget.renew_window(0.5)
+    assert [account for account in TrafficAccount if not budget.try_spend(account, 1)] == [TrafficAccount.EXCHANGE]
 
 
 def test_open_reservation_counts_against_the_next_window(budget):
@@ -89,16 +94,15 @@ def test_exchange_quota_that_fills_the_window_blocks_neither_serving_nor_a_resyn
     budget.set_quota(TrafficAccount.SYNC, 9000, 0)
     budget.set_quota(TrafficAccount.EXCHANGE, LIMIT_BYTES, 20_000)
     assert budget.get_available_bytes(TrafficAccount.SYNC) == 9000
-    assert budget.get_available_bytes(TrafficAccount.RESYNC) == 0
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == 5000
     budget.is_resyncing = True
-    exchange_bytes = budget.get_available_bytes(TrafficAccount.EXCHANGE)
-    assert budget.get_available_bytes(TrafficAccount.RESYNC) == exchange_bytes + 20_000 + 3000  # Inbound quotas.
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES
 
 
-def test_repairs_get_half_of_the_unused_bytes_once_per_window(budget, counters):
-    counters.sent_bytes = 90_000
-    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 0
+def test_repairs_raise_a_quota_once_per_window(budget, counters):
+    counters.sent_bytes = 50_000
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 5000
     budget.fund_repairs()
-    assert budget.try_spend(TrafficAccount.EXCHANGE, 5000)
+    assert budget.try_spend(TrafficAccount.EXCHANGE, 10_000)
     budget.fund_repairs()
     assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 0

@@ -158,7 +158,7 @@ def test_founder_that_restarts_at_another_address_is_found_without_the_chain(net
     founder.set_addressing(founder.addressing._replace(ipv4_host="10.7.7.7"))
     founder.restart_endpoint(clock_offset_seconds)
     start_hosts(network, [founder])
-    assert any(is_delivered(sender, founder) for _ in range(6 if clock_offset_seconds else 5))
+    assert any(is_delivered(sender, founder) for _ in range(5))
 
 
 def test_member_that_records_a_third_party_address_gains_no_amplification(network):

@@ -55,4 +55,4 @@ def test_long_first_epoch_renews_no_traffic_allowance():
     simulation = Simulation(SimulationConfig(training_seconds=100))
     simulation.advance_time(2 * simulation.genesis.plan.nominal_epoch_seconds)
     assert simulation.monitor.latest_state.epoch == 0
-    assert {host.process.endpoint.get_window_index() for host in simulation.hosts} == {0}
+    assert {host.process.endpoint.budget.window_index for host in simulation.hosts} == {0}

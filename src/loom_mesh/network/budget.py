@@ -1,8 +1,8 @@
 """Divides one window of the traffic cap among accounts. docs/protocol.md shows why the cap then holds.
 
-All byte counts are at IP level. The inbound quotas and the reservations are set aside first. The accounts then get
-their outbound quotas in order of priority, and compete for the remainder. Bytes that arrive beyond the inbound quotas
-reduce only that remainder, so a flood blocks no quota.
+All byte counts are at IP level. As the window fills, the accounts close in reverse order of priority, each at its own
+margin below the limit. Until then, quotas divide the room among the bulk accounts. CONSENSUS stays open, since only a
+block ends the window: closing it turned overshoots of a few percent into stalls (journal/traffic-budget.md).
 """
 
 from collections import Counter
@@ -19,8 +19,8 @@ class TrafficAccount(IntEnum):
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations on their way to a leader.
     SYNC = auto()  # Serving nodes that are behind, and repair of old history. Others may use its unspent quota.
-    EXCHANGE = auto()  # Attestations, sketches and deltas.
     RESYNC = auto()  # This node's downloads while it is behind.
+    EXCHANGE = auto()  # Attestations, sketches and deltas.
 
 
 class Quota(NamedTuple):
@@ -45,7 +45,19 @@ _DEFAULT_SHARES = {
 REPAIR_SHARE = 0.1
 MAX_DEFAULT_QUOTA_BYTES = 20_000  # Control messages do not grow with the model.
 # Peers can make a node spend from these accounts, so each has a ceiling, as a share of the limit.
-_MAX_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.1, TrafficAccount.MEMBERSHIP: 0.15}
+_MAX_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.15, TrafficAccount.MEMBERSHIP: 0.15}
+# An account closes when this share of the margin is left, which is twice the headroom.
+_MARGIN_SHARES = {
+    TrafficAccount.TRANSPORT: 0.3,
+    TrafficAccount.POLLING: 0.3,
+    TrafficAccount.MEMBERSHIP: 0.3,
+    TrafficAccount.SYNC: 0.7,
+    TrafficAccount.RESYNC: 0.7,
+    TrafficAccount.EXCHANGE: 1.0,
+}
+MAX_MARGIN_SHARE = 0.27  # Of the limit.
+# Honest peers are throttled before they have sent this share of the limit. The excess closes no account.
+MAX_INBOUND_SHARE = 0.7
 
 
 class TrafficBudget:
@@ -56,48 +68,50 @@ class TrafficBudget:
             for account, shares in _DEFAULT_SHARES.items()
         }
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
-        self._reserved_bytes = self._headroom_bytes = self._lag_epoch_count = 0
+        self._reserved_bytes = self._headroom_bytes = 0
         self.is_resyncing = False  # The node takes no part in the exchange, so RESYNC may use what is kept for it.
-        self.window_index = -1
+        self.window_index, self.epoch = -1, 0
         self.start_window()
 
-    def start_window(self) -> None:
-        """Open reservations and queued messages count against the new window too."""
-        self.window_index += 1
+    def start_window(self, epoch: int = 0) -> None:
+        """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
+        self.window_index, self.epoch = self.window_index + 1, epoch
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
-        self._requested_bytes = self._lag_epoch_count = 0
-        self._scale, self._has_funded_repairs = 1.0, False
-        self._upkeep_bytes: Counter[TrafficAccount] = Counter()
+        self._requested_bytes = self._lag_epoch_count = self._flood_bytes = self._renewed_bytes = 0
+        self._repair_quotas: dict[TrafficAccount, int] = {}
+        self._scale = 1.0
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
             self._spent_bytes[account] += byte_count
 
     def extend_window(self, share: float) -> None:
-        """Raise the limit and every quota of this window by `share` of their usual size. Only a pause permits it."""
+        """Raise the limit and every quota of this window by `share` of their usual size, for a missed epoch."""
         self._scale += share
+
+    def renew_window(self, share: float) -> None:
+        """Extend the window in a pause. EXCHANGE gets nothing, since a block without a delta can end the pause."""
+        self.extend_window(share)
+        self._renewed_bytes += int(share * self._limit_bytes)
 
     def is_extended(self) -> bool:
         return self._scale > 1
 
-    def refill_upkeep(self, share: float) -> None:
-        """Let the accounts that keep a quorum connected spend `share` of their ceiling, even in a full window."""
-        for account in (TrafficAccount.TRANSPORT, TrafficAccount.POLLING):
-            max_bytes = _MAX_SHARES[account] * self._limit_bytes
-            self._upkeep_bytes[account] = int(min(max_bytes / 2, self._upkeep_bytes[account] + share * max_bytes))
-
     def fund_repairs(self) -> None:
-        """Once per window, let EXCHANGE spend bytes that are set aside. A missing part can be what fails the views."""
-        if not self._has_funded_repairs:
-            self._has_funded_repairs = True
-            unused_bytes = int(self._scale * self._limit_bytes) - self.count_window_bytes()
-            self._upkeep_bytes[TrafficAccount.EXCHANGE] = min(int(REPAIR_SHARE * self._limit_bytes), unused_bytes // 2)
+        """Once per window, raise the quotas of the bulk accounts. A missing part can be what fails the views."""
+        self._repair_quotas = self._repair_quotas or {
+            account: self._spent_bytes[account] + int(REPAIR_SHARE * self._limit_bytes) for account in TrafficAccount
+        }
+
+    def exclude_flood(self, byte_count: int) -> None:
+        """A peer has sent `byte_count` bytes that no honest one would, so P5 does not cover them."""
+        self._flood_bytes += byte_count
 
     def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
         """Set what `account` is guaranteed in this window and in later ones."""
         self._quotas[account] = Quota(outbound_bytes, inbound_bytes)
 
     def set_headroom(self, byte_count: int) -> None:
-        """Keep `byte_count` of the remainder free for views that may fail. It reduces no quota."""
+        """Keep `byte_count` free of bulk transfers, for views that may fail."""
         self._headroom_bytes = byte_count
 
     def set_lag(self, epoch_count: int) -> None:
@@ -112,46 +126,61 @@ class TrafficBudget:
             - self._start_received_bytes
         )
 
+    def find_closed_account(self) -> TrafficAccount | None:
+        """Return the first account that has no room for the requests of peers. Neither has any later one."""
+        inbound_room_bytes = int(MAX_INBOUND_SHARE * self.get_limit_bytes()) - self._count_received_bytes()
+        free_bytes = min(self._count_free_bytes(), 2 * inbound_room_bytes) - self._limit_bytes // 40
+        return next((account for account in _MARGIN_SHARES if free_bytes <= self._get_margin_bytes(account)), None)
+
     def get_available_bytes(self, account: TrafficAccount) -> int:
-        counters, spent = self._counters, self._spent_bytes
-        received_bytes = counters.received_bytes - self._start_received_bytes
-        sent_bytes = counters.sent_bytes - self._start_sent_bytes + counters.count_unsent_bytes()
-        inbound_bytes = self._requested_bytes + sum(quota.inbound_bytes for quota in self._quotas.values())
-        limit_bytes = int(self._scale * self._limit_bytes)
-        lag_bytes = max(0, (1 + self._lag_epoch_count) * self._limit_bytes - limit_bytes)
-        if account is not TrafficAccount.RESYNC:
-            lag_bytes = min(lag_bytes, spent[TrafficAccount.RESYNC])
-        planned_bytes = limit_bytes + lag_bytes - sent_bytes - inbound_bytes - self._reserved_bytes
-        if account is TrafficAccount.CONSENSUS:  # Only a certificate stops the votes for which the quotas leave room.
-            unused_bytes = int(self._scale * self._quotas[account].outbound_bytes) - spent[account]
-            return max(0, unused_bytes, planned_bytes + max(0, inbound_bytes - received_bytes))
+        if account is TrafficAccount.CONSENSUS:
+            return max(0, self.get_limit_bytes() - self._spent_bytes[account])
+        free_bytes = self._count_free_bytes()
+        if account is TrafficAccount.RESYNC:
+            free_bytes += max(0, self._get_lag_bytes() - self._spent_bytes[account])
+        return max(0, min(free_bytes - self._get_margin_bytes(account), self._get_share_bytes(account, free_bytes)))
+
+    def get_limit_bytes(self) -> int:
+        return int(self._scale * self._limit_bytes)
+
+    def _get_lag_bytes(self) -> int:
+        return max(0, (1 + self._lag_epoch_count) * self._limit_bytes - self.get_limit_bytes())
+
+    def _get_margin_bytes(self, account: TrafficAccount) -> int:
+        margin_bytes = min(2 * self._headroom_bytes, MAX_MARGIN_SHARE * self._limit_bytes)
+        return int(_MARGIN_SHARES[account] * margin_bytes) + self._renewed_bytes * (account is TrafficAccount.EXCHANGE)
+
+    def _count_received_bytes(self) -> int:
+        """Include the open reservations, and leave out what the epochs of a resync pay for."""
+        byte_count = self._counters.received_bytes - self._start_received_bytes + self._reserved_bytes
+        return byte_count - self._flood_bytes - min(self._get_lag_bytes(), self._spent_bytes[TrafficAccount.RESYNC])
+
+    def _count_free_bytes(self) -> int:
+        sent_bytes = self._counters.sent_bytes - self._start_sent_bytes + self._counters.count_unsent_bytes()
+        limit_bytes, requested_bytes = self.get_limit_bytes(), self._requested_bytes + self._reserved_bytes
+        max_received_bytes = int(MAX_INBOUND_SHARE * limit_bytes) + requested_bytes
+        return limit_bytes - sent_bytes - min(self._count_received_bytes(), max_received_bytes)
+
+    def _get_share_bytes(self, account: TrafficAccount, free_bytes: int) -> int:
+        """Return how much of `free_bytes` `account` may take from the others. The cap does not depend on it."""
+        if account < TrafficAccount.SYNC:
+            return int(_MAX_SHARES.get(account, 1) * self.get_limit_bytes()) - self._spent_bytes[account]
         if account is TrafficAccount.RESYNC and self.is_resyncing:
-            kept_bytes = sum(sum(quota) for other, quota in self._quotas.items() if other < TrafficAccount.SYNC)
-            return max(0, planned_bytes + inbound_bytes - received_bytes - kept_bytes)
-        own_bytes, lower_bytes = 0, self._headroom_bytes * (account > TrafficAccount.POLLING)
-        for other, quota in self._quotas.items():
-            unused_bytes = max(0, int(self._scale * quota.outbound_bytes) - spent[other])
-            if other is TrafficAccount.SYNC and other is not account:
-                continue
-            if other < account:
-                planned_bytes -= unused_bytes
-            elif other == account:
-                own_bytes = unused_bytes
-            elif account > TrafficAccount.POLLING:  # Nothing else works without the first accounts, so they borrow.
-                lower_bytes += unused_bytes
-        free_bytes = planned_bytes - lower_bytes - max(0, received_bytes - inbound_bytes)
-        if account is TrafficAccount.TRANSPORT:  # Peers retry what a node does not answer, which costs it more.
-            free_bytes = planned_bytes + max(0, inbound_bytes - received_bytes)
-        if account in _MAX_SHARES:
-            free_bytes = min(free_bytes, int(_MAX_SHARES[account] * limit_bytes) - spent[account])
-        return max(0, min(own_bytes, planned_bytes), free_bytes, self._upkeep_bytes[account])
+            return free_bytes
+        received_bytes = self._counters.received_bytes - self._start_received_bytes - self._requested_bytes
+        free_bytes -= max(0, sum(quota.inbound_bytes for quota in self._quotas.values()) - received_bytes)
+        free_bytes -= sum(map(self._get_unspent_bytes, self._quotas.keys() - {account, TrafficAccount.SYNC}))
+        return max(self._get_unspent_bytes(account), free_bytes - self._headroom_bytes - self._flood_bytes)
+
+    def _get_unspent_bytes(self, account: TrafficAccount) -> int:
+        quota_bytes = int(self._scale * self._quotas[account].outbound_bytes) if account in self._quotas else 0
+        return max(0, max(quota_bytes, self._repair_quotas.get(account, 0)) - self._spent_bytes[account])
 
     def try_spend(self, account: TrafficAccount, byte_count: int) -> bool:
         """Charge a message that is about to be queued, if `account` can pay for it."""
         if byte_count > self.get_available_bytes(account):
             return False
         self._spent_bytes[account] += byte_count
-        self._upkeep_bytes[account] = max(0, self._upkeep_bytes[account] - byte_count)
         return True
 
     def try_reserve(self, account: TrafficAccount, key: Hashable, byte_count: int) -> bool:

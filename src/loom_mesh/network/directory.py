@@ -9,7 +9,7 @@ from loom_mesh.chain.reachability import is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.interface import Address
 from loom_mesh.network.path_messages import AddressRecord, Connect, Lookup, LookupReply, NodeAddresses, RecordStored
-from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, PathManager
+from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, STALLED_KEEPALIVE_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 
 REPUBLISH_SECONDS = 900.0  # A directory node that restarts loses the records of nodes that are not public.
@@ -41,10 +41,12 @@ class Directory:
             for key, publication in self._publications.items()
             if publication.number == record.number and paths.clock.time() < publication.next_time + REPUBLISH_SECONDS
         }
-        for key in itertools.islice(keys, DIRECTORY_NODE_COUNT):
+        for index, key in enumerate(itertools.islice(keys, DIRECTORY_NODE_COUNT)):
             if session := paths.sessions.open_session(key):
                 publication = self._publications.setdefault(key, _Publication(record.number))
-                self._maintain_publication(session, publication, record)
+                # The first node's keepalives preserve the port of a router with a short timeout.
+                interval_seconds = STALLED_KEEPALIVE_SECONDS if index and paths.is_stalled else KEEPALIVE_SECONDS
+                self._maintain_publication(session, publication, record, interval_seconds)
 
     def handle_record(self, session: Session, address: Address, record: AddressRecord) -> None:
         """The session authenticates the sender's own record. Those who fetch it verify the signature."""
@@ -113,7 +115,9 @@ class Directory:
         keys = (key for key in nearer_keys if key != requester_key and not self._paths.is_silent(key))
         return next((record for record in map(self._book.records.get, keys) if record and record.signature), None)
 
-    def _maintain_publication(self, session: Session, publication: _Publication, record: AddressRecord) -> None:
+    def _maintain_publication(
+        self, session: Session, publication: _Publication, record: AddressRecord, interval_seconds: float
+    ) -> None:
         paths, now = self._paths, self._paths.clock.time()
         if now >= publication.next_time and (not publication.unanswered_count or paths.try_count_retry()):
             if publication.unanswered_count > 1:
@@ -126,6 +130,6 @@ class Directory:
             window_index = paths.sender.budget.window_index
             is_new_epoch = window_index != publication.keepalive_window_index
             idle_seconds = now - session.path.send_time
-            if idle_seconds >= (paths.timeout_seconds if is_new_epoch else KEEPALIVE_SECONDS):
+            if idle_seconds >= (paths.timeout_seconds if is_new_epoch else interval_seconds):
                 publication.keepalive_window_index = window_index
                 paths.send_keepalive(session, session.path.address)

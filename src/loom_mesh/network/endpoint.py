@@ -17,11 +17,20 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.cipher import CipherFactory, derive_ciphers
 from loom_mesh.network.congestion import CongestionController
 from loom_mesh.network.connectivity import Connectivity
+from loom_mesh.network.flow_control import FlowControl
 from loom_mesh.network.interface import Address, Clock, DatagramSocket, NetworkStatus, Peer, Priority
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Admission, Meter
 from loom_mesh.network.pacer import OutboundMessage, Pacer
-from loom_mesh.network.path_messages import Lookup, PathMessage, decode_path_message
+from loom_mesh.network.path_messages import (
+    AddressRecord,
+    Challenge,
+    DialRequest,
+    Lookup,
+    PathMessage,
+    Throttle,
+    decode_path_message,
+)
 from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
 from loom_mesh.network.repair import RepairBuffer, select_repairs
@@ -68,6 +77,7 @@ class Endpoint:
         )
         self.budget = TrafficBudget(limits.window_limit_bytes, self)
         self._meter = Meter(clock, limits, self.budget)
+        self._flow_control = FlowControl(clock, self.budget, limits.window_seconds)
         self._pacer = Pacer(clock, limits, self._congestion.uplink, self._send_fragment)
         self._repair_buffer = RepairBuffer(limits)
         self._reassembler = Reassembler(clock, limits, self._send_nack)
@@ -107,8 +117,20 @@ class Endpoint:
             )
         )
 
+    def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
+        session = self._sessions.get_session(transport_key)
+        return session is not None and self._flow_control.is_throttled(session, account)
+
+    def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
+        session = self._sessions.get_session(transport_key)
+        if session and session.path.address and (throttle := self._flow_control.create_throttle(session, account)):
+            self._paths.send_reply(session, session.path.address, throttle)
+
     def set_neighbors(self, transport_keys: Iterable[bytes]) -> None:
         self._connectivity.neighbor_keys = [key for key in dict.fromkeys(transport_keys) if key != self.transport_key]
+
+    def set_stalled(self, is_stalled: bool) -> None:
+        self._paths.is_stalled = is_stalled
 
     def is_connected(self, transport_key: bytes) -> bool:
         session = self._sessions.get_session(transport_key)
@@ -152,9 +174,6 @@ class Endpoint:
 
     def get_jitter_seconds(self) -> float:
         return self._reassembler.get_jitter_seconds()
-
-    def get_window_index(self) -> int:
-        return self.budget.window_index
 
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         self._on_over_quota_message = handler
@@ -293,7 +312,12 @@ class Endpoint:
             self._congestion.record_report(session.flow, wire.decode_report(body), self._clock.time())
             self.uplink_bytes_per_second = self._congestion.mean_rate
         elif kind == Kind.PATH and is_within_quota:
-            self._connectivity.handle_message(session, is_registered, address, decode_path_message(body))
+            match path_message := decode_path_message(body):
+                case Throttle():
+                    self._flow_control.handle_throttle(session, path_message)
+                case Lookup() | DialRequest() | AddressRecord() | Challenge():
+                    self.record_request(session.transport_key, TrafficAccount.TRANSPORT)
+            self._connectivity.handle_message(session, is_registered, address, path_message)
 
     # PathSender
 
@@ -311,9 +335,13 @@ class Endpoint:
     ) -> int:
         if self.get_queued_bytes(Priority.CONTROL) > _MAX_PATH_QUEUE_SECONDS * self.uplink_bytes_per_second:
             return 0  # The peer would have asked another node by the time that this arrived.
+        is_request = isinstance(message, Lookup | DialRequest | AddressRecord)
+        if is_request and self._flow_control.is_throttled(session, TrafficAccount.TRANSPORT):
+            return 0
         if isinstance(message, Lookup) and (introduction := self._create_introduction(session)):
             self._paths.submit_message(introduction)
-        return self._send_maintenance(session, address, Kind.PATH, msgspec.msgpack.encode(message), max_bytes=max_bytes)
+        body = msgspec.msgpack.encode(message)
+        return self._send_maintenance(session, address, Kind.PATH, body, isinstance(message, Throttle), max_bytes)
 
     def send_datagram(self, data: bytes, address: Address) -> None:
         if self._try_charge_plain_datagram(data, address):
@@ -343,6 +371,8 @@ class Endpoint:
             session.next_resync_time = now + _RESYNC_INTERVAL_SECONDS
             body = session.highest_sequence.to_bytes(wire.SEQUENCE_BYTES)
             self._send_maintenance(session, address, Kind.RESYNC, body)
+            if session.path.attempt_count and self.address_book.is_public_address(session.transport_key, address):
+                self._paths.challenge_addresses(session, [address])  # The discarded datagram may be its Response.
 
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
         if address := message.session.path.address:

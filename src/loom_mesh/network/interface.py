@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple, Protocol, TypeAlias
 from msgspec import Struct
 
 from loom_mesh.chain.reachability import Reachability
-from loom_mesh.network.budget import TrafficBudget
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 
 Address: TypeAlias = tuple[str, int]  # IPv4 or IPv6 literal, and UDP port.
 LevelName: TypeAlias = Literal["none", "outbound_only", "punchable", "public", "untested"]  # By reachability level.
@@ -83,8 +83,17 @@ class Transport(Protocol):
     ) -> None:
         """Queue a message. `introduce` adds the sender's whole key, for a receiver that may not know it."""
 
+    def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
+        """Return whether a peer has asked for no requests of `account`."""
+
+    def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
+        """A peer has sent a request of `account`. Throttle the peer if the budget has closed that account."""
+
     def set_neighbors(self, transport_keys: Iterable[bytes]) -> None:
         """Connect to these peers ahead of need, and keep the paths open until the next call."""
+
+    def set_stalled(self, is_stalled: bool) -> None:
+        """While true, send keepalives to directory nodes and test silent paths less often."""
 
     def is_connected(self, transport_key: bytes) -> bool:
         """Return whether a message needs no lookup, which costs round trips and about 250 bytes at a public node."""

@@ -50,7 +50,13 @@ class Meter:
         self._renew_quotas()
         if session.window_index != self._window_index:
             session.window_index, session.quota_used_bytes = self._window_index, 0
-        if session.quota_used_bytes + byte_count > self._limits.peer_quota_bytes:
+        is_over_quota = session.quota_used_bytes + byte_count > self._limits.peer_quota_bytes
+        if session.flood_window_index >= self._window_index - 1:
+            self._budget.exclude_flood(byte_count)
+        elif is_over_quota:
+            self._budget.exclude_flood(session.quota_used_bytes + byte_count)
+        if is_over_quota:
+            session.flood_window_index = self._window_index
             return False
         if not is_registered and not self.try_spend_unregistered_quota(byte_count):
             return False

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from loom_mesh.chain.reachability import Reachability
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.crypto.signatures import SIGNATURE_BYTES
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.wire import KEY_BYTES, MalformedDatagramError
 
 TOKEN_BYTES = 4
@@ -87,8 +88,16 @@ class DialRequest(PathStruct, frozen=True, tag=7):
     relay_prefix: KeyPrefix = b""  # The public node that should send those datagrams, if not the receiver.
 
 
+class Throttle(PathStruct, frozen=True, tag=8):
+    """Asks for no requests of `account` or a later one, until `seconds` have passed or the epoch after `epoch` ends."""
+
+    account: TrafficAccount
+    epoch: Number
+    seconds: Number
+
+
 PathMessage: TypeAlias = (
-    AddressRecord | RecordStored | Challenge | Response | Lookup | LookupReply | Connect | DialRequest
+    AddressRecord | RecordStored | Challenge | Response | Lookup | LookupReply | Connect | DialRequest | Throttle
 )
 
 _DECODER: msgspec.msgpack.Decoder[PathMessage] = msgspec.msgpack.Decoder(PathMessage)

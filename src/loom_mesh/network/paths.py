@@ -17,7 +17,7 @@ from loom_mesh.chain.reachability import PUNCHABLE, can_connect, is_public, spli
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.addresses import pack_address
-from loom_mesh.network.budget import TrafficBudget
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Address, Clock, DatagramSocket
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.pacer import OutboundMessage
@@ -40,6 +40,7 @@ FIRST_CONTACT_BYTES = 640  # Sent once, without validation, to the public addres
 DIRECTORY_NODE_COUNT = 4
 KEEPALIVE_SECONDS = 22.0
 MAPPING_SECONDS = 28.0  # Few routers drop an idle UDP mapping in less than 30 s.
+STALLED_KEEPALIVE_SECONDS = 110.0  # RFC 4787 requires 120 s.
 MAX_WAIT_SECONDS = 20.0
 _MAX_CREDIT_BYTES = 4096
 _CHALLENGE_BYTES = 96  # Messages leave this much credit, so that their address can still be validated.
@@ -62,6 +63,8 @@ class PathSender(DatagramSocket, Protocol):
     ) -> int:
         """Return the IP bytes that were queued: none if they would exceed `max_bytes`."""
 
+    def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool: ...
+
     def queue_message(self, message: OutboundMessage) -> None: ...
 
     def get_sequence_time(self) -> float: ...
@@ -76,7 +79,8 @@ class PathManager:
         self._max_reply_seconds = self._reply_seconds = 3 * limits.datagram_bytes / limits.uplink_bytes_per_second
         self._retry_times = [-math.inf, -math.inf]  # Token buckets, by whether a message waits.
         self._window_index, self._window_time = -1, clock.time()  # Of the budget.
-        self.mtu = PathMtu()
+        self._retry_count = 0  # In that window. Each few retries lengthen the interval.
+        self.mtu, self.is_stalled = PathMtu(), False
         self.waiting_bytes = self.dropped_count = 0
         self._limits = limits
         self._token_key = hmac.digest(book.key.transport_secret, b"token %f" % sender.get_sequence_time(), "sha256")
@@ -98,7 +102,10 @@ class PathManager:
         now, interval_seconds = self.clock.time(), _RETRY_INTERVAL_BYTES / self._limits.uplink_bytes_per_second
         retry_time = max(self._retry_times[is_awaited], now - _RETRY_BURST_COUNT * interval_seconds)
         if is_permitted := retry_time <= now:
-            self._retry_times[is_awaited] = retry_time + interval_seconds
+            self._retry_times[is_awaited] = retry_time + interval_seconds * (
+                1 + self._retry_count // _RETRY_BURST_COUNT
+            )
+            self._retry_count += 1
         return is_permitted
 
     def submit_message(self, message: OutboundMessage) -> None:
@@ -119,13 +126,18 @@ class PathManager:
                 self.waiting_bytes -= len(entry[1].payload) + 1
 
     def keep_open(self, session: Session) -> None:
-        """Call regularly for a neighbor. A peer behind NAT has to send too, so it gets a challenge."""
+        """Call regularly for a neighbor. A peer behind NAT has to send too, so it echoes each keepalive."""
         path, idle_time = session.path, self.clock.time() - KEEPALIVE_SECONDS
-        if min(path.send_time, path.receive_time) > idle_time:
+        # A silent peer gets one attempt per window.
+        has_failed = path.attempt_count >= _SILENT_COUNT and path.next_attempt_time > self._window_time
+        if has_failed or min(path.send_time, path.receive_time) > idle_time:
             return
         address, table = self.find_address(session), self.book.get_peer_table()
-        if not (address and self.book.is_public_address(session.transport_key, address)):
+        if address is None:
             self.attempt_connection(session)
+        elif not self.book.is_public_address(session.transport_key, address):
+            if self.clock.time() >= path.keepalive_time + (MAPPING_SECONDS - KEEPALIVE_SECONDS) / 2:
+                self.send_keepalive(session, address)
         elif path.send_time <= idle_time and not table.is_public_node(self.book.key.transport_key):
             if path.receive_time > -math.inf:
                 self.send_keepalive(session, address)
@@ -133,15 +145,19 @@ class PathManager:
                 self.attempt_connection(session)
 
     def send_keepalive(self, session: Session, address: Address) -> None:
-        session.path.send_time = self.clock.time()
-        self.sender.send_datagram(b"", address)
+        session.path.send_time = session.path.keepalive_time = self.clock.time()
+        if not self.sender.is_throttled(session.transport_key, TrafficAccount.TRANSPORT):
+            self.sender.send_datagram(b"", address)
 
     def handle_keepalive(self, source: Address) -> bool:
         """Return whether a peer has sent from `source`. A forged keepalive only delays a new connection."""
         session = self._sessions_by_source.get(source)
         if session is None or session.path.address != source:
             return False
-        session.path.receive_time = self.clock.time()
+        session.path.receive_time = now = self.clock.time()
+        needs_echo = not self.book.get_peer_table().is_public_node(self.book.key.transport_key)
+        if needs_echo and now >= session.path.keepalive_time + KEEPALIVE_SECONDS / 2:
+            self.send_keepalive(session, source)
         return True
 
     def continue_tests(self) -> None:
@@ -151,6 +167,7 @@ class PathManager:
                 for session in self.sessions:
                     session.path.next_attempt_time = -math.inf
             self._window_index, self._window_time = self.sender.budget.window_index, self.clock.time()
+            self._retry_times, self._retry_count = [-math.inf, -math.inf], 0
         for session in list(self._tested_sessions):
             if 0 < session.path.attempt_count <= _SILENT_COUNT:
                 self.attempt_connection(session)
@@ -236,6 +253,7 @@ class PathManager:
             or self.book.own_record
             or self.book.get_peer_table().is_public_node(session.transport_key)
         )
+        can_start = can_start and not self.sender.is_throttled(session.transport_key, TrafficAccount.TRANSPORT)
         if not can_start or (path.attempt_count and not self.try_count_retry(session in self._waiting)):
             path.next_attempt_time = now + _MIN_TIMEOUT_SECONDS * 2 ** min(path.attempt_count, 5)
             return
@@ -250,7 +268,7 @@ class PathManager:
                 other for other in addresses if other != path.address and is_validated and path.attempt_count > 1
             ]
         self.challenge_addresses(session, addresses)
-        direct_attempt_count = 2 if addresses else int(is_active)
+        direct_attempt_count = 2 - bool(path.validated_addresses) if addresses else int(is_active)
         if path.attempt_count > direct_attempt_count:
             self._send_lookup(session, self._select_directory_key(session))
 
@@ -397,7 +415,7 @@ class PathManager:
         path, now, window_index = session.path, self.clock.time(), self.sender.budget.window_index
         if not path.unanswered_count:
             path.unanswered_time, path.unanswered_window_index = now, window_index
-            path.max_unanswered_seconds = self._get_idle_seconds()
+            path.max_unanswered_seconds = max(KEEPALIVE_SECONDS, self.is_stalled * (now - self._window_time))
         path.unanswered_count += 1
         min_count, timeout_seconds = _SILENT_COUNT, path.max_unanswered_seconds
         if window_index > path.unanswered_window_index + 1:
@@ -416,6 +434,7 @@ class PathManager:
         known_keys, all_keys = itertools.tee(key for key in ring if key != own_key and self._has_address(key))
         keys = list(itertools.islice(itertools.filterfalse(self.is_silent, known_keys), DIRECTORY_NODE_COUNT))
         keys = keys or list(itertools.islice(all_keys, DIRECTORY_NODE_COUNT))
+        keys = [key for key in keys if not self.sender.is_throttled(key, TrafficAccount.TRANSPORT)]
         if set(keys) <= set(path.asked_keys):
             path.asked_keys = ()
         keys = [key for key in keys if key not in path.asked_keys]

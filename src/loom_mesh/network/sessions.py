@@ -45,6 +45,7 @@ class Path:
     credit_bytes: int = 0  # What may be sent to an address that is not validated.
     receive_time: float = -math.inf
     send_time: float = -math.inf
+    keepalive_time: float = -math.inf
 
     unanswered_count: int = 0  # Messages since the latest arrival...
     unanswered_time: float = 0.0  # ...and when the first of them was sent.
@@ -79,6 +80,8 @@ class Session:
 
     window_index: int = -1
     quota_used_bytes: int = 0  # In window `window_index`.
+    flood_window_index: int = -2  # The latest one in which it exceeded its quota.
+    throttle: tuple[int, int, float] = (0, 0, -math.inf)  # The account, epoch and end time of its latest Throttle.
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
 
     flow: PeerFlow | None = None  # Created for the first fragmented message.

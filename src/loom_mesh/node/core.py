@@ -58,6 +58,7 @@ from loom_mesh.network.messages import (
     SyncMessage,
     TicketProof,
     decode_message,
+    get_throttled_account,
 )
 from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
 from loom_mesh.node.effect_runner import EffectRunner
@@ -89,6 +90,7 @@ from loom_mesh.sync.weights import SnapshotLoaded
 
 MAX_TICK_SECONDS = 20
 MAX_KEEPALIVE_SECONDS = 80  # A path that is used less often is cheaper to open again.
+STALL_EPOCHS, STALL_SECONDS = 2, 60  # After their sum without a block, a node that has timed out lets its paths close.
 SUBMISSION_HOPS = 6  # By then a new body has arrived, which shows what needs no repeat.
 MEMBERSHIP_LOG_KEY = "membership_log"
 
@@ -299,7 +301,10 @@ class NodeCore:
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
         self._poller.neighbors = list(map(self.local.get_peer, dict.fromkeys(neighbors)))
         kept_nodes = neighbors if timing.epoch_seconds < MAX_KEEPALIVE_SECONDS else self.consensus.broadcast.sources
-        self.transport.set_neighbors(self.local.get_peer(node_id).transport_key for node_id in kept_nodes)
+        is_overdue = self.outbox.time() - self._finalization_time > STALL_EPOCHS * timing.epoch_seconds + STALL_SECONDS
+        is_idle = bool(is_overdue and instance and instance.has_timed_out)
+        self.transport.set_stalled(is_overdue)
+        self.transport.set_neighbors(self.local.get_peer(node).transport_key for node in kept_nodes if not is_idle)
         is_in_first_round = (
             instance and instance.may_sign and instance.view < VIEWS_PER_ROUND and not instance.has_timed_out
         )
@@ -329,7 +334,10 @@ class NodeCore:
             or (sender in state.banned and sender not in state.registry)
         ):
             return
-        match message := decode_message(payload):
+        message = decode_message(payload)
+        if account := get_throttled_account(message):
+            self.transport.record_request(peer.transport_key, account)
+        match message:
             case None:
                 pass
             case Poll():
@@ -409,11 +417,17 @@ class NodeCore:
         epoch = self.ledger.certified_epoch = effect.certificate.topic.epoch
         if effect.phase_seconds is not None:
             self._estimator.record_phase(effect.phase_seconds, len(self.tip.state.registry))
-        if effect.is_live and self.ledger.reported_epoch <= epoch:
-            self.outbox.record_event("window_started", epoch=epoch)
-            self._window.start_window(epoch)
+        if effect.is_live:  # A quorum holds the block, so the certificate's broadcast finalizes it at other nodes.
+            delay = self.local.timing.estimate_overdue_seconds(len(self.tip.state.registry))
+            self._timers.schedule(("window", epoch), delay, functools.partial(self._start_window_early, epoch))
         self._poller.record_commit_certificate(effect.certificate)
         self._await_block(effect.certificate, effect.is_live)
+
+    def _start_window_early(self, epoch: int) -> None:
+        """The mesh has finalized `epoch`, so the next window pays for the data that this node still lacks."""
+        if self.tip.state.epoch < epoch and self.ledger.reported_epoch <= epoch:
+            self.outbox.record_event("window_started", epoch=epoch)
+            self._window.start_window(epoch)
 
     def _handle_confirmation(self, is_paused: bool) -> None:
         self._submit_registration(self.ledger.state)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.network.messages import get_throttled_account
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.environment import Environment
 from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
@@ -54,7 +55,9 @@ class EffectRunner:
         local, transport = self.local, self._environment.transport
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
+        account = get_throttled_account(effect.message)
         for receiver in effect.receivers:
-            if receiver != local.node_id and transport.budget.try_spend(effect.account, byte_count):
-                peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
+            peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
+            is_skipped = receiver == local.node_id or (account and transport.is_throttled(peer.transport_key, account))
+            if not is_skipped and transport.budget.try_spend(effect.account, byte_count):
                 transport.send_message(peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown)

@@ -17,7 +17,6 @@ REGRESSION_DIRECTORY = Path(__file__).parents[3] / "scenarios" / "regressions"
 SLOW_EPOCH_REASON = "P5: in a slow epoch, a node receives more unrequested bytes than its inbound quotas"
 KNOWN_FAILURES = {
     "churn-outruns-eviction": {"traffic": SLOW_EPOCH_REASON},
-    "restart-all-stops-training": {"traffic": "P5: a node starts its next window before any node has finalized"},
     "uneven-links-with-joiners": {"traffic": SLOW_EPOCH_REASON, "progress": "69% of the updates merge (undiagnosed)"},
 }
 SCENARIO = """
