@@ -28,11 +28,38 @@ Each row drops all prepare certificates of one epoch for that many rounds, at 64
 | 2 | 53 kB | 113 kB |
 | 3 | 67 kB | Not run |
 
-## Open
+## Closing accounts by the real total
 
-A window starts at the commit certificate, but P5 counts until the node's own finalization. A node that waits for one part
-can therefore spend two windows in one epoch: 93 kB after a restart of all nodes.
+The first budget honored a quota whatever had arrived, and guessed the inbound bytes from roles. In violating windows,
+queries, lookups and polls exceeded that guess by 10 to 30 kB, while the node still sent 20 to 35 kB of parts. Now each
+account closes at a level of the real total, and `Throttle` stops the requests for it.
 
-The budget cannot limit what a public node receives. In a slow epoch, lookups, challenges and polls from the nodes behind
-NAT add 10 to 30 kB that no quota covers. A half partition of 110 s cost one public node 139 kB. Senders need a shared
-limit per public receiver. At 1.3B parameters these bytes are a negligible share of the cap (calculated).
+Two errors in the window's bounds were fixed with it. A window started at the commit certificate, before any node had
+finalized (93 kB after a restart of all nodes; 68 kB once the start waits for a vote phase). And a node that was one
+epoch behind counted that epoch as missed, which gave it 1.5 allowances.
+
+The table gives the worst window in kB, before the default block bounded the failed views. "Stall" means that
+finalization never resumed.
+
+| Seed | Quotas | All accounts close | Consensus stays open (kept) | Transport stays open longer too |
+|---|---|---|---|---|
+| `home` 5009 | 93 | 254, stall | 113 | 91 in 16 epochs |
+| `home` 5016 | 90 | 82 | 90 | 94 |
+| `home_long_tasks` 5015 | 94 | 222 | 91 | 94 |
+| `home_long_tasks` 5016 | 275 | 451, stall | 181 | 172 |
+| `long_tasks` 5013 | 98 | 78 | 78 | 79 |
+| `outage` 5000 | 85 | 111 | 94 | 95 |
+| `outage` 5007 | 90 | 82 | 81 | 84 |
+
+The wrong guess was that a budget without any exception keeps the cap. Public nodes carry equal loads, so they fill
+together. Once they refuse votes, no block can end the window, and the only way out is a renewal that P5 does not allow.
+Stalls in `home_long_tasks` rose from 5 to 10 of 17 seeds. A budget can therefore only reserve room for the views. The
+cap holds if consensus ends within that room.
+
+| Other change | Result |
+|---|---|
+| Five closing levels, with a throttle at the first request | Throttles cost 3 to 8 kB in a full window. Three levels and the second request cost 1 to 5 kB |
+| Half a cap for a node that has timed out with a full window | Serving spent it in slow epochs: 97 kB. It is now 5% |
+| An empty keepalive and its echo, for a challenge and its response | 56 bytes per neighbor and interval, from 125 |
+| Try a peer's previous address before a lookup | No gain in `home`. It would also make a Linux router map another port. Rejected |
+| Keepalives to all four directory nodes every 110 s in a stall | A router with a 30 s timeout changed its port, and its node stayed unreachable. One path now keeps 22 s |
