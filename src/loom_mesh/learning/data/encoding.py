@@ -54,7 +54,9 @@ def encode_documents(tokenizer: Tokenizer, fill_in_middle_rate: float, documents
 
     is_reserved = np.zeros(tokenizer.vocabulary_size, np.bool_)
     is_reserved[list(tokenizer.reserved_ids)] = True
-    cumulative_counts = np.searchsorted(np.flatnonzero(is_reserved.take(tokens)), np.cumsum(lengths))
+    # Reserved ids are usually adjacent, and comparisons are ten times as fast as a table lookup.
+    positions = np.flatnonzero((tokens >= min(tokenizer.reserved_ids)) & (tokens <= max(tokenizer.reserved_ids)))
+    cumulative_counts = np.searchsorted(positions[is_reserved[tokens[positions]]], np.cumsum(lengths))
     is_kept = np.diff(cumulative_counts, prepend=0) == special_counts
     dropped_documents = [documents[index] for index in np.flatnonzero(~is_kept).tolist()]
     if dropped_documents:

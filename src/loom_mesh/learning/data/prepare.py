@@ -1,6 +1,7 @@
 """Tokenizing source files, JSON and Parquet into content-addressed shards."""
 
 import collections
+import contextlib
 import functools
 import hashlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -17,12 +18,14 @@ from loom_mesh.learning.data.config import SOURCE_FILE_SUFFIXES, DataError
 from loom_mesh.learning.data.documents import JSON_SUFFIXES, PARQUET_SUFFIX, UnusableFileError, read_documents
 from loom_mesh.learning.data.encoding import Document, EncodedBatch, encode_documents
 from loom_mesh.learning.data.output_directory import create_output_directory
-from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest, Shard
+from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest
+from loom_mesh.learning.data.shard_writer import ShardWriter
 from loom_mesh.learning.data.source_files import find_files, has_suffix, normalize_content
 from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenizer, Tokenizer
 
-BATCH_BYTES = 2**22
+BATCH_BYTES = 2**20
 CONCURRENT_BATCH_COUNT = 4  # Reading, writing and a batch's longest document then leave no core idle.
+PENDING_ITEMS_PER_THREAD = 4
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -84,8 +87,9 @@ def prepare_shards(
         token_chunks = _collect_tokens(
             _map_ahead(encode_batch, _batch_documents(documents), CONCURRENT_BATCH_COUNT), summary
         )
-        write_shard = functools.partial(_write_shard, staging_directory, token_width_bytes)
-        shards = tuple(_map_ahead(write_shard, _resize_chunks(token_chunks, shard_bytes), 1))
+        with contextlib.closing(ShardWriter(staging_directory, token_width_bytes, shard_bytes)) as writer:
+            collections.deque(_map_ahead(writer.write_tokens, token_chunks, 1), 0)
+            shards = writer.finish_shards()
         if not shards:
             causes = [
                 f"the {len(paths)} input files contain no text",
@@ -183,12 +187,12 @@ def _batch_documents(documents: Iterable[Document]) -> Iterator[list[Document]]:
 
 
 def _map_ahead(function: Callable[[Item], Result], items: Iterable[Item], thread_count: int) -> Iterator[Result]:
-    """Like `Executor.map`, but with at most `thread_count` + 1 items in memory."""
+    """Like `Executor.map`, but with a bounded number of items in memory."""
     pending: collections.deque[Future[Result]] = collections.deque()
     with ThreadPoolExecutor(thread_count) as executor:
         for item in items:
             pending.append(executor.submit(function, item))
-            if len(pending) > thread_count:
+            if len(pending) > PENDING_ITEMS_PER_THREAD * thread_count:
                 yield pending.popleft().result()
         yield from (future.result() for future in pending)
 
@@ -202,23 +206,3 @@ def _collect_tokens(batches: Iterable[EncodedBatch], summary: PreparationSummary
                 document.path, document.record_number, "the text encodes to a special token, such as the separator"
             )
         yield batch.token_bytes
-
-
-def _resize_chunks(chunks: Iterable[bytes], chunk_bytes: int) -> Iterator[bytes]:
-    buffer = bytearray()
-    for chunk in chunks:
-        buffer += chunk
-        while len(buffer) >= chunk_bytes:
-            yield bytes(memoryview(buffer)[:chunk_bytes])
-            del buffer[:chunk_bytes]
-    if buffer:
-        yield bytes(buffer)
-
-
-def _write_shard(directory: Path, token_width_bytes: int, token_bytes: bytes) -> Shard:
-    shard, levels = shard_format.encode_shard(token_bytes, token_width_bytes)
-    path = directory / shard.file_name
-    path.parent.mkdir(exist_ok=True)
-    with path.open("wb") as file:
-        file.writelines(levels)
-    return shard

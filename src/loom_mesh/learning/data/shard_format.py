@@ -77,11 +77,3 @@ def compute_level_sizes(token_bytes: int) -> list[int]:
 def hash_blocks(content: bytes) -> bytes:
     offsets = range(0, len(content), BLOCK_BYTES)
     return b"".join(hashlib.sha256(content[offset : offset + BLOCK_BYTES]).digest() for offset in offsets)
-
-
-def encode_shard(token_bytes: bytes, token_width_bytes: int) -> tuple[Shard, list[bytes]]:
-    """Return the manifest entry and the levels of the file."""
-    levels = [token_bytes]
-    for _ in range(HASH_LEVEL_COUNT):
-        levels.append(hash_blocks(levels[-1]))
-    return Shard(hash_blocks(levels[-1]).hex(), len(token_bytes) // token_width_bytes), levels
