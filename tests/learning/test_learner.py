@@ -101,7 +101,7 @@ def test_backends_and_threads_give_the_same_checkpoint(model, monkeypatch):
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
-    assert hashlib.sha256(data).hexdigest()[:16] == "d3a3d75edd0448d7"
+    assert hashlib.sha256(data).hexdigest()[:16] == "21f0e0164a7be2cb"
 
 
 def test_worker_processes_give_the_same_checkpoint():

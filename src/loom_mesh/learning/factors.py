@@ -142,7 +142,7 @@ class _FactorUpdate:
         correction = self._backend.multiply_matrices(
             basis, self._replace_diagonal(gram, 1.0, self._read_diagonal(gram) - 1)
         )
-        spacing = float(max(1, 64 >> len(basis).bit_length() // 2))  # About 1% of an entry, so that it compresses.
+        spacing = float(max(1, 256 >> len(basis).bit_length() // 2))  # About 4% of an entry, so that it compresses.
         return map_elements(self._backend, _encode_basis, (basis, correction, spacing), "int16")[0]
 
     def _replace_diagonal(self, values: Tensor, weight: float, diagonal: FloatArray) -> Tensor:

@@ -30,12 +30,12 @@ class Role(NamedTuple):
 
 
 ROLES = {
-    "embedding": Role(5.5, 5, 1.8, 0, weight_decay=0),
-    "query_key_value": Role(0.8, 0.8, 1.7),
-    "attention_output": Role(0.45, 0.45, 1.7),
+    "embedding": Role(4.2, 3.8, 1.8, 0, weight_decay=0),
+    "query_key_value": Role(0.68, 0.68, 1.7),
+    "attention_output": Role(0.55, 0.55, 1.7),
     "gate_up": Role(1, 1, 1),
     "down": Role(0.45, 0.5, 1),
-    "head": Role(1, 0.7, 2.3, -1),
+    "head": Role(1.15, 0.8, 2.3, -1),
     "tied": Role(0.7, 0.5, 2.3, -1),
     "gain": Role(0.5, 0.4, 4.5, 0, weight_decay=0),
 }
@@ -55,7 +55,6 @@ class Hyperparameters:
 
     rate: float  # RMS of the shared step, before the schedule and the role.
     local_rate: float  # RMS of one task's change of the offset, before the schedule and the role.
-    local_schedule_exponent: float  # The local rate follows this power of the schedule.
     final_rate_share: float
     local_step_count: int
     momentum: float  # Of the local steps.
@@ -67,7 +66,7 @@ class Hyperparameters:
     damping_variance: float  # Above it, the shared step approaches Newton's scaling.
     local_damping_variance: float
     period_exponent: float  # A coefficient's step is proportional to this power of its period.
-    weight_decay: float
+    weight_decay: float  # At the full rate. It follows the schedule, which keeps the norm of the weights steady.
 
 
 @functools.lru_cache(4096)
@@ -143,8 +142,7 @@ def derive_hyperparameters(model: ModelConfig, training: TrainingConfig, setting
     step_count = count_local_steps(model, training, settings.sequence_count)
     return Hyperparameters(
         rate=scale * training.outer_learning_rate * shared_rate,
-        local_rate=scale * rate * min(1.3, length_factor) * (0.56 + 0.2 * size),
-        local_schedule_exponent=0.8 + 0.2 * size,
+        local_rate=scale * rate * min(1.3, length_factor) * (0.6 + 0.16 * size),
         final_rate_share=min(0.5, 0.08 * compute_power(epochs, -0.6)),
         local_step_count=step_count,
         momentum=0.65 if step_count > 2 else 0.0,
@@ -156,16 +154,17 @@ def derive_hyperparameters(model: ModelConfig, training: TrainingConfig, setting
         damping_variance=min(2, 0.5 * compute_power(tokens, 0.25) / math.sqrt(groups)),
         local_damping_variance=2.5 + 2.5 * size,
         period_exponent=0.3 + 0.1 * size,
-        weight_decay=training.weight_decay * (1 + 0.6 * size),
+        weight_decay=training.weight_decay * (1.6 + 0.8 * size),
     )
 
 
 def compute_rate_share(model: ModelConfig, training: TrainingConfig, settings: EpochSettings, epoch: int) -> float:
-    """Warm up, and decay linearly to a floor and then fast to zero. Without an end, decay as 1 / sqrt(epoch)."""
+    """Warm up, and decay almost linearly to a floor and then fast to zero. Without an end, decay as 1 / sqrt(epoch)."""
     end_epoch = _get_end_epoch(training, settings)
     warmup = min(1, epoch / (training.warmup_epochs or max(3, (end_epoch or 0) / 200)))
     if not end_epoch:
         return warmup / math.sqrt(1 + epoch / training.learning_rate_decay_epochs)
     remaining_share = max(0.5, end_epoch + 0.5 - epoch) / end_epoch
     floor = derive_hyperparameters(model, training, settings).final_rate_share
-    return warmup * (floor + (1 - floor) * min(1, remaining_share / 0.9)) * min(1, remaining_share / 0.04)
+    share = floor + (1 - floor) * compute_power(min(1, remaining_share / 0.9), 0.8)
+    return warmup * share * min(1, remaining_share / 0.03)

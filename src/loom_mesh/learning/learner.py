@@ -210,7 +210,7 @@ class SketchLearner:
     ) -> list[MatrixResult]:
         hyperparameters = rules.derive_hyperparameters(self.model, self.training, task.settings)
         share = rules.compute_rate_share(self.model, self.training, task.settings, task.epoch)
-        rate = hyperparameters.local_rate * rules.compute_power(share, hyperparameters.local_schedule_exponent)
+        rate = hyperparameters.local_rate * share
         residual_tensors = residual.tensors if residual else {}
         context = TaskContext(
             self.backend,
@@ -276,8 +276,9 @@ class SketchLearner:
         schedules = create_schedules(self.model, parent, settings, epoch)
         selections = list(self._map_jobs(lambda schedule: schedule.select_coefficients(epoch), schedules))
         ends = np.cumsum([len(selection.indices) for selection in selections])
-        rate = hyperparameters.rate * rules.compute_rate_share(self.model, self.training, settings, epoch)
-        decay = min(1.0, rate * hyperparameters.weight_decay)
+        share = rules.compute_rate_share(self.model, self.training, settings, epoch)
+        rate = hyperparameters.rate * share
+        decay = min(1.0, rate * share * hyperparameters.weight_decay)
 
         def apply_part(index: int) -> Arrays:
             role, start = self._matrices[index].role, ends[index] - len(selections[index].indices)

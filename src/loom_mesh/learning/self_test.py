@@ -92,7 +92,7 @@ KNOWN_ANSWERS = (
     KnownAnswer("matrix products", _multiply_matrices, "568d50ec9eda3196"),
     KnownAnswer("aligned training", partial(_train_model, _ALIGNED_MODEL), "ca6e856e452fd7ae"),
     KnownAnswer("unaligned training", partial(_train_model, _UNALIGNED_MODEL), "98689e804a097e3e"),
-    KnownAnswer("learner", _run_learner, "59584b934435078f"),
+    KnownAnswer("learner", _run_learner, "2c4fe714665400e2"),
     KnownAnswer("subnormal numbers and overflow", _compute_special_values, "768469648a22a4bc"),
     KnownAnswer("integer storage", _convert_to_integers, "7f2e6d26a3270094"),
 )
