@@ -11,14 +11,23 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from loom_mesh.testbed.checker.progress import count_merged_updates
 from loom_mesh.cli.cluster import read_scenario
+from loom_mesh.testbed.checker.progress import count_merged_updates
 from loom_mesh.testbed.simulator.diagnostics import format_trace
 from loom_mesh.testbed.simulator.random_scenarios import SCENARIO_FAMILIES
 from loom_mesh.testbed.simulator.shards import open_simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
 
-COLUMNS = ("task_finished", "attested 0", "merged 1", "attested 1", "merged 2", "attested 2", "delta_ready", "finalized")
+COLUMNS = (
+    "task_finished",
+    "attested 0",
+    "merged 1",
+    "attested 1",
+    "merged 2",
+    "attested 2",
+    "delta_ready",
+    "finalized",
+)
 WARM_UP_EPOCHS = 8
 
 

@@ -325,12 +325,6 @@ class ChainState(Record, frozen=True, dict=True):
         )
 
     @property
-    def degraded_epoch_count(self) -> int:
-        """The number of consecutive latest blocks that lack many updates, up to the length of `recent`."""
-        shares = (merged.commitments.count(None) / len(merged.commitments) for merged in reversed(self.recent))
-        return len(list(itertools.takewhile(DEGRADED_ABSENT_FRACTION.__lt__, shares)))
-
-    @property
     def has_many_absent_nodes(self) -> bool:
         return len(self.missed_heartbeats) > DEGRADED_ABSENT_FRACTION * len(self.registry)
 

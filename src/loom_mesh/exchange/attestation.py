@@ -140,7 +140,7 @@ class RoleVoter:
     def get_timeout_seconds(self) -> float:
         channel = self._channel
         usual_seconds = channel.attestation_seconds.get(self._role, 0 if self._topic.index else math.inf)
-        max_seconds = 2 * max(channel.period_seconds, channel.local.timing.task_seconds)
+        max_seconds = 2 * max(channel.local.timing.epoch_seconds, channel.task_seconds)
         usual_seconds = channel.local.timing.task_seconds / 4 if usual_seconds > max_seconds else usual_seconds
         return VOTE_TIMEOUT_FACTOR * usual_seconds + VOTE_TIMEOUT_HOPS * channel.local.timing.hop_seconds
 

@@ -6,6 +6,7 @@ A stream has one chunk per epoch: the body, a role's attestation or one of its o
 import itertools
 import math
 import random
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -30,6 +31,7 @@ BACKUP_SAMPLE_SIZE = 48
 PARENT_GRACE = 1.5  # Roofline times of a stage by which a parent that has been delivering may be late.
 ORIGIN_CLIENT_COUNT = 12
 CLIENTS_PER_SOURCE = 5
+TASK_SAMPLE_COUNT = 5
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -77,21 +79,35 @@ class Channel:
         self.server.get_push_account = self._get_account
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
-        self.period_seconds = local.timing.epoch_seconds  # Between two deltas.
+        self.finalization_time = outbox.time()  # Of the latest block.
+        self._training_time = -math.inf  # Of the latest attestation of this node's group.
+        self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
         self.deadline_factor = 1.0
         self.repair_bytes, self._quota = 0, Quota(0, 0)
         self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
-        self.later_inbound_bytes = 0  # Expected besides the quota. Only the next epoch's usual transfers ignore them.
+        # Still expected besides the quota. Only the next epoch's usual transfers ignore them.
+        self.count_later_inbound_bytes: Callable[[], int] = lambda: 0
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
-        self.arrivals: dict[int, tuple[int, float]] = {}  # By stream: the epoch and time of its latest chunk.
         self.collector_ranks: dict[int, int] = {}  # By role: the collector of its latest attestation.
         self.attestation_seconds: dict[int, float] = {}  # By role: from this node's vote to that attestation.
 
     @property
     def node_id(self) -> int:
         return -1 if self.local.node_id is None else self.local.node_id
+
+    @property
+    def task_seconds(self) -> float:
+        """What this node's group needs to attest a task. The longest of several samples may include an outage."""
+        samples, timing = sorted(self.task_samples), self.local.timing
+        return samples[-1 - (len(samples) > 2)] if samples else max(timing.task_seconds, timing.epoch_seconds)
+
+    def record_training(self, open_time: float) -> None:
+        """This node's group has attested the task that was assigned at `open_time`."""
+        now = self.outbox.time()
+        self.task_samples.append(now - max(open_time, self._training_time))
+        self._training_time = now
 
     def set_quota(self, quota: Quota) -> None:
         self._quota = quota
@@ -136,7 +152,7 @@ class Channel:
         return seconds + min(0, self.delta_time - self.outbox.time()) * is_ready
 
     def _has_grace(self, route: Route) -> bool:
-        return self.resolver.is_parent_working(route.key.stream) and self._find_leader(route.key.index) != self.node_id
+        return self.resolver.is_parent_working(route.key) and self._find_leader(route.key.index) != self.node_id
 
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
@@ -299,17 +315,19 @@ class Channel:
 
     def _count_download_reserve(self, key: ChunkKey) -> int:
         is_later = key.index > self.local.state.epoch + 1
-        return max(0, self._count_reserved_bytes(key) - self.later_inbound_bytes) if is_later else 0
+        return max(0, self._count_reserved_bytes(key) - self.count_later_inbound_bytes()) if is_later else 0
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return the bytes that this node needs for its own repairs, and for the parts of an earlier epoch."""
         next_epoch = self.local.state.epoch + 1
         if not is_output_stream(key.stream):
-            return self.later_inbound_bytes * (self._get_account(key) is TrafficAccount.EXCHANGE)
+            return self.count_later_inbound_bytes() * (self._get_account(key) is TrafficAccount.EXCHANGE)
         own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= next_epoch:
             is_usual = self.server.sent_data_bytes < self.max_usual_bytes
-            return own_bytes + (self.repair_bytes // 2 if is_usual else self.repair_bytes + self.later_inbound_bytes)
+            return own_bytes + (
+                self.repair_bytes // 2 if is_usual else self.repair_bytes + self.count_later_inbound_bytes()
+            )
         topology = self.local.state.assignments[-1].era.exchange.topology
         first_stream = get_output_stream(topology.group_count * topology.slice_count)
         if first_stream <= key.stream < get_output_stream(topology.delta_outputs[0]):
@@ -317,7 +335,7 @@ class Channel:
         return (
             own_bytes
             + self.repair_bytes
-            + self.later_inbound_bytes
+            + self.count_later_inbound_bytes()
             + sum(
                 route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
                 for stream, route in self._routes.items()

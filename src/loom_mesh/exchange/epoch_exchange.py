@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.records import Certificate, Commitment, FalseResult, Forgery, hash_statement
 from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.chain.state import Assignment
@@ -37,8 +38,8 @@ from loom_mesh.overlay.effects import Effect, IgnoreSender, JobQueue
 from loom_mesh.overlay.timers import Timers
 
 ABSENT = bytes(VERSION_BYTES)
-TASK_SPREAD = 1.2  # Between the finishing times of groups, in tasks, times the square root of the group size.
-GROUP_SIZE_OFFSET = 2  # A missing group of four or more nodes then costs less than half a task.
+MIN_PROMPT_OMISSION_GROUP_COUNT = 8  # With fewer groups, one that a block has omitted is awaited once more.
+TASKS_PER_PENDING_SHARE = 3  # Waiting pays in proportion to the updates that are at stake.
 STAGE_WAIT_HOPS = 12  # For a vote timeout and a round of queries.
 LEADER_SOURCE_COUNT = 2
 MAX_CATCH_UP_SOURCE_COUNT = 3
@@ -61,20 +62,29 @@ class BodyDue(Effect):
 
 class EpochExchange:
     def __init__(
-        self, channel: Channel, learner: Learner, assignment: Assignment, on_progress: Callable[[], None]
+        self,
+        channel: Channel,
+        learner: Learner,
+        assignment: Assignment,
+        base_time: float,
+        on_progress: Callable[[], None],
     ) -> None:
+        """`base_time` is when the delta of the task's base was ready. The task may have started then."""
         self._channel, self._learner, self.assignment, self._on_progress = channel, learner, assignment, on_progress
         self._epoch, self._topology = assignment.epoch, assignment.era.exchange.topology
         self.schedule = schedule = create_schedule(assignment.era, assignment.mergers)
         self._timers = Timers(channel.outbox)
-        self.activity_time = self._open_time = channel.outbox.time()
+        self.activity_time = channel.outbox.time()
+        self._open_time = min(self.activity_time, base_time)
         self.start_time = math.inf  # Of the transfers, as far as this node knows.
+        self.ready_time = math.inf  # Of the delta.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
         self.is_delta_ready = self.is_released = self._is_delta_expected = False
-        self._task_spread = TASK_SPREAD
         self._routes: dict[int, Route] = {}  # By output.
         self._slices: dict[int, dict[bytes, Slice]] = {}  # By output and version.
         self._requested_versions: set[ChunkKey] = set()
+        self._attested_mask = 0  # The groups that are known to have finished their task.
+        self._announced_outputs: set[int] = set()  # Their parents claim that they exist.
         self._named_outputs: set[tuple[int, bool]] = set()
         self._results: dict[tuple[int, bytes], RoleResult] = {}  # By role and digest.
         self._merged_input_counts: Counter[int] = Counter()
@@ -108,20 +118,29 @@ class EpochExchange:
         timing, delta_bytes = self._channel.local.timing, self.assignment.era.exchange.delta_inbound_bytes
         return STAGE_WAIT_HOPS * timing.hop_seconds + timing.estimate_transfer_seconds(delta_bytes)
 
-    def estimate_wait_seconds(self, stage: int) -> float:
-        """Return by how much an output of `stage` may follow the others. It may have waited for its own inputs."""
-        channel, era = self._channel, self.assignment.era
-        group_size = GROUP_SIZE_OFFSET + len(era.links) / era.group_count
-        # Until this node has finished a task, it goes by the first group that has, which may have started earlier.
-        task_seconds = channel.local.timing.task_seconds or 2 * (
-            min(self.start_time, self.activity_time) - self._open_time
-        )
-        spread_seconds = self._task_spread * task_seconds / math.sqrt(group_size)
-        return channel.deadline_factor * (spread_seconds + (stage + 1) * self.estimate_transfer_seconds())
+    def estimate_idle_seconds(self) -> float:
+        """Return the time without activity after which no part of the delta is expected."""
+        topology = self._topology
+        return self._estimate_task_seconds(topology.delta_outputs) + self._estimate_stage_seconds(topology.round_count)
 
-    def estimate_attestation_seconds(self) -> float | None:
-        """Return the time from this node's training result to its group's attestation, if it has such a result."""
-        return next((self._voters[role].get_timeout_seconds() for role, _ in self._results), None)
+    def _estimate_task_seconds(self, outputs: range) -> float:
+        """Return how long `outputs` may wait for groups that still train.
+
+        A group of the previous block had finished that task before the block was final, so it needs one more.
+        """
+        topology = self._topology
+        stage = topology.get_stage(topology.get_role(outputs[0]))
+        sketches = range(topology.group_count * topology.slice_count) if stage else outputs
+        groups = (topology.get_role(output) for output in sketches if output not in self._announced_outputs)
+        pending = [group for group in groups if not self._attested_mask >> group & 1]
+        task_count = len(pending) / len(sketches)
+        if not all(map(self._is_failing, set(pending))):
+            task_count = 1 + stage / 2 + TASKS_PER_PENDING_SHARE * min(task_count, 1 / 2)
+        return task_count * self._channel.task_seconds
+
+    def _estimate_stage_seconds(self, stage: int) -> float:
+        """An output of `stage` may have waited for its own inputs."""
+        return self._channel.deadline_factor * (stage + 1) * self.estimate_transfer_seconds()
 
     def start_body(self) -> None:
         self.bodies.expect_body()
@@ -193,10 +212,6 @@ class EpochExchange:
 
     def request_slices(self, named: dict[int, bytes], is_overdue: bool) -> None:
         """A block names these parts, so they exist unless its leader is hostile."""
-        is_complete = len(named) == len(self._topology.delta_outputs)
-        if is_complete and self._task_spread == TASK_SPREAD and self.start_time < math.inf:
-            self._task_spread /= 2  # Not zero, or a hostile leader could cut off every slower group.
-            self._delta_inputs.start_deadline()
         for output, version in named.items():
             if output not in self._slices:
                 if (output, is_overdue) not in self._named_outputs:
@@ -213,6 +228,15 @@ class EpochExchange:
         for output, route in self._routes.items():
             if route.key.stream == stream and (inputs := self._find_input_set(output)):
                 inputs.expect_output(output, -math.inf)
+
+    def handle_announcement(self, stream: int) -> None:
+        """The parent of `stream` says that its part exists, but cannot push it."""
+        for output, route in self._routes.items():
+            if route.key.stream == stream and output not in self._announced_outputs:
+                self._announced_outputs.add(output)
+                if inputs := self._find_input_set(output):
+                    inputs.expect_output(output, self._channel.outbox.time())
+                    inputs.update_deadline()
 
     def _get_route(self, output: int) -> Route:
         if output not in self._routes:
@@ -261,22 +285,29 @@ class EpochExchange:
             channel,
             routes,
             functools.partial(self._list_unlikely_outputs, outputs),
-            functools.partial(self.estimate_wait_seconds, stage),
+            functools.partial(self._estimate_stage_seconds, stage),
+            functools.partial(self._estimate_task_seconds, outputs),
             request_output,
             on_due,
         )
         return inputs
 
     def _list_unlikely_outputs(self, outputs: range) -> set[int]:
-        failing_outputs = {output for output in outputs if self._is_failing(self._topology.get_role(output))}
-        return failing_outputs if len(failing_outputs) < len(outputs) else set()
+        return {output for output in outputs if self._is_failing(self._topology.get_role(output))}
 
     def _is_failing(self, role: int) -> bool:
-        """Return whether `role` is the training of a group that the latest delta lacks, and has had no reset since."""
-        state = self._channel.local.state
-        if role >= self._topology.group_count or self.assignment.residual_start_epochs[role] > state.epoch:
-            return False
-        return any(state.recent[-1].commitments) and role in state.omitting_leaders
+        """Return whether the latest blocks lack the output of `role`, and no reset or replacement applies yet."""
+        state, assignment, group_count = self._channel.local.state, self.assignment, self._topology.group_count
+        latest, min_count = state.assignments[-1], 1 + (group_count < MIN_PROMPT_OMISSION_GROUP_COUNT)
+        if latest.era.start_epoch != assignment.era.start_epoch:
+            latest = assignment
+        if (merge := role - group_count) >= 0:
+            is_replaced = latest.mergers[merge] != assignment.mergers[merge]
+            return is_replaced or (assignment.epoch == state.epoch + 1 and state.merger_miss_counts.get(merge, 0) > 1)
+        start_epoch = assignment.residual_start_epochs[role]
+        blocks = [item.commitments for item in state.recent[-min_count:] if item.assignment.epoch >= start_epoch]
+        is_reset_pending = latest.residual_start_epochs[role] > start_epoch
+        return sum(not block[role] and (is_reset_pending or any(block)) for block in blocks) == min_count
 
     def _record_evidence(self) -> None:
         """A group has attested a result of this epoch."""
@@ -298,7 +329,7 @@ class EpochExchange:
         self._timers.schedule("ready", channel.delta_time - now, self._report_ready_delta)
 
     def _report_ready_delta(self) -> None:
-        self.is_delta_ready = True
+        self.is_delta_ready, self.ready_time = True, self._channel.outbox.time()
         self._on_progress()
         slice_count = sum(output in self._slices for output in self._topology.delta_outputs)
         self._channel.outbox.record_event("delta_ready", epoch=self._epoch, slice_count=slice_count)
@@ -340,7 +371,7 @@ class EpochExchange:
             self._start_merge(role)
 
     def _submit_result(self, role: int, result: RoleResult) -> None:
-        self.activity_time, digest = self._channel.outbox.time(), hash_statement(result.statement)
+        digest = hash_statement(result.statement)
         self._results[role, digest] = result
         if self._voters[role].attestation:
             self._publish_result(role)
@@ -350,6 +381,9 @@ class EpochExchange:
     def _handle_attestation(self, role: int) -> None:
         stage = self._topology.get_stage(role)
         self._channel.outbox.record_event("attested", epoch=self._epoch, stage=stage)
+        if not stage:
+            self._attested_mask |= 1 << role
+            self._channel.record_training(self._open_time)
         if stage or self.is_released:
             self._start_transfers(role)
 
@@ -364,6 +398,8 @@ class EpochExchange:
         if stage == topology.round_count:
             self._delta_inputs.start_deadline()
         for output in topology.list_outputs(role):
+            if not stage and output not in self._slices:
+                self._channel.server.publish_chunk(self._routes[output].key)
             if consumer := self._find_input_set(output):
                 consumer.expect_output(output, now)
 
@@ -406,6 +442,7 @@ class EpochExchange:
         if version in versions:
             return
         versions[version], self.activity_time = item, self._channel.outbox.time()
+        self._attested_mask |= decode_mask(item.entry.contributors)
         self._channel.publish_chunk(self._get_route(output), data, sender, version)
         if (inputs := self._find_input_set(output)) is None:
             return

@@ -1,6 +1,7 @@
 """Decides when missing inputs of a merge, or missing parts of the delta, are requested and when the wait ends.
 
-The outputs of one stage appear at about the same time, so the parts that have arrived date the others.
+The outputs of one stage appear at about the same time, so the parts that have arrived date the others. A deadline
+depends only on events and durations that all members of a group observe alike. See journal/exchange-deadlines.md.
 """
 
 import functools
@@ -20,7 +21,8 @@ class InputSet:
         channel: Channel,
         routes: dict[int, Route],
         list_unlikely_outputs: Callable[[], Set[int]],
-        estimate_wait_seconds: Callable[[], float],
+        estimate_transfer_seconds: Callable[[], float],
+        estimate_task_seconds: Callable[[], float],
         request_output: Callable[[int], None],
         on_due: Callable[[], None],
     ) -> None:
@@ -30,10 +32,12 @@ class InputSet:
         """
         self._channel, self._missing, self._outputs = channel, dict(routes), routes.keys()
         self._list_unlikely_outputs, self._unlikely_outputs = list_unlikely_outputs, list_unlikely_outputs()
-        self._estimate_wait_seconds, self._request_output, self._on_due = estimate_wait_seconds, request_output, on_due
+        self._estimate_transfer_seconds, self._estimate_task_seconds = estimate_transfer_seconds, estimate_task_seconds
+        self._request_output, self._on_due = request_output, on_due
+        self._epoch = next(iter(routes.values())).key.index
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
-        self._first_time = self._half_time = math.inf
+        self._start_time = self._progress_time = self._half_time = math.inf
         self.is_due = False
 
     def close(self) -> None:
@@ -49,7 +53,6 @@ class InputSet:
             return
         channel, now = self._channel, self._channel.outbox.time()
         self._timers.cancel(output)
-        channel.arrivals[route.key.stream] = max(channel.arrivals.get(route.key.stream, (0, 0)), (route.key.index, now))
         self._source_times.append(now - channel.estimate_arrival_seconds(route))
         if 2 * len(self._source_times) >= len(self._outputs - self._unlikely_outputs):
             self._half_time = min(self._half_time, now)
@@ -73,46 +76,51 @@ class InputSet:
             self._request_output(output)
 
     def start_deadline(self) -> None:
-        """An output of the inputs' stage exists."""
-        channel, now, wait_seconds = self._channel, self._channel.outbox.time(), self._estimate_wait_seconds()
-        if now < self._first_time:
-            self._first_time = now
+        """An output of the inputs' stage has just appeared."""
+        self._progress_time = now = self._channel.outbox.time()
+        if now < self._start_time:
+            self._start_time = now
             for output in self._missing.keys() - self._unlikely_outputs:
-                self.expect_output(output, now + wait_seconds / 3)
-        if self._missing.keys() <= self._unlikely_outputs:
-            wait_seconds *= UNLIKELY_WAIT_SHARE
-        deadline = min(self._half_time + wait_seconds, self._first_time + 2 * wait_seconds) if self._missing else now
-        period_seconds = max(channel.period_seconds, channel.local.timing.task_seconds)
-        for key in (route.key for route in self._missing.values() if route.key.stream in channel.arrivals):
-            # A role that has delivered so far keeps its own pace, even if the others run ahead in the pipeline.
-            epoch, arrival_time = channel.arrivals[key.stream]
-            if key.index - epoch <= channel.local.config.pipeline_depth:
-                deadline = max(deadline, arrival_time + (key.index - epoch) * period_seconds + wait_seconds)
-        self._timers.cancel("deadline")
-        self._timers.schedule("deadline", max(0, deadline - now), self._handle_deadline)
+                self.expect_output(output, now + (self._estimate_transfer_seconds() + self._channel.task_seconds) / 3)
+        self.update_deadline()
 
     def resume_transfers(self) -> None:
         """The previous epoch is final, so senders can afford what they have deferred."""
         self._unlikely_outputs = self._list_unlikely_outputs()
-        if self._first_time < math.inf:
-            now, likely_outputs = self._channel.outbox.time(), self._missing.keys() - self._unlikely_outputs
-            for output in likely_outputs:  # A request may have been skipped for lack of room in the window.
-                self.expect_output(output, min(now, self._half_time))
-            if likely_outputs:
-                self._first_time, self._half_time = now, max(self._half_time, now)
-            self.start_deadline()
+        if self._start_time < math.inf:
+            for output in self._missing.keys() - self._unlikely_outputs:  # The window may have had no room.
+                self.expect_output(output, min(self._channel.outbox.time(), self._half_time))
+            self.update_deadline()
         for route in self._missing.values():
             self._channel.resolver.reset_backoff(route.key.stream)
 
+    def _compute_deadline(self) -> float:
+        channel, task_seconds = self._channel, self._estimate_task_seconds()
+        transfer_seconds = self._estimate_transfer_seconds()
+        if not self._missing:
+            return self._progress_time
+        if self._missing.keys() <= self._unlikely_outputs:
+            return self._progress_time + max(task_seconds, UNLIKELY_WAIT_SHARE * transfer_seconds)
+        if self._epoch > channel.local.state.epoch + 1:  # Senders may have deferred the input.
+            return math.inf
+        return max(
+            max(self._start_time, channel.finalization_time) + task_seconds,
+            max(self._progress_time, channel.finalization_time) + transfer_seconds,
+        )
+
+    def update_deadline(self) -> None:
+        self._timers.cancel("deadline")
+        if math.isfinite(deadline := self._compute_deadline()) and not self.is_due:
+            self._timers.schedule("deadline", max(0, deadline - self._channel.outbox.time()), self._handle_deadline)
+
     def _handle_deadline(self) -> None:
-        """A likely input is awaited until the previous epoch is final, since it may only be deferred or slow."""
-        epochs = [route.key.index for output, route in self._missing.items() if output not in self._unlikely_outputs]
-        if not epochs or epochs[0] <= self._channel.local.state.epoch + 1:
+        """The estimates may have grown meanwhile."""
+        if self._compute_deadline() > self._channel.outbox.time() + self._channel.local.timing.hop_seconds:
+            self.update_deadline()
+        else:
             self.end_wait()
 
     def end_wait(self) -> None:
         if not self.is_due:
             self.is_due = True
-            for route in self._missing.values():
-                self._channel.arrivals.pop(route.key.stream, None)
             self._on_due()

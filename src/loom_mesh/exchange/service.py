@@ -6,14 +6,14 @@ from collections.abc import Callable, Sequence
 from typing import TypeGuard
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR, NEIGHBOR_BYTES
+from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Commitment, Operation
 from loom_mesh.exchange.channel import Channel, is_output_stream
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.network.budget import Quota
-from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkLease, ChunkRequest
+from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkLease, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Transport
 from loom_mesh.network.messages import ChunkMessage, Message, ResultVote
 from loom_mesh.overlay.effects import Outbox
@@ -50,6 +50,8 @@ class Exchange:
         self._timers = Timers(outbox)
         self._early_messages: deque[tuple[int, ChunkMessage | ResultVote]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._held_updates: dict[int, tuple[int, Sequence[bytes], Commitment]] = {}
+        self._channel.count_later_inbound_bytes = self._count_later_inbound_bytes
+        self._vote_bytes = 0  # Received per epoch as a collector.
         self._idle_epoch = 0  # The latest without a task.
         self.epochs: dict[int, EpochExchange] = {}
 
@@ -81,8 +83,7 @@ class Exchange:
                 del self.epochs[epoch]
         self._held_updates = {epoch: item for epoch, item in self._held_updates.items() if epoch > state.epoch}
         channel.drop_epochs(state.epoch + 1 - RETAINED_EPOCH_COUNT)
-        if not state.degraded_epoch_count:  # Other epochs last as long as the deadlines, which would then keep growing.
-            channel.period_seconds = local.timing.epoch_seconds
+        channel.finalization_time = self._outbox.time()
         has_delta = not state.recent or any(state.recent[-1].commitments)
         # After an empty block, the successor's parts may exist and have waited for the new traffic window.
         if (successor := self.epochs.get(state.epoch + 1)) and (has_delta or math.isfinite(successor.start_time)):
@@ -102,7 +103,8 @@ class Exchange:
                 if previous := self.epochs.get(assignment.epoch - 1):
                     previous.expect_delta()  # A lease starts with its first epoch.
                 self._idle_epoch = self._idle_epoch if assignment.has_task else assignment.epoch
-                exchange = EpochExchange(channel, self._learner, assignment, self._schedule_release)
+                base_time = base.ready_time if (base := self.epochs.get(assignment.base_epoch)) else math.inf
+                exchange = EpochExchange(channel, self._learner, assignment, base_time, self._schedule_release)
                 self.epochs[assignment.epoch] = exchange
                 # The edges of a new era are opened in two traffic windows.
                 if self._get_era_age(exchange) or not assignment.era.exchange.topology.row_count:
@@ -174,6 +176,9 @@ class Exchange:
                 channel.resolver.handle_message(sender, message)
                 if sender == channel.resolver.get_parent(key.stream) and (previous := self.epochs.get(epoch - 1)):
                     previous.handle_later_chunk(key.stream)
+            case ChunkStatus(key, True) if sender == channel.resolver.get_parent(key.stream) and epoch in self.epochs:
+                channel.resolver.handle_message(sender, message)
+                self.epochs[epoch].handle_announcement(key.stream)
             case _:
                 channel.resolver.handle_message(sender, message)
 
@@ -198,23 +203,25 @@ class Exchange:
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
         next_epoch = channel.local.state.epoch + 1
         inbound_bytes = self.epochs[next_epoch].count_missing_bytes(1)
-        channel.later_inbound_bytes = NEIGHBOR_BYTES * len(channel.list_neighbors(next_epoch))
-        channel.later_inbound_bytes += self.epochs[next_epoch].schedule.count_vote_bytes(channel.node_id)
-        if (later := self.epochs.get(next_epoch + 1)) and self._get_era_age(later) != 1:
-            channel.later_inbound_bytes += later.count_missing_bytes(EARLY_DELTA_SHARE)
+        self._vote_bytes = self.epochs[next_epoch].schedule.count_vote_bytes(channel.node_id)
         channel.set_quota(Quota(outbound_bytes + plan.part_bytes[-1] + channel.repair_bytes, inbound_bytes))
         channel.max_usual_bytes = channel.server.sent_data_bytes + self._count_max_upload_bytes()
         channel.server.max_peer_bytes = DELTAS_PER_WINDOW * plan.delta_inbound_bytes
+
+    def _count_later_inbound_bytes(self) -> int:
+        later = self.epochs.get(self._channel.local.state.epoch + 2)
+        if later is None or self._get_era_age(later) == 1:
+            return self._vote_bytes
+        return self._vote_bytes + later.count_missing_bytes(EARLY_DELTA_SHARE)
 
     def _check_activity(self) -> None:
         """End the wait for the next delta if no group seems to work on it."""
         channel, epoch, now = self._channel, self._channel.local.state.epoch + 1, self._outbox.time()
         exchange, timing = self.epochs[epoch], channel.local.timing
-        timeout = exchange.estimate_wait_seconds(exchange.assignment.era.exchange.topology.round_count)
-        if self._is_training(epoch):
+        if self._is_training(epoch) and not channel.task_samples:
             exchange.activity_time = now
         if exchange.assignment.has_task:
-            timeout += exchange.estimate_attestation_seconds() or 2 * max(channel.period_seconds, timing.task_seconds)
+            timeout = exchange.estimate_idle_seconds()
         else:
             exchange.start_body()
             timeout = exchange.estimate_transfer_seconds()

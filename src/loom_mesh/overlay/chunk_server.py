@@ -57,7 +57,7 @@ class ChunkServer(Generic[PeerId]):
         """Call when the traffic budget has been renewed."""
         self._served_bytes.clear()
         pushes, self._deferred_pushes = self._deferred_pushes, []
-        self._push_chunks(sorted(pushes, key=lambda push: push[1].index))
+        self._push_chunks(sorted((push for push in pushes if self._read_chunk(*push)), key=lambda push: push[1].index))
 
     def list_subscribers(self, stream: int, index: int) -> list[PeerId]:
         """Return the peers whose leases reach `index` or later ones."""
@@ -152,17 +152,16 @@ class ChunkServer(Generic[PeerId]):
         return True
 
     def _push_chunks(self, pushes: list[tuple[PeerId, ChunkKey]]) -> None:
+        """A subscriber that cannot get its chunk now gets an announcement, so that it asks other holders."""
         queued_bytes = 0  # The budget is charged only after this event.
         for peer, key in pushes:
-            if (data := self._read_chunk(peer, key)) is None:
-                continue
-            byte_count = estimate_wire_bytes(len(data))
-            account = self.get_push_account(key)
+            data, receiver, account = self._read_chunk(peer, key), self._get_peer(peer), self.get_push_account(key)
+            byte_count = estimate_wire_bytes(len(data or b""))
             available_bytes = self._transport.budget.get_available_bytes(account) - queued_bytes
-            if byte_count + self._count_reserved_bytes(key) > available_bytes:
-                self._deferred_pushes.append((peer, key))
+            if data is None or byte_count + self._count_reserved_bytes(key) > available_bytes:
+                self._deferred_pushes += [(peer, key)] * (data is not None)
+                self._outbox.send_to_peer(receiver, ChunkStatus(key, True), account, self._get_priority(key))
             else:
                 queued_bytes += byte_count
                 self.sent_data_bytes += len(data)
-                receiver, priority = self._get_peer(peer), self._get_priority(key)
-                self._outbox.send_to_peer(receiver, Chunk(key, data), account, priority, (peer, key))
+                self._outbox.send_to_peer(receiver, Chunk(key, data), account, self._get_priority(key), (peer, key))

@@ -73,6 +73,7 @@ class _Subscription(Generic[PeerId]):
     first_index: int
     end_index: int  # Of the lease.
     miss_count: int = MAX_MISS_COUNT - 1  # A parent that has never delivered is replaced at its first miss.
+    announced_index: int = -1  # Of the latest chunk that the parent has announced instead of pushing it.
 
 
 class Resolver(Generic[PeerId]):
@@ -164,8 +165,10 @@ class Resolver(Generic[PeerId]):
     def get_parent(self, stream: int) -> PeerId | None:
         return self._subscriptions[stream].parent if stream in self._subscriptions else None
 
-    def is_parent_working(self, stream: int) -> bool:
-        return self.get_parent(stream) is not None and not self._subscriptions[stream].miss_count
+    def is_parent_working(self, key: ChunkKey) -> bool:
+        if (subscription := self._subscriptions.get(key.stream)) is None or subscription.parent is None:
+            return False
+        return not subscription.miss_count and subscription.announced_index != key.index
 
     def has_failed(self, peer: PeerId) -> bool:
         return self._penalties[peer] >= FAILURE_PENALTY
@@ -184,6 +187,8 @@ class Resolver(Generic[PeerId]):
                 stream.ready_sources.setdefault(sender, 1)
                 if fetch:
                     self._try_request(stream, key, fetch)
+            elif fetch and sender == self.get_parent(key.stream):  # It cannot push the chunk.
+                self._subscriptions[key.stream].announced_index = key.index
         elif fetch:
             if isinstance(message, ChunkStatus) and fetch.requested_source != sender == self.get_parent(key.stream):
                 self._subscriptions[key.stream].miss_count = MAX_MISS_COUNT - 1  # It has refused the lease.
