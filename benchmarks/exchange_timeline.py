@@ -5,6 +5,7 @@ python benchmarks/exchange_timeline.py home_long_tasks --seed 3
 """
 
 import argparse
+import itertools
 import statistics
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -59,7 +60,7 @@ def print_timeline(simulation):
 def print_summary(simulation):
     monitor = simulation.monitor
     records, times = monitor.records, [item.time for item in monitor.chain.values()][WARM_UP_EPOCHS:]
-    periods = [second - first for first, second in zip(times, times[1:], strict=False)] or [0]
+    periods = [second - first for first, second in itertools.pairwise(times)] or [0]
     honest_count = sum(host.adversary is None for host in simulation.hosts[: simulation.config.node_count])
     node_epoch_count = honest_count * max(1, len(monitor.chain))
     print({name: count // node_epoch_count for name, count in records.sent_bytes_by_type.most_common(24)})

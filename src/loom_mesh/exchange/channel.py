@@ -239,18 +239,18 @@ class Channel:
 
     def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
         """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""
-        state, min_rate = self.local.state, MIN_RELAY_WEIGHT * self.local.plan.uplink_bytes_per_second
-        keys = {}
-        for node in filter(
-            self._can_reach, random.Random(self.node_id).sample(nodes, min(len(nodes), BACKUP_SAMPLE_SIZE))
-        ):
-            profile, has_failed = (
-                state.accounts[node].profile,
-                node in state.missed_heartbeats or self.resolver.has_failed(node),
-            )
-            # Public nodes have the least traffic to spare.
-            keys[node] = has_failed, 0 < profile.uplink_bytes_per_second < min_rate, is_public(profile.reachability)
-        return sorted(keys, key=keys.__getitem__)[:count]
+        state, sample = self.local.state, random.Random(self.node_id).sample(nodes, min(len(nodes), BACKUP_SAMPLE_SIZE))
+
+        def rank_peer(node: int) -> tuple[bool, ...]:
+            """Public nodes have the least traffic to spare."""
+            has_failed = node in state.missed_heartbeats or node not in state.registry or self.resolver.has_failed(node)
+            return has_failed, self._is_slow(node), is_public(state.accounts[node].profile.reachability)
+
+        return sorted(filter(self._can_reach, sample), key=rank_peer)[:count]
+
+    def _is_slow(self, node_id: int) -> bool:
+        rate = self.local.state.accounts[node_id].profile.uplink_bytes_per_second
+        return 0 < rate < MIN_RELAY_WEIGHT * self.local.plan.uplink_bytes_per_second
 
     def _list_backups(self, route: Route) -> list[int]:
         """A newcomer also uses the newcomers with lower ids, since they may outnumber the era's nodes."""
@@ -272,7 +272,7 @@ class Channel:
         sources = self.select_peers(route.tree.sources, 2 * is_near_sources)
         holders = self.resolver.get_parent(route.key.stream), *known, *backups, *sources
         children = self.server.list_subscribers(route.key.stream, route.key.index)
-        reachable = [node for node in holders if node is not None and self._can_reach(node)]
+        reachable = sorted((node for node in holders if node is not None and self._can_reach(node)), key=self._is_slow)
         others = [node for node in reachable if node not in children or node in route.tree.sources]
         return others if len(set(others)) >= BACKUP_COUNT else reachable
 
@@ -324,10 +324,9 @@ class Channel:
             return self.count_later_inbound_bytes() * (self._get_account(key) is TrafficAccount.EXCHANGE)
         own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= next_epoch:
-            is_usual = self.server.sent_data_bytes < self.max_usual_bytes
-            return own_bytes + (
-                self.repair_bytes // 2 if is_usual else self.repair_bytes + self.count_later_inbound_bytes()
-            )
+            if self.server.sent_data_bytes < self.max_usual_bytes:
+                return own_bytes + self.repair_bytes // 2
+            return own_bytes + self.repair_bytes + self.count_later_inbound_bytes()
         topology = self.local.state.assignments[-1].era.exchange.topology
         first_stream = get_output_stream(topology.group_count * topology.slice_count)
         if first_stream <= key.stream < get_output_stream(topology.delta_outputs[0]):

@@ -447,6 +447,9 @@ class EpochExchange:
         if (inputs := self._find_input_set(output)) is None:
             return
         inputs.record_arrival(output)
+        for sibling in self._topology.list_outputs(self._topology.get_role(output)):
+            self._channel.resolver.reset_backoff(get_output_stream(sibling))
+            inputs.expect_output(sibling, self.activity_time)
         self._record_evidence()
         if inputs is self._delta_inputs:
             self._report_progress()

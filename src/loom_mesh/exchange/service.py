@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeGuard
 
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR
+from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR, NEIGHBOR_BYTES
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Commitment, Operation
 from loom_mesh.exchange.channel import Channel, is_output_stream
@@ -51,7 +51,7 @@ class Exchange:
         self._early_messages: deque[tuple[int, ChunkMessage | ResultVote]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._held_updates: dict[int, tuple[int, Sequence[bytes], Commitment]] = {}
         self._channel.count_later_inbound_bytes = self._count_later_inbound_bytes
-        self._vote_bytes = 0  # Received per epoch as a collector.
+        self._upkeep_bytes = 0  # Received per epoch as a collector and as a neighbor.
         self._idle_epoch = 0  # The latest without a task.
         self.epochs: dict[int, EpochExchange] = {}
 
@@ -203,7 +203,8 @@ class Exchange:
         channel.repair_bytes = CONTROL_BYTES_PER_ROLE * (1 + plan.topology.round_count) + plan.part_bytes[-1]
         next_epoch = channel.local.state.epoch + 1
         inbound_bytes = self.epochs[next_epoch].count_missing_bytes(1)
-        self._vote_bytes = self.epochs[next_epoch].schedule.count_vote_bytes(channel.node_id)
+        self._upkeep_bytes = self.epochs[next_epoch].schedule.count_vote_bytes(channel.node_id)
+        self._upkeep_bytes += NEIGHBOR_BYTES * len(channel.list_neighbors(next_epoch))
         channel.set_quota(Quota(outbound_bytes + plan.part_bytes[-1] + channel.repair_bytes, inbound_bytes))
         channel.max_usual_bytes = channel.server.sent_data_bytes + self._count_max_upload_bytes()
         channel.server.max_peer_bytes = DELTAS_PER_WINDOW * plan.delta_inbound_bytes
@@ -211,8 +212,8 @@ class Exchange:
     def _count_later_inbound_bytes(self) -> int:
         later = self.epochs.get(self._channel.local.state.epoch + 2)
         if later is None or self._get_era_age(later) == 1:
-            return self._vote_bytes
-        return self._vote_bytes + later.count_missing_bytes(EARLY_DELTA_SHARE)
+            return self._upkeep_bytes
+        return self._upkeep_bytes + later.count_missing_bytes(EARLY_DELTA_SHARE)
 
     def _check_activity(self) -> None:
         """End the wait for the next delta if no group seems to work on it."""

@@ -152,15 +152,16 @@ class ChunkServer(Generic[PeerId]):
         return True
 
     def _push_chunks(self, pushes: list[tuple[PeerId, ChunkKey]]) -> None:
-        """A subscriber that cannot get its chunk now gets an announcement, so that it asks other holders."""
+        """A chunk that this node lacks is announced instead, so that its subscribers ask other holders."""
         queued_bytes = 0  # The budget is charged only after this event.
         for peer, key in pushes:
             data, receiver, account = self._read_chunk(peer, key), self._get_peer(peer), self.get_push_account(key)
             byte_count = estimate_wire_bytes(len(data or b""))
             available_bytes = self._transport.budget.get_available_bytes(account) - queued_bytes
-            if data is None or byte_count + self._count_reserved_bytes(key) > available_bytes:
-                self._deferred_pushes += [(peer, key)] * (data is not None)
+            if data is None:
                 self._outbox.send_to_peer(receiver, ChunkStatus(key, True), account, self._get_priority(key))
+            elif byte_count + self._count_reserved_bytes(key) > available_bytes:
+                self._deferred_pushes.append((peer, key))
             else:
                 queued_bytes += byte_count
                 self.sent_data_bytes += len(data)

@@ -284,7 +284,9 @@ class Resolver(Generic[PeerId]):
         stream.query_times = {source: time for source, time in stream.query_times.items() if now - time < interval}
         skipped = stream.ready_sources.keys() | stream.query_times.keys()
         sources = [source for source in dict.fromkeys(fetch.sources) if source not in skipped]
-        sources.sort(key=lambda source: (fetch.query_counts[source], source != parent, self._penalties[source]))
+        sources.sort(key=lambda source: (source != parent, self._penalties[source]))
+        # A holder that withholds is idle, so its offer would arrive first.
+        sources.sort(key=lambda source: fetch.query_counts[source] + self.has_failed(source))
         count = max(1, QUERIES_PER_ROUND - stream.backoff_exponent * fetch.is_speculative)
         if not self._can_afford(key, fetch):
             count = 0
