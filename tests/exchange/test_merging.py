@@ -10,7 +10,6 @@ from loom_mesh.exchange.service import Exchange
 from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler
-from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -113,9 +112,7 @@ def test_group_count_and_rounds_follow_a_growing_registry(start_mesh, epochs_per
 
 
 @pytest.mark.parametrize("pipeline_depth", [2, 3])
-def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, request, pipeline_depth):
-    reason = "one source has no result for epoch 9, so its children need requests"
-    request.applymarker(pytest.mark.xfail(pipeline_depth == 3, strict=True, reason=reason))
+def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, pipeline_depth):
     simulation = start_mesh(
         lambda *arguments: isinstance(arguments[-1], ChunkRequest),
         era_epochs=4,
@@ -126,11 +123,7 @@ def test_every_epoch_of_every_era_is_pushed_without_requests(start_mesh, request
 
 
 @pytest.mark.parametrize("pipeline_depth", [2, 3])
-def test_leases_cover_every_scheduled_part_across_eras(start_mesh, monkeypatch, request, pipeline_depth):
-    """A replacement parent may refuse a lease for lack of capacity. Here none does."""
-    reason = "a leader's lease for one epoch replaces its lease from the previous era, which costs it a request"
-    request.applymarker(pytest.mark.xfail(pipeline_depth == 3, strict=True, reason=reason))
-    monkeypatch.setattr(ChunkServer, "refuse_lease", lambda server, peer, lease: server.add_lease(peer, lease, 0))
+def test_leases_cover_every_scheduled_part_across_eras(start_mesh, pipeline_depth):
     simulation = start_mesh(era_epochs=4, pipeline_depth=pipeline_depth)
     exchanges = [host.process.core.exchange for host in simulation.hosts]
     for epoch in range(1, 11):

@@ -32,6 +32,7 @@ PARENT_GRACE = 1.5  # Roofline times of a stage by which a parent that has been 
 ORIGIN_CLIENT_COUNT = 12
 CLIENTS_PER_SOURCE = 5
 TASK_SAMPLE_COUNT = 5
+MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent on the network.
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -105,8 +106,8 @@ class Channel:
 
     def record_training(self, open_time: float) -> None:
         """This node's group has attested the task that was assigned at `open_time`."""
-        now = self.outbox.time()
-        self.task_samples.append(now - max(open_time, self._training_time))
+        now, max_seconds = self.outbox.time(), MAX_TASK_RATIO * self.local.timing.task_seconds or math.inf
+        self.task_samples.append(min(max_seconds, now - max(open_time, self._training_time)))
         self._training_time = now
 
     def set_quota(self, quota: Quota) -> None:

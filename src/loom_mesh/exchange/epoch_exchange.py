@@ -74,8 +74,8 @@ class EpochExchange:
         self._epoch, self._topology = assignment.epoch, assignment.era.exchange.topology
         self.schedule = schedule = create_schedule(assignment.era, assignment.mergers)
         self._timers = Timers(channel.outbox)
-        self.activity_time = channel.outbox.time()
-        self._open_time = min(self.activity_time, base_time)
+        self.activity_time = now = channel.outbox.time()
+        self._open_time = min(now, max(base_time, now - channel.local.timing.task_seconds))
         self.start_time = math.inf  # Of the transfers, as far as this node knows.
         self.ready_time = math.inf  # Of the delta.
         self.bodies = BodyTransfer(channel, assignment, schedule.body_tree, self._report_progress)
@@ -236,7 +236,7 @@ class EpochExchange:
                 self._announced_outputs.add(output)
                 if inputs := self._find_input_set(output):
                     inputs.expect_output(output, self._channel.outbox.time())
-                    inputs.update_deadline()
+                    inputs.start_deadline()
 
     def _get_route(self, output: int) -> Route:
         if output not in self._routes:

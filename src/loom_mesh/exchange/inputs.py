@@ -82,7 +82,7 @@ class InputSet:
             self._start_time = now
             for output in self._missing.keys() - self._unlikely_outputs:
                 self.expect_output(output, now + (self._estimate_transfer_seconds() + self._channel.task_seconds) / 3)
-        self.update_deadline()
+        self._update_deadline()
 
     def resume_transfers(self) -> None:
         """The previous epoch is final, so senders can afford what they have deferred."""
@@ -90,7 +90,7 @@ class InputSet:
         if self._start_time < math.inf:
             for output in self._missing.keys() - self._unlikely_outputs:  # The window may have had no room.
                 self.expect_output(output, min(self._channel.outbox.time(), self._half_time))
-            self.update_deadline()
+            self._update_deadline()
         for route in self._missing.values():
             self._channel.resolver.reset_backoff(route.key.stream)
 
@@ -108,7 +108,7 @@ class InputSet:
             max(self._progress_time, channel.finalization_time) + transfer_seconds,
         )
 
-    def update_deadline(self) -> None:
+    def _update_deadline(self) -> None:
         self._timers.cancel("deadline")
         if math.isfinite(deadline := self._compute_deadline()) and not self.is_due:
             self._timers.schedule("deadline", max(0, deadline - self._channel.outbox.time()), self._handle_deadline)
@@ -116,7 +116,7 @@ class InputSet:
     def _handle_deadline(self) -> None:
         """The estimates may have grown meanwhile."""
         if self._compute_deadline() > self._channel.outbox.time() + self._channel.local.timing.hop_seconds:
-            self.update_deadline()
+            self._update_deadline()
         else:
             self.end_wait()
 
