@@ -324,6 +324,8 @@ class EpochExchange:
         channel, era, now = self._channel, self.assignment.era, self._channel.outbox.time()
         source_count = min(MAX_CATCH_UP_SOURCE_COUNT, max(1, len(era.links) / NODES_PER_CATCH_UP_SOURCE))
         seconds = era.exchange.delta_inbound_bytes / source_count / channel.local.plan.uplink_bytes_per_second
+        for output in self._announced_outputs - self._slices.keys():  # Children would wait for the group's task.
+            channel.server.publish_chunk(self._routes[output].key)
         channel.delta_epoch = max(channel.delta_epoch, self._epoch)
         channel.delta_time = max(now, channel.delta_time + max(seconds, channel.local.plan.min_epoch_seconds))
         self._timers.schedule("ready", channel.delta_time - now, self._report_ready_delta)

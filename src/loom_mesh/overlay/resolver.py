@@ -179,9 +179,11 @@ class Resolver(Generic[PeerId]):
         if not is_offer:
             received_bytes = estimate_wire_bytes(len(message.data)) if isinstance(message, Chunk) else 0
             self._transport.budget.release_reservation((sender, key), received_bytes)
+        fetch = stream.fetches.get(key) if stream else None
+        if isinstance(message, ChunkStatus) and not is_offer and not (fetch and fetch.requested_source == sender):
+            self._handle_refused_lease(sender, key)
         if stream is None:
             return
-        fetch = stream.fetches.get(key)
         if is_offer:
             if sender in stream.queried_sources:
                 stream.ready_sources.setdefault(sender, 1)
@@ -190,8 +192,6 @@ class Resolver(Generic[PeerId]):
             elif fetch and sender == self.get_parent(key.stream):  # It cannot push the chunk.
                 self._subscriptions[key.stream].announced_index = key.index
         elif fetch:
-            if isinstance(message, ChunkStatus) and fetch.requested_source != sender == self.get_parent(key.stream):
-                self._subscriptions[key.stream].miss_count = MAX_MISS_COUNT - 1  # It has refused the lease.
             if fetch.requested_source == sender:
                 fetch.requested_source = None
                 self._timers.cancel(key)
@@ -224,6 +224,19 @@ class Resolver(Generic[PeerId]):
         if subscription.parent is not None and key.index < subscription.end_index:
             self._send_message(subscription.parent, ChunkLease(key, 0))
 
+    def _handle_refused_lease(self, sender: PeerId, key: ChunkKey) -> None:
+        """Return to the scheduled parent, which has budgeted for this node. Its next miss selects another holder."""
+        subscription = self._subscriptions.get(key.stream)
+        if subscription and sender == subscription.parent != subscription.scheduled_parent:
+            self._set_parent(subscription, subscription.scheduled_parent, ChunkKey(key.stream, key.index))
+            subscription.miss_count = MAX_MISS_COUNT - 1
+
+    def _set_parent(self, subscription: _Subscription[PeerId], parent: PeerId | None, key: ChunkKey) -> None:
+        subscription.parent, subscription.miss_count, subscription.first_index = parent, 0, key.index
+        self._start_lease(subscription, key)
+        for fetch in self._streams.get(key.stream, _Stream()).fetches.values():
+            self._admit_chunk(parent, fetch.max_bytes)
+
     def _update_parent(self, key: ChunkKey, sender: PeerId | None) -> None:
         subscription = self._subscriptions.get(key.stream)
         if subscription is None or key.index < subscription.first_index:
@@ -238,10 +251,7 @@ class Resolver(Generic[PeerId]):
         if subscription.miss_count >= MAX_MISS_COUNT and (sender is None or sender in stream.queried_sources):
             next_key = ChunkKey(key.stream, key.index + 1)
             self._end_lease(subscription, next_key)
-            subscription.parent, subscription.miss_count, subscription.first_index = sender, 0, next_key.index
-            self._start_lease(subscription, next_key)
-            for fetch in stream.fetches.values():
-                self._admit_chunk(sender, fetch.max_bytes)
+            self._set_parent(subscription, sender, next_key)
 
     def _remove_fetch(self, key: ChunkKey, sender: PeerId | None) -> bool:
         stream = self._streams.get(key.stream)
