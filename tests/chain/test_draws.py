@@ -7,7 +7,7 @@ import pytest
 
 from loom_mesh.chain.assignment import LAG_EPOCHS, MAX_OMISSION_COUNT
 from loom_mesh.chain.reachability import OUTBOUND_ONLY
-from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum, compute_tail_probability, count_hostile_nodes
+from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, compute_quorum, compute_tail_probability, count_hostile_nodes
 
 
 def select_steering_attendance(chain, hostile, generator):
@@ -124,7 +124,7 @@ def test_corrected_reachability_of_one_node_ends_an_era_only_at_the_start_of_a_r
     assert start_epochs == {1, 6}
 
 
-@pytest.mark.parametrize(("view", "is_reset"), [(VIEWS_PER_ROUND - 1, True), (VIEWS_PER_ROUND, False)])
+@pytest.mark.parametrize(("view", "is_reset"), [(FIRST_EMPTY_VIEW - 1, True), (FIRST_EMPTY_VIEW, False)])
 def test_block_without_any_update_resets_the_residuals_unless_a_round_had_failed(chain, view, is_reset):
     chain.append_block()
     latest = chain.append_block(is_empty=True, view=view).assignments[-1]

@@ -110,10 +110,10 @@ class ScriptedMesh(Mesh):
     def _sign_vote(self, host, topic, digest):
         return host.settings.key.sign_message(build_vote_message(self.genesis.run_id, topic, digest))
 
-    def create_proposal(self, view, block, lock=None):
+    def create_proposal(self, view, block):
         leader = self.hosts[self.assignment.get_leader(view)]
         self.encoded_blocks[hash_block(block)] = msgspec.msgpack.encode(block)
-        return Proposal(view, block, self._sign_vote(leader, Topic(Kind.PROPOSE, 1, view), hash_block(block)), lock)
+        return Proposal(view, block, self._sign_vote(leader, Topic(Kind.PROPOSE, 1, view), hash_block(block)))
 
     def create_certificate(self, kind, view, block=None, signer_count=QUORUM):
         topic, digest, signers = Topic(kind, 1, view), hash_block(block) if block else b"", self.peers[:signer_count]
@@ -180,7 +180,7 @@ def test_node_casts_one_prepare_vote_per_view(mesh, interrupt_node):
     old, new = mesh.create_block(0), mesh.create_block(1)
     mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 0), mesh.create_proposal(1, new))
     interrupt_node()
-    mesh.deliver_messages(mesh.create_proposal(1, old, mesh.create_certificate(Kind.PREPARE, 0, old)))
+    mesh.deliver_messages(mesh.create_certificate(Kind.PREPARE, 0, old), mesh.create_proposal(1, old))
     assert mesh.has_voted(Kind.PREPARE, 1, new) and not mesh.has_voted(Kind.PREPARE, 1, old)
 
 
@@ -191,7 +191,7 @@ def test_lock_yields_only_to_a_higher_lock(mesh, interrupt_node):
     mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 0), mesh.create_proposal(1, other))
     assert not mesh.has_voted(Kind.PREPARE, 1, other)
     higher_lock = mesh.create_certificate(Kind.PREPARE, 1, other)
-    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 1), mesh.create_proposal(2, other, higher_lock))
+    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, 1), higher_lock, mesh.create_proposal(2, other))
     assert mesh.has_voted(Kind.PREPARE, 2, other) and not mesh.has_voted(Kind.COMMIT, 1, other)
 
 
@@ -224,14 +224,6 @@ def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):
 def test_round_without_a_proposal_causes_one_timeout_vote(mesh):
     mesh.scheduler.advance_time(60)
     assert mesh.votes == {(Topic(Kind.TIMEOUT, 1, VIEWS_PER_ROUND - 1), b"")}
-
-
-def test_commit_certificate_inside_a_proposal_does_not_block_finalization(mesh):
-    abandoned, committed = mesh.create_block(0), mesh.create_block(1)
-    mesh.encoded_blocks[hash_block(committed)] = msgspec.msgpack.encode(committed)
-    certificate = mesh.create_certificate(Kind.COMMIT, 1, committed)
-    mesh.deliver_messages(mesh.create_proposal(0, abandoned, lock=certificate), certificate)
-    assert mesh.get_finalized_hash() == hash_block(committed)
 
 
 def test_polls_of_unknown_keys_leave_reply_budget_for_voters(mesh):

@@ -2,7 +2,7 @@ import pytest
 
 from loom_mesh.chain.credit import iterate_credited_updates
 from loom_mesh.chain.records import Kind
-from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
@@ -42,7 +42,7 @@ def test_task_on_a_proposal_that_fails_is_repeated_on_the_finalized_block(monkey
     config = create_small_config({"pipeline_depth": 1}, training_seconds=training_seconds)
     simulation = run_simulation(config)
     report = create_report(simulation)
-    assert report.views[2] == VIEWS_PER_ROUND  # One timeout certificate.
+    assert report.views[2] == 1
     assert len(list_event_times(simulation, "task_started", 4)) >= config.node_count + compute_quorum(config.node_count)
     assert len(list_event_times(simulation, "task_finished", 4)) == config.node_count
     assert (report.violations, report.merged_fraction, report.banned_count) == ([], 1, 0)

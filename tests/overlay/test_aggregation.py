@@ -26,7 +26,7 @@ class VoteMesh:
         self.quorum = compute_quorum(node_count)
         self.aggregations = list(map(self._create_aggregation, self.nodes))
         self.tree = self.aggregations[0].tree
-        self.roots = self.tree.list_aggregators(self.tree.root_level, 0, 0)
+        self.roots = self.tree.list_aggregators(self.tree.root_level, 0)[: self.tree.max_copy_count]
 
     def _create_aggregation(self, node_id):
         local = self.network.create_local_state(
@@ -43,7 +43,10 @@ class VoteMesh:
         return signature == VALID_SIGNATURE
 
     def deliver_contribution(self, sender, receiver, contribution):
-        self.aggregations[receiver].handle_contribution(sender, contribution)
+        if isinstance(contribution, Contribution):
+            self.aggregations[receiver].handle_contribution(sender, contribution)
+        else:
+            self.aggregations[receiver].handle_acknowledgement(sender, contribution)
 
     def cast_votes(self, nodes, duration_seconds, spread_seconds=0):
         generator = random.Random(0)
@@ -79,7 +82,10 @@ def test_bare_quorum_is_collected_although_its_first_votes_were_lost_and_the_roo
     mesh.network.offline_nodes -= set(voters)
     mesh.network.scheduler.advance_time(100)
     assert mesh.certificates
-    assert set(mesh.network.received_bytes) <= set(mesh.relays)
+    messages = mesh.network.sent_messages
+    edges = {(sender, receiver) for sender, receiver, item in messages if isinstance(item, Contribution)}
+    assert {receiver for _, receiver in edges} <= set(mesh.relays)
+    assert all({(sender, receiver), (receiver, sender)} & edges for sender, receiver, _ in messages)
 
 
 @pytest.mark.parametrize("node_count", [128, 1500])
@@ -119,7 +125,7 @@ def test_invalid_signature_costs_one_verification_and_silences_its_sender(create
 
 def test_valid_contributions_of_one_sender_cost_few_verifications(create_mesh):
     mesh = create_mesh(128)
-    root, sender = mesh.roots[0], mesh.tree.list_aggregators(1, 0, 0)[0]
+    root, sender = mesh.roots[0], mesh.tree.list_aggregators(1, 0)[0]
     for index in range(100):
         mesh.deliver_contribution(
             0, sender, Contribution(TOPIC, bytes([index]), 0, 0, Aggregate(b"\1", VALID_SIGNATURE))

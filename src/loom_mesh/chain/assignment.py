@@ -16,7 +16,7 @@ from loom_mesh.chain.planner import create_epoch_settings, plan_exchange
 from loom_mesh.chain.records import Manifest
 from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, Assignment, ChainState, Era, Roster
 from loom_mesh.chain.task_sizes import list_task_sizes
-from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, VIEWS_PER_ROUND, compute_frozen_threshold
+from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, MAX_ATTESTER_COUNT, compute_frozen_threshold
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.epoch_settings import EpochSettings
@@ -87,11 +87,11 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
 def record_omissions(parent: ChainState, view: int, merged_groups: Collection[int]) -> dict[int, tuple[int, ...]]:
     """An omission does not count while a reset of the group's residual is pending.
 
-    In the first round, voters refuse a block that omits an update which they hold. A block without any update then
+    In the first views, voters refuse a block that omits an update which they hold. A block without any update then
     shows that every group has lost its state, as after a restart of all nodes, so no further leader must confirm it.
     """
     latest, leader, omissions = parent.assignments[-1], parent.assignments[0].get_leader(view), {}
-    weight = MAX_OMISSION_COUNT if view < VIEWS_PER_ROUND and not merged_groups else 1
+    weight = MAX_OMISSION_COUNT if view < FIRST_EMPTY_VIEW and not merged_groups else 1
     for group, start_epoch in enumerate(latest.residual_start_epochs):
         if group not in merged_groups and start_epoch <= parent.epoch + 1:
             previous = parent.omitting_leaders.get(group, ()) if start_epoch <= parent.epoch else ()

@@ -303,7 +303,7 @@ class Block(Record, frozen=True):
     epoch: Index
     view: Index  # The view in which the block was first proposed.
     parent_hash: Digest
-    beacon_signature: Signature
+    beacon_signature: OptionalSignature  # Empty in the default block.
     body_digest: OptionalDigest  # Empty if the block has no operations.
     slices: Bitmap  # The version of each possible part of the delta, with zeros for absent ones. Empty if all are.
     manifest_digest: Digest

@@ -135,7 +135,7 @@ class ChainRules:
 
     def is_valid_header(self, state: ChainState, block: Block) -> bool:
         """Check the fields that need neither the slices nor the weights."""
-        if block.epoch != state.epoch + 1 or block.parent_hash != state.block_hash:
+        if block.epoch != state.epoch + 1 or block.parent_hash != state.block_hash or not block.beacon_signature:
             return False
         if (block.state_root, block.history_root) != (state.state_root, state.history_root):
             return False

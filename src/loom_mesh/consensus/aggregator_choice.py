@@ -6,7 +6,6 @@ from collections.abc import Callable, Sequence
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind, Topic
-from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.effects import Outbox
@@ -48,8 +47,6 @@ class AggregatorChoice:
         self, local: LocalState, topic: Topic, quorum: int, on_certificate: Callable[[Certificate], None]
     ) -> Aggregation:
         registry = local.state.registry
-        # A hostile leader can leave its votes short of a quorum, and the next view repeats them anyway.
-        is_repeated = topic.kind == Kind.PREPARE and 0 < topic.index < 2 * VIEWS_PER_ROUND
         return Aggregation(
             self._outbox,
             local,
@@ -58,7 +55,6 @@ class AggregatorChoice:
             self.relays,
             TrafficAccount.CONSENSUS,
             spread_seconds=0 if topic.kind == Kind.COMMIT else local.timing.spread_seconds,
-            has_retries=local.state.has_many_absent_nodes or not is_repeated,
             threshold=quorum,
             on_certificate=on_certificate,
             is_redundant=local.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT and topic.index <= 1,

@@ -36,8 +36,8 @@ class DeriveBlock(Effect):
 
 @dataclass(frozen=True)
 class BuildBlock(BlockEffect):
-    view: int
-    is_empty: bool  # Such a block has no delta, but still a body.
+    view: int  # A view without a leader gives the default block.
+    is_empty: bool  # Such a block has no delta.
     on_built: Callable[[Block], None]
 
 

@@ -9,9 +9,10 @@ from loom_mesh.chain.records import Attendance, Certificate, Kind, Topic
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
 from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
-from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND, VoteLog
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
+    Acknowledgement,
     BlockTemplate,
     BroadcastMessage,
     ConsensusMessage,
@@ -55,11 +56,7 @@ class ConsensusService:
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
-        self._sender: int | None = None  # Of the certificate or proposal that is being handled.
-        self._asked_node: int | None = None  # The receiver of the latest status, after a long silence.
-        self._leading_node: int | None = (
-            None  # It supplied the certificate that began this round, long after the others.
-        )
+        self._timeout_exponent = self._committed_epoch = 0
         self._is_replaying = False
         self.broadcast = Broadcast(outbox, local, rank_nodes(local))
         self.instance: Consensus | None = None
@@ -97,12 +94,13 @@ class ConsensusService:
             if log.epoch - epoch <= PACED_EPOCH_COUNT
         ]
         self.instance.min_commit_time = max(times, default=-math.inf)
+        self.instance.is_late = self._committed_epoch < local.state.epoch
+        self.instance.timeout_exponent = self._timeout_exponent
         self._ready_time = self._lock_time = None
         self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
         self._schedule_status(0)
         for template in self._templates.get(log.epoch, ()):
             self.instance.accept_template(template)
-        self._follow_leading_node()
         self._timers.schedule("early", 0, self._replay_early_messages)
 
     def enable_signing(self) -> None:
@@ -147,9 +145,10 @@ class ConsensusService:
                 self._route_message(sender, message)
             case Certificate() | Proposal() | BlockTemplate():
                 self.broadcast.record_delivery(sender, message)
-                self._sender = sender
                 self._route_message(sender, message)
-                self._sender = None
+            case Acknowledgement():
+                if self.instance:
+                    self.instance.handle_acknowledgement(sender, message)
             case ViewStatus():
                 self._answer_status(sender, message)
             case _:
@@ -200,17 +199,14 @@ class ConsensusService:
     def _handle_certificate(self, certificate: Certificate) -> None:
         topic, now = certificate.topic, self._outbox.time()
         self._aggregators.record_certificate(self._local, certificate)
-        if topic.kind != Kind.PREPARE:
-            self._leading_node = self._sender if self._sender == self._asked_node else None
-        if topic.kind == Kind.TIMEOUT:
-            self._follow_leading_node()
-        self._asked_node = None
         if topic.kind != Kind.COMMIT:
             self._lock_time = now if topic.kind == Kind.PREPARE and not self._is_replaying else None
             self._schedule_status(0)
             return
-        self._latest_certificate = certificate
+        self._latest_certificate, self._committed_epoch = certificate, topic.epoch
         self._timers.cancel("status")
+        # Timeouts that are too short for any leader would otherwise finalize only default blocks.
+        self._timeout_exponent = max(0, self._timeout_exponent + (1 if topic.index >= VIEWS_PER_ROUND else -1))
         if self.instance and self._lock_time is not None:
             vote_time = min(now, max(self._lock_time, self.instance.min_commit_time))
             self._commit_times.append((topic.epoch, vote_time, MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds))
@@ -262,26 +258,21 @@ class ConsensusService:
             receivers = [
                 self._aggregators.relays[(node_id + offset) % len(self._aggregators.relays)] for offset in offsets
             ]
-            self._outbox.send_message(receivers, self.instance.create_status(), TrafficAccount.POLLING)
+            self._outbox.send_message(receivers, self.instance.create_status(), TrafficAccount.CONSENSUS)
             if attempt:
-                self._asked_node = receivers[0]
                 self.broadcast.renew_subscription(attempt)
             self._schedule_status(attempt + 1)
 
-    def _follow_leading_node(self) -> None:
-        if self.instance:
-            self.instance.is_late = self._leading_node is not None
-            if self._leading_node is not None:
-                self._outbox.send_message([self._leading_node], self.instance.create_status(), TrafficAccount.POLLING)
-
     def _answer_status(self, sender: int, status: ViewStatus) -> None:
         latest = self._latest_certificate
-        messages: list[BroadcastMessage] = []
+        messages: list[ConsensusMessage] = []
         if latest and status.epoch <= latest.topic.epoch:
             messages.append(latest)  # If it is of a later epoch, it tells the sender to catch up.
         elif self.instance and status.epoch == self.instance.log.epoch:
             messages += self.instance.list_missing_messages(status)
+        elif self.instance and not self.instance.commit_certificate:
+            messages.append(self.instance.create_status())
         for message in messages:
             self._reply_counts[sender, message] += 1
             if self._reply_counts[sender, message].bit_count() == 1:  # Replies can be lost, so they back off.
-                self._outbox.send_message([sender], message, TrafficAccount.POLLING)
+                self._outbox.send_message([sender], message, TrafficAccount.CONSENSUS)

@@ -52,8 +52,6 @@ class BodyTransfer:
 
     def provide_body(self, view: int, select_body: Callable[[int], Body]) -> Body:
         """Return the body for this node's block in `view`: one that has spread already, or a new one for the epoch."""
-        if view > MAX_UNNAMED_VIEW and view % 2:
-            return ()  # Earlier views may have failed because their bodies did not spread.
         if self.body or (self.body is not None and view < MAX_UNNAMED_VIEW):
             return self.body
         body = select_body(self._assignment.epoch)

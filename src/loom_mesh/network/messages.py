@@ -38,6 +38,16 @@ class Contribution(Record, frozen=True, tag=1):
     level: Index
     index: Index
     aggregate: Aggregate
+    is_retry: bool = False
+
+
+class Acknowledgement(Record, frozen=True, tag=21):
+    """Answers a retry. The sender holds `signer_count` signatures of that range on that digest."""
+
+    topic: Topic
+    level: Index
+    index: Index
+    signer_count: Index
 
 
 class BlockTemplate(Record, frozen=True, tag=25):
@@ -53,7 +63,6 @@ class Proposal(Record, frozen=True, tag=2):
     view: Index
     block: Block
     signature: Signature
-    lock: Certificate | None  # The prepare certificate of a block that is proposed again.
 
 
 class ResultVote(Record, frozen=True, tag=3):
@@ -151,7 +160,13 @@ SyncMessage: TypeAlias = TicketProof | ChunkMessage
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | AdmissionRefusal
 BroadcastMessage: TypeAlias = Certificate | Proposal | BlockTemplate
 ConsensusMessage: TypeAlias = (
-    BroadcastMessage | Contribution | Announcement | BroadcastSubscription | BroadcastRequest | ViewStatus
+    BroadcastMessage
+    | Contribution
+    | Acknowledgement
+    | Announcement
+    | BroadcastSubscription
+    | BroadcastRequest
+    | ViewStatus
 )
 Message: TypeAlias = ConsensusMessage | ResultVote | MembershipMessage | Poll | PollReply | SyncMessage
 

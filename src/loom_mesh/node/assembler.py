@@ -20,7 +20,7 @@ from loom_mesh.chain.records import (
     hash_block,
     list_part_digests,
 )
-from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
+from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, has_leader
 from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.epoch_exchange import EpochExchange
@@ -105,15 +105,20 @@ class BlockAssembler:
         self._outbox.submit_job(JobQueue.MERGING, job, handle_result)
 
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
-        body = self._exchange.bodies.provide_body(view, self._select_body) if self._exchange else ()
+        body: Body = ()
+        signature = b""
         versions, manifest = (b"", ()) if is_empty else self._get_held_delta()
-        signature = self._local.key.sign_message(build_beacon_message(self._local.run_id, self._epoch))
+        if has_leader(view):
+            body = self._exchange.bodies.provide_body(view, self._select_body) if self._exchange else ()
+            signature = self._local.key.sign_message(build_beacon_message(self._local.run_id, self._epoch))
         block = self._create_block(view, signature, body, versions, manifest)
 
         def handle_result(result: AssembledBlock | None) -> None:
             if result and not (self._target and self._target.is_certified):
                 self.assembled = result
                 on_built(result.block)
+            if result:
+                self.add_block(result.block)
 
         self._apply_block(block, body, manifest, handle_result)
 
@@ -196,9 +201,9 @@ class BlockAssembler:
     ) -> bool:
         """In view 0, a leader may leave out only parts that have missed their deadline here too.
 
-        The same holds for an empty delta in the whole first round, since it resets every residual.
+        The same holds for an empty delta before `FIRST_EMPTY_VIEW`, since it resets every residual.
         """
-        is_exempt = target.is_tolerated or block.view >= (1 if named else VIEWS_PER_ROUND)
+        is_exempt = target.is_tolerated or block.view >= (1 if named else FIRST_EMPTY_VIEW)
         omitted = {} if named is None or is_exempt else exchange.list_omitted_outputs(named)
         if named is None or any(omitted.values()):
             if named is not None:  # If the view has not ended after this delay, too few nodes refused.

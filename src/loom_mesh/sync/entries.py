@@ -13,8 +13,8 @@ from loom_mesh.chain.records import (
     Kind,
     LedgerEntry,
     Manifest,
+    OptionalSignature,
     Record,
-    Signature,
     Topic,
     hash_block,
 )
@@ -24,7 +24,7 @@ from loom_mesh.chain.transition import ChainError, ChainRules, hash_body, hash_m
 
 class _PackedEntry(Record, frozen=True):
     view: Index
-    beacon_signature: Signature
+    beacon_signature: OptionalSignature
     slices: Bitmap
     weights_root: Digest
     commit_view: Index

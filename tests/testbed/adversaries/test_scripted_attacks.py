@@ -43,7 +43,7 @@ class VoteForUnusedTopic(Behavior):
     def handle_tick(self):
         state, topic = self.context.state, Topic(Kind.TIMEOUT, 1, 3)
         tree = AggregationTree(len(state.registry), self.core.consensus._aggregators.relays, topic)
-        self.context.send_message(tree.list_aggregators(1, 0, 0), self.create_vote(topic, b"", self.context.node_id))
+        self.context.send_message(tree.list_aggregators(1, 0), self.create_vote(topic, b"", self.context.node_id))
 
 
 def test_votes_of_keys_that_cancel_get_no_honest_aggregator_ignored(monkeypatch, start_attack):

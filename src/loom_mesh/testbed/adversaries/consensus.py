@@ -42,7 +42,7 @@ class ProposeEmptyBlock(Behavior):
         beacon_signature = context.key.sign_message(build_beacon_message(context.run_id, block.epoch))
         block = replace(block, view=message.view, beacon_signature=beacon_signature)
         signature = context.sign_vote(Topic(Kind.PROPOSE, block.epoch, message.view), hash_block(block))
-        return [replace(message, block=block, signature=signature, lock=None)]
+        return [replace(message, block=block, signature=signature)]
 
     def _build_empty_block(self, block: Block) -> Block:
         if self._empty_block is None or self._empty_block.epoch != block.epoch:

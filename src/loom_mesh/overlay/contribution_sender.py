@@ -1,0 +1,75 @@
+"""Delivers one node's contribution for one range until enough aggregators have acknowledged it.
+
+Only retries are acknowledged, so a timely certificate costs no replies. In a pause, an honest aggregator receives each
+vote about once, however long the pause lasts. The remaining retries go to nodes that are down or cut off.
+"""
+
+import functools
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from loom_mesh.network.interface import Clock
+from loom_mesh.network.messages import Contribution
+from loom_mesh.overlay.timers import Timers
+
+RETRY_COPY_COUNT = 2
+USUAL_AGGREGATOR_COUNT = 8  # Hostile ones acknowledge too, so later retries slowly add more.
+ATTEMPTS_PER_ADDED_AGGREGATOR = 4
+ACKNOWLEDGEMENT_ATTEMPT_COUNT = 32  # After these, an acknowledgement expires, since its sender may have restarted.
+
+
+class ContributionSender:
+    def __init__(
+        self,
+        clock: Clock,
+        aggregators: Sequence[int],
+        copy_count: int,
+        send: Callable[[Contribution, Sequence[int]], None],
+    ) -> None:
+        """The first `copy_count` of `aggregators` get each contribution that is sent at once."""
+        self._timers, self._aggregators, self._copy_count, self._send = Timers(clock), aggregators, copy_count, send
+        self._send_numbers: Counter[int] = Counter()  # By aggregator, that of the latest sending.
+        self._unanswered_counts: Counter[int] = Counter()
+        self._acknowledged_signer_counts: Counter[int] = Counter()
+        self._get_contribution: Callable[[], tuple[Contribution, int]] | None = None
+
+    def close(self) -> None:
+        self._timers.close()
+
+    def send_contribution(self, contribution: Contribution) -> None:
+        receivers = self._aggregators[: self._copy_count]
+        self._send_numbers |= Counter(receivers)
+        self._send(contribution, receivers)
+
+    def start_retries(self, get_contribution: Callable[[], tuple[Contribution, int]], delays: Iterator[float]) -> None:
+        """`get_contribution` returns the latest one with its signer count. Only the first call counts."""
+        if self._get_contribution is None:
+            self._get_contribution = get_contribution
+            self._timers.schedule("retry", next(delays), functools.partial(self._handle_timeout, 1, delays))
+
+    def handle_acknowledgement(self, sender: int, signer_count: int) -> bool:
+        """Return whether `sender` was unreachable before. Other aggregators may then be back too."""
+        if unanswered_count := self._unanswered_counts.pop(sender, 0):
+            self._acknowledged_signer_counts[sender] = signer_count
+        if unanswered_count > 1:
+            self._unanswered_counts.clear()
+            self._send_retry(self._aggregators[:USUAL_AGGREGATOR_COUNT], USUAL_AGGREGATOR_COUNT)
+        return unanswered_count > 1
+
+    def _handle_timeout(self, attempt: int, delays: Iterator[float]) -> None:
+        self._timers.schedule("retry", next(delays), functools.partial(self._handle_timeout, attempt + 1, delays))
+        if attempt % ACKNOWLEDGEMENT_ATTEMPT_COUNT == 0:
+            self._acknowledged_signer_counts.clear()
+        aggregators = self._aggregators[: USUAL_AGGREGATOR_COUNT + attempt // ATTEMPTS_PER_ADDED_AGGREGATOR]
+        self._send_retry(aggregators, RETRY_COPY_COUNT if self._send_numbers else self._copy_count)
+
+    def _send_retry(self, aggregators: Sequence[int], max_count: int) -> None:
+        if self._get_contribution and not self._timers.is_closed:
+            contribution, signer_count = self._get_contribution()
+            receivers = [node for node in aggregators if self._acknowledged_signer_counts[node] < signer_count]
+            receivers = sorted(receivers, key=self._send_numbers.__getitem__)[:max_count]
+            self._send_numbers |= Counter(dict.fromkeys(receivers, max(self._send_numbers.values(), default=0) + 1))
+            self._unanswered_counts.update(receivers)
+            self._send(replace(contribution, is_retry=True), receivers)
