@@ -31,7 +31,7 @@ causes: a fixed limit that attackers can fill first, a majority taken among publ
 | | Leave, return, change its profile | Attesters are fixed. Counts towards the fifth that ends an era |
 | | Declare a rate, class or speed | Rates count up to 1.5; the payload shrinks by up to a quarter; the task follows the 17th percentile instead of the 25th (calculated) |
 | | Answer polls falsely | A node that hears only attackers wastes a task |
-| Auditor | Stall, approve, accuse | Finalization never waits. A jury has the forgery threshold. Accusing is free |
+| Auditor | Stall, approve, accuse | Finalization never waits. A jury has the forgery threshold. A refuted accuser is banned |
 | Newcomer | Time its Join | Selects among free node ids, and gets one salt per block for its rank as a replica. Every other draw has a later seed |
 | | Register another's transport key | Spends one invitation to block one key |
 | Server of old data | Send a forged block or state | At most eight times the known state is downloaded; the source is then excluded |
@@ -59,6 +59,7 @@ and `tests/chain/test_hostile_declarations.py`.
 | An empty block in views 1 to 3 | Reset every residual, about every 65 epochs (calculated) | Voters refuse it |
 | Joins that expire before their block | Took room in bodies without being consumed | Old registrations are dropped |
 | Use up the relays' quotas | No Join arrived, and at most 16 returning nodes per epoch | The direct share grows with the cap |
+| Send two Joins first to every relay and leader | On the stand-in, no other Join arrived | Relays draw among the previous epoch's excess, and leaders shuffle the senders |
 | Poll with 48 unknown keys per epoch | Ticket holders got no replies, which they need to join | They no longer share that limit |
 | Time Joins to get the reused node ids of one segment's replicas | Colluders could become its only holders (calculated) | The rank has a salt from the beacon |
 | Declare readiness for an adoption falsely | It activated with 57% honest holders, who cannot finalize it (calculated) | It takes 85%, like an upgrade |
@@ -87,10 +88,9 @@ during a stall, and the attack still merges 100% on two seeds.
 
 [Guarantees](../docs/guarantees.md) has those that users must know. All of these are calculated.
 
-- Attackers decide an epoch's attendance if they lead or hold all four roots, about 13% of the epochs. With four misses,
-  dropped heartbeats alone bring 0.3% of the nodes to an eviction in each epoch, unless their Presence arrives in time.
-- On the stand-in, the cap is too small for direct Joins. Two admissions per epoch then block all others, and padded
-  attendances and departures can take most of a body.
+- Attackers decide an epoch's attendance if they lead or hold all four roots, about 13% of the epochs. An
+  [eviction](eviction.md) takes twelve such epochs, or four and six witnesses.
+- On the stand-in, padded attendances and departures can take most of a body.
 - Each account can draw four downloads ahead of newcomers, once per 2.7 epochs per node.
 - All eight nodes of the broadcast core are hostile in 0.07% of the eras on home links. Their epochs then need view 6.
 - 400 invalid aggregates cost a leader of 4,000 nodes about 5 s.
