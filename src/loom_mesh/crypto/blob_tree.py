@@ -42,8 +42,11 @@ def build_index_blobs(buffers: Iterable[Buffer], chunk_bytes: int) -> list[bytes
         digests.extend(map(hash_bytes, chunks))
     else:
         with ThreadPoolExecutor(HASH_THREAD_COUNT) as pool:
-            while batch := list(itertools.islice(chunks, 16 * HASH_THREAD_COUNT)):
-                digests.extend(pool.map(hash_bytes, batch))
+            pending: Iterable[bytes] = ()
+            while batch := list(itertools.islice(chunks, 8 * HASH_THREAD_COUNT)):
+                previous, pending = pending, pool.map(hash_bytes, batch)  # It runs while the next batch is read.
+                digests.extend(previous)
+            digests.extend(pending)
     return build_index_over_digests(digests, chunk_bytes)
 
 

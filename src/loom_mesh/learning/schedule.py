@@ -31,6 +31,7 @@ from loom_mesh.learning.variance_codes import (
 
 # A coefficient's frequency is proportional to these powers of its K-FAC variance and of its second moment.
 FREQUENCY_EXPONENT, MOMENT_EXPONENT = 0.27, 0.3
+FACTORS = types.Array(types.float32, 1, "C")
 _PRIORITY_COUNT = 2048  # A priority is the logarithm of a frequency, as the sum of terms for a row and a column.
 _ROW_STRIDE = 21  # Odd, so that the rows of a column take turns evenly.
 
@@ -90,11 +91,31 @@ def _write_selection(
     return count
 
 
+@compile_kernel(FACTORS, INDICES, FACTORS, INDICES)
+def multiply_factors(
+    row_factors: FloatArray, rows: IntegerArray, column_factors: FloatArray, columns: IntegerArray
+) -> FloatArray:
+    """Return entries of an outer product. NumPy would need three passes, and would wait for the GIL after each."""
+    products = np.empty(len(rows), np.float32)
+    for index in range(len(rows)):
+        products[index] = row_factors[rows[index]] * column_factors[columns[index]]
+    return products
+
+
+@compile_kernel(INDICES, INDICES)
+def _convolve_histograms(left: IntegerArray, right: IntegerArray) -> tuple[int, IntegerArray]:
+    left_counts, right_counts = np.bincount(left - left.min()), np.bincount(right - right.min())
+    counts = np.zeros(len(left_counts) + len(right_counts) - 1, np.int64)
+    for left_index, left_count in enumerate(left_counts):
+        for right_index, right_count in enumerate(right_counts):
+            counts[left_index + right_index] += left_count * right_count
+    return left.min() + right.min(), counts
+
+
 def _count_sums(left: NDArray[np.integer], right: NDArray[np.integer]) -> tuple[slice, IntegerArray]:
     """Return the range of the sums of all pairs, and how often each occurs."""
-    left_min, right_min = left.min(), right.min()
-    counts = np.convolve(np.bincount(left - left_min), np.bincount(right - right_min))
-    return slice(start := int(left_min) + int(right_min), start + len(counts)), counts
+    start, counts = _convolve_histograms(np.asarray(left, np.int64), np.asarray(right, np.int64))
+    return slice(start, start + len(counts)), counts
 
 
 class MatrixSchedule(NamedTuple):
@@ -119,8 +140,9 @@ class MatrixSchedule(NamedTuple):
     def predict_deviations(self, selection: Selection, level_scales: FloatArray | float = 1.0) -> FloatArray:
         """Return the RMS of each coefficient of a delta. Messages hold their ratios to it, which are all similar."""
         roots, forecast = get_power_table(0.5), self.forecast
-        deviations: FloatArray = roots[forecast.row_moments].take(selection.rows)
-        deviations *= roots[forecast.column_moments].take(selection.columns)
+        deviations = multiply_factors(
+            roots[forecast.row_moments], selection.rows, roots[forecast.column_moments], selection.columns
+        )
         deviations *= (roots[forecast.level_moments] * level_scales).take(selection.levels)
         return deviations
 

@@ -22,7 +22,7 @@ from loom_mesh.learning.factors import EIGENVALUE_FLOOR, rotate_matrix
 from loom_mesh.learning.hyperparameters import Hyperparameters, compute_power
 from loom_mesh.learning.interface import Arrays, Checkpoint
 from loom_mesh.learning.matrices import Matrix
-from loom_mesh.learning.schedule import MatrixSchedule, Selection, compute_damping
+from loom_mesh.learning.schedule import FACTORS, MatrixSchedule, Selection, compute_damping, multiply_factors
 from loom_mesh.learning.variance_codes import VarianceCodes, encode_variances
 from loom_mesh.learning.weights import MAX_CODE
 
@@ -66,7 +66,7 @@ def create_forecast(tensors: Arrays, matrix: Matrix) -> VarianceCodes:
     return encode_variances(np.concatenate([*spectra, _estimate_line_moments(statistics), level_moments]))
 
 
-@compile_kernel(types.Array(types.float32, 2, "A"), INDICES, types.Array(types.float32, 1, "C"))
+@compile_kernel(types.Array(types.float32, 2, "A"), INDICES, FACTORS)
 def _add_samples(statistics: FloatArray, keys: IntegerArray, values: FloatArray) -> None:
     """Add the squares and the count of `values` by key. It adds in order, so the bits are portable."""
     totals = np.zeros(statistics.shape)
@@ -129,11 +129,11 @@ def step_matrix(
     _add_samples(statistics[:, :row_count], rows, values)
     _add_samples(statistics[:, row_count:-LEVEL_COUNT], columns, values)
     deviations = np.sqrt(_estimate_line_moments(statistics))
-    values /= deviations.take(rows) * deviations[row_count:].take(columns)
+    values /= multiply_factors(deviations, rows, deviations[row_count:], columns)
 
     row_factors, column_factors, damping_rms = schedule.compute_damping_factors(hyperparameters.damping_variance)
     values = values.clip(-MAX_DEVIATIONS, MAX_DEVIATIONS) * confidences * sizes.take(levels)
-    values *= compute_damping(row_factors.take(rows), column_factors.take(columns))
+    values *= compute_damping(multiply_factors(row_factors, rows, column_factors, columns), 1.0)
     coefficients = get_scratch_matrix(backend, "coefficients", matrix.shape)
     coefficients[...] = 0
     coefficients.reshape(-1)[indices] = upload_tensor(backend, values)
