@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind, Topic
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.effects import Outbox
@@ -23,6 +24,7 @@ class AggregatorChoice:
 
     def __init__(self, outbox: Outbox) -> None:
         self._outbox, self._late_epoch = outbox, -REDUNDANT_EPOCH_COUNT
+        self.failed_round_count = 0  # Of the recent epochs. Each epoch that ends early cancels one.
         self._signers: deque[tuple[bytes, Sequence[int]]] = deque(maxlen=CERTIFICATE_COUNT)
         self.relays: Sequence[int] = ()
         self.heartbeat_relays: Sequence[int] = ()  # Drawn for each epoch, or hostile ones could evict their voters.
@@ -38,6 +40,10 @@ class AggregatorChoice:
 
     def record_certificate(self, local: LocalState, certificate: Certificate) -> None:
         self._signers.append((certificate.aggregate.signers, local.state.registry))
+        if certificate.topic.kind == Kind.COMMIT:
+            view = certificate.topic.index
+            count = self.failed_round_count + (view >= VIEWS_PER_ROUND) - (view < VIEWS_PER_ROUND - 1)
+            self.failed_round_count = max(0, count)
 
     def record_commit_phase(self, local: LocalState, seconds: float) -> None:
         if seconds > local.timing.estimate_overdue_seconds(len(local.state.registry)) + 2 * local.timing.hop_seconds:
@@ -47,6 +53,8 @@ class AggregatorChoice:
         self, local: LocalState, topic: Topic, quorum: int, on_certificate: Callable[[Certificate], None]
     ) -> Aggregation:
         registry = local.state.registry
+        # A hostile leader can leave its votes short of a quorum, so repeating them pays only in a degraded mesh.
+        is_expendable = topic.kind == Kind.PREPARE and 0 < topic.index < VIEWS_PER_ROUND
         return Aggregation(
             self._outbox,
             local,
@@ -55,9 +63,10 @@ class AggregatorChoice:
             self.relays,
             TrafficAccount.CONSENSUS,
             spread_seconds=0 if topic.kind == Kind.COMMIT else local.timing.spread_seconds,
+            is_persistent=not is_expendable or self.failed_round_count > 0 or local.state.has_many_absent_nodes,
             threshold=quorum,
             on_certificate=on_certificate,
-            is_redundant=local.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT and topic.index <= 1,
+            is_redundant=local.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT and not topic.index,
             active_nodes=self,
         )
 

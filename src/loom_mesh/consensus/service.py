@@ -9,7 +9,7 @@ from loom_mesh.chain.records import Attendance, Certificate, Kind, Topic
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
 from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
-from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND, VoteLog
+from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
     Acknowledgement,
@@ -56,7 +56,7 @@ class ConsensusService:
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
-        self._timeout_exponent = self._committed_epoch = 0
+        self._committed_epoch = 0
         self._is_replaying = False
         self.broadcast = Broadcast(outbox, local, rank_nodes(local))
         self.instance: Consensus | None = None
@@ -95,7 +95,8 @@ class ConsensusService:
         ]
         self.instance.min_commit_time = max(times, default=-math.inf)
         self.instance.is_late = self._committed_epoch < local.state.epoch
-        self.instance.timeout_exponent = self._timeout_exponent
+        # Timeouts that are too short for any leader would otherwise finalize only default blocks.
+        self.instance.timeout_exponent = self._aggregators.failed_round_count
         self._ready_time = self._lock_time = None
         self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
         self._schedule_status(0)
@@ -205,8 +206,6 @@ class ConsensusService:
             return
         self._latest_certificate, self._committed_epoch = certificate, topic.epoch
         self._timers.cancel("status")
-        # Timeouts that are too short for any leader would otherwise finalize only default blocks.
-        self._timeout_exponent = max(0, self._timeout_exponent + (1 if topic.index >= VIEWS_PER_ROUND else -1))
         if self.instance and self._lock_time is not None:
             vote_time = min(now, max(self._lock_time, self.instance.min_commit_time))
             self._commit_times.append((topic.epoch, vote_time, MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds))

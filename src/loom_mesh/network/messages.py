@@ -38,7 +38,7 @@ class Contribution(Record, frozen=True, tag=1):
     level: Index
     index: Index
     aggregate: Aggregate
-    is_retry: bool = False
+    needs_acknowledgement: bool = False
 
 
 class Acknowledgement(Record, frozen=True, tag=21):

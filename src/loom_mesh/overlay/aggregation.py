@@ -5,6 +5,7 @@ that sees no certificate repeats its contribution to further aggregators.
 """
 
 import functools
+import itertools
 from collections import Counter
 from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -45,7 +46,7 @@ class Aggregation:
     """With `on_certificate`, it minimizes the time to `threshold` and retries. Without, it maximizes the signers.
 
     `spread_seconds` is how far apart honest members cast their votes. With `is_redundant`, more copies of a vote leave
-    at once. The first copies go to `active_nodes`, if possible.
+    at once. The first copies go to `active_nodes`, if possible. Without `is_persistent`, only votes are repeated, once.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class Aggregation:
         threshold: int = 0,
         on_certificate: Callable[[Certificate], None] | None = None,
         is_redundant: bool = False,
+        is_persistent: bool = True,
         active_nodes: Container[int] = (),
     ) -> None:
         self._outbox, self._local, self._topic, self._committee = outbox, local, topic, committee
@@ -70,7 +72,7 @@ class Aggregation:
         self._pools: dict[tuple[int, int], dict[bytes, _Pool]] = {}
         self._digest_counts: Counter[tuple[int, int, int]] = Counter()
         self._senders: dict[tuple[int, int], ContributionSender] = {}  # By level and index.
-        self._has_retries, self._is_redundant = bool(on_certificate), is_redundant
+        self._has_retries, self._is_redundant, self._is_persistent = bool(on_certificate), is_redundant, is_persistent
         self._report_counts: Counter[tuple[int, int]] = Counter()
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
         self.tree = AggregationTree(len(committee), relays, topic)
@@ -118,7 +120,7 @@ class Aggregation:
         mask <<= members.start - tree.get_range(*parent).start
         pool = self._pools.get(parent, {}).get(digest) or _Pool()
         held_mask, held_signature = pool.children.get(index, (0, b""))
-        if contribution.is_retry:
+        if contribution.needs_acknowledgement:
             reply = Acknowledgement(self._topic, level, index, max(mask.bit_count(), held_mask.bit_count()))
             self._outbox.send_message([sender], reply, self._account)
         if mask & held_mask and mask.bit_count() <= held_mask.bit_count():
@@ -189,7 +191,8 @@ class Aggregation:
     def _report_range(self, level: int, index: int) -> None:
         report, signer_count = self._build_report(level, index)
         pool = self._pools[level, index][report.digest]
-        if signer_count > pool.reported_signer_count:
+        is_abandoned = self._on_certificate and not self._has_retries  # This node has voted in a later view.
+        if signer_count > pool.reported_signer_count and not is_abandoned:
             pool.reported_signer_count = signer_count
             self._report_counts[level, index] += 1
             self._get_sender(level, index).send_contribution(report)
@@ -206,12 +209,13 @@ class Aggregation:
 
     def _start_retries(self, level: int, index: int, get_contribution: Callable[[], tuple[Contribution, int]]) -> None:
         if self._has_retries:
-            self._get_sender(level, index).start_retries(get_contribution, self._iterate_retry_delays(level))
+            delays = itertools.islice(self._iterate_retry_delays(level), None if self._is_persistent else level == 0)
+            self._get_sender(level, index).start_retries(get_contribution, delays)
 
     def _iterate_retry_delays(self, level: int) -> Iterator[float]:
         timing = self._local.timing
         seconds = timing.estimate_overdue_seconds(len(self._committee))
-        yield self._spread_seconds + seconds + 2 * level * timing.hop_seconds
+        yield self._spread_seconds + (1 + bool(level)) * seconds
         while True:
             yield seconds
             seconds = max(seconds, min(RETRY_GROWTH * seconds, timing.epoch_seconds))

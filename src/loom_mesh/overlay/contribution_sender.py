@@ -1,7 +1,7 @@
 """Delivers one node's contribution for one range until enough aggregators have acknowledged it.
 
-Only retries are acknowledged, so a timely certificate costs no replies. In a pause, an honest aggregator receives each
-vote about once, however long the pause lasts. The remaining retries go to nodes that are down or cut off.
+Only late retries are acknowledged, so a failed view costs no replies. In a pause, an honest aggregator receives each
+vote about twice, however long the pause lasts. The remaining retries go to nodes that are down or cut off.
 """
 
 import functools
@@ -15,6 +15,7 @@ from loom_mesh.network.messages import Contribution
 from loom_mesh.overlay.timers import Timers
 
 RETRY_COPY_COUNT = 2
+FIRST_ACKNOWLEDGED_ATTEMPT = 3
 USUAL_AGGREGATOR_COUNT = 8  # Hostile ones acknowledge too, so later retries slowly add more.
 ATTEMPTS_PER_ADDED_AGGREGATOR = 4
 ACKNOWLEDGEMENT_ATTEMPT_COUNT = 32  # After these, an acknowledgement expires, since its sender may have restarted.
@@ -33,6 +34,7 @@ class ContributionSender:
         self._send_numbers: Counter[int] = Counter()  # By aggregator, that of the latest sending.
         self._unanswered_counts: Counter[int] = Counter()
         self._acknowledged_signer_counts: Counter[int] = Counter()
+        self._needs_acknowledgement = False
         self._get_contribution: Callable[[], tuple[Contribution, int]] | None = None
 
     def close(self) -> None:
@@ -47,7 +49,7 @@ class ContributionSender:
         """`get_contribution` returns the latest one with its signer count. Only the first call counts."""
         if self._get_contribution is None:
             self._get_contribution = get_contribution
-            self._timers.schedule("retry", next(delays), functools.partial(self._handle_timeout, 1, delays))
+            self._schedule_retry(1, delays)
 
     def handle_acknowledgement(self, sender: int, signer_count: int) -> bool:
         """Return whether `sender` was unreachable before. Other aggregators may then be back too."""
@@ -58,11 +60,16 @@ class ContributionSender:
             self._send_retry(self._aggregators[:USUAL_AGGREGATOR_COUNT], USUAL_AGGREGATOR_COUNT)
         return unanswered_count > 1
 
+    def _schedule_retry(self, attempt: int, delays: Iterator[float]) -> None:
+        if (delay := next(delays, None)) is not None:
+            self._timers.schedule("retry", delay, functools.partial(self._handle_timeout, attempt, delays))
+
     def _handle_timeout(self, attempt: int, delays: Iterator[float]) -> None:
-        self._timers.schedule("retry", next(delays), functools.partial(self._handle_timeout, attempt + 1, delays))
+        self._schedule_retry(attempt + 1, delays)
         if attempt % ACKNOWLEDGEMENT_ATTEMPT_COUNT == 0:
             self._acknowledged_signer_counts.clear()
         aggregators = self._aggregators[: USUAL_AGGREGATOR_COUNT + attempt // ATTEMPTS_PER_ADDED_AGGREGATOR]
+        self._needs_acknowledgement = attempt >= FIRST_ACKNOWLEDGED_ATTEMPT
         self._send_retry(aggregators, RETRY_COPY_COUNT if self._send_numbers else self._copy_count)
 
     def _send_retry(self, aggregators: Sequence[int], max_count: int) -> None:
@@ -71,5 +78,5 @@ class ContributionSender:
             receivers = [node for node in aggregators if self._acknowledged_signer_counts[node] < signer_count]
             receivers = sorted(receivers, key=self._send_numbers.__getitem__)[:max_count]
             self._send_numbers |= Counter(dict.fromkeys(receivers, max(self._send_numbers.values(), default=0) + 1))
-            self._unanswered_counts.update(receivers)
-            self._send(replace(contribution, is_retry=True), receivers)
+            self._unanswered_counts.update(receivers if self._needs_acknowledgement else ())
+            self._send(replace(contribution, needs_acknowledgement=self._needs_acknowledgement), receivers)

@@ -54,13 +54,19 @@ class Ranking:
         self.ranks = {node_id: rank for rank, node_id in enumerate(order)}
         self._public_ranks = {node_id: rank for rank, node_id in enumerate(self.public_nodes)}
         self._relay_fan_out = max(1, min(MIN_FAN_OUT, len(self._relays) / len(self.core) - 1))
+        # Where few nodes are public, the core also aggregates most votes.
+        self._core_fan_out = min(self._relay_fan_out, MIN_FAN_OUT / (2 if 2 * len(self.public_nodes) < count else 1))
         self._leaf_fan_out = (count - len(self._relays)) / len(self.public_nodes)
 
     def count_children(self, node_id: int | None) -> float:
         """Return how many nodes start with `node_id` as their parent."""
         rank = self.ranks.get(node_id, len(self.ranks)) if node_id is not None else len(self.ranks)
-        relay_count = len(self._relays) - len(self.core) - rank * self._relay_fan_out
-        return min(max(0, relay_count), self._relay_fan_out) + self._leaf_fan_out * (node_id in self._public_ranks)
+        first, end = (min(len(self._relays), self._compute_first_child_rank(item)) for item in (rank, rank + 1))
+        return end - first + self._leaf_fan_out * (node_id in self._public_ranks)
+
+    def _compute_first_child_rank(self, rank: int) -> float:
+        core_size = len(self.core)
+        return core_size + min(rank, core_size) * self._core_fan_out + max(0, rank - core_size) * self._relay_fan_out
 
     def list_nearest_sources(self, node_id: int, count: int) -> list[int]:
         """Return up to `count` nodes from which the registered `node_id` should receive, the nearest first."""
@@ -83,7 +89,9 @@ class Ranking:
         if rank < len(self.core):
             return self._relays, rank
         if rank < len(self._relays):
-            return self._relays, (rank - len(self.core) + 0.5) / self._relay_fan_out - 0.5
+            offset = rank + 0.5 - self._compute_first_child_rank(len(self.core))
+            fan_out = self._core_fan_out if offset < 0 else self._relay_fan_out
+            return self._relays, len(self.core) + offset / fan_out - 0.5
         return self.public_nodes, (rank - len(self._relays) + 0.5) / self._leaf_fan_out - 0.5
 
 
