@@ -5,14 +5,19 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 import loom_mesh
+from loom_mesh.chain import transition
+from loom_mesh.chain.assignment import append_assignment
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.records import Kind
+from loom_mesh.chain.state import Assignment
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.node.traffic_window import TrafficWindow
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -21,12 +26,10 @@ CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "window_limit_bytes"}
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
-@pytest.fixture(params=[(0, 0.02), (0.8, 0.05)], ids=["public links", "home links and a larger cap"])
+@pytest.fixture(params=[0, 0.8], ids=["public links", "home links"])
 def simulation(request):
-    """On home links, the stand-in's cap leaves a public node room for only one failed view."""
-    outbound_only_fraction, traffic_fraction = request.param
-    settings = HOME_LINK_SETTINGS | {"outbound_only_fraction": outbound_only_fraction}
-    run = RunConfig(mesh=MeshConfig(traffic_fraction=traffic_fraction, payload_bytes=8000))
+    settings = HOME_LINK_SETTINGS | {"outbound_only_fraction": request.param}
+    run = RunConfig(mesh=MeshConfig(payload_bytes=8000))
     simulation = Simulation(SimulationConfig(node_count=24, run=run, **settings))
     assert simulation.run_to_epoch(6)
     return simulation
@@ -76,6 +79,32 @@ def test_views_that_fail_after_their_votes_need_no_more_than_one_allowance(simul
     assert simulation.run_to_epoch(9)
     assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
+
+
+@pytest.mark.parametrize("behavior", ["equivocate", "withhold_data", "withhold_beacon"])
+def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monkeypatch, behavior):
+    adversary, run = (
+        AdversaryConfig((behavior, "withhold_votes"), start_epoch=7),
+        RunConfig(mesh=MeshConfig(payload_bytes=8000)),
+    )
+    config = SimulationConfig(node_count=30, run=run, hostile_fraction=0.1, adversary=adversary, **HOME_LINK_SETTINGS)
+    simulation, get_leader = Simulation(config), Assignment.get_leader
+    attackers = [host.index for host in simulation.hosts if host.adversary]
+
+    def assign_attacker(genesis, state, previous):
+        return append_assignment(
+            genesis, replace(state, next_leader=attackers[0]) if previous.epoch == 7 else state, previous
+        )
+
+    def select_attacker(assignment, view):
+        return attackers[view % len(attackers)] if assignment.epoch == 8 else get_leader(assignment, view)
+
+    assert simulation.run_to_epoch(1)
+    monkeypatch.setattr(transition, "append_assignment", assign_attacker)
+    monkeypatch.setattr(Assignment, "get_leader", select_attacker)
+    assert simulation.run_to_epoch(10)
+    assert simulation.monitor.chain[8].entry.certificate.topic.index == VIEWS_PER_ROUND
+    assert simulation.monitor.records.violations == []
 
 
 @pytest.mark.parametrize(("epoch_seconds", "nominal_epoch_seconds"), [(0.3, 1), (12, 42), (60, 1.6), (240, 42)])

@@ -226,6 +226,20 @@ def test_round_without_a_proposal_causes_one_timeout_vote(mesh):
     assert mesh.votes == {(Topic(Kind.TIMEOUT, 1, VIEWS_PER_ROUND - 1), b"")}
 
 
+@pytest.mark.parametrize("has_lock", [False, True])
+def test_view_without_a_leader_gets_a_vote_for_the_lock_or_the_default_block(mesh, interrupt_node, has_lock):
+    block = mesh.create_block(0) if has_lock else replace(mesh.create_block(VIEWS_PER_ROUND), beacon_signature=b"")
+    if has_lock:
+        mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.PREPARE, 0, block))
+    interrupt_node()
+    proposal = mesh.create_proposal(VIEWS_PER_ROUND, mesh.create_block(VIEWS_PER_ROUND))
+    mesh.deliver_messages(proposal, mesh.create_certificate(Kind.TIMEOUT, VIEWS_PER_ROUND - 1))
+    assert mesh.has_voted(Kind.PREPARE, VIEWS_PER_ROUND, block)
+    assert not mesh.has_voted(Kind.PREPARE, VIEWS_PER_ROUND, proposal.block)
+    mesh.deliver_messages(mesh.create_certificate(Kind.COMMIT, VIEWS_PER_ROUND, block))
+    assert mesh.get_finalized_hash() == hash_block(block)
+
+
 def test_polls_of_unknown_keys_leave_reply_budget_for_voters(mesh):
     process, receivers = mesh.host.process, []
     process.endpoint.send_message = lambda peer, *_, **__: receivers.append(peer.transport_key)

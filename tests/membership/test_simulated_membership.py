@@ -5,6 +5,7 @@ import pytest
 from loom_mesh.chain import registry
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.records import Attendance, Departure, Join, Presence
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.machine import MAX_PRESENCE_LAG_EPOCHS, Membership
 from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
@@ -141,7 +142,10 @@ def test_block_after_failed_views_counts_heartbeats(failed_view_count):
         simulation.stop_process(simulation.hosts[assignment.get_leader(view)])
     get_state(simulation, assignment.epoch)
     entry = simulation.monitor.chain[assignment.epoch].entry
-    assert entry.block.view >= failed_view_count
+    assert entry.block.view >= min(failed_view_count, VIEWS_PER_ROUND)
+    if failed_view_count >= VIEWS_PER_ROUND:  # The default block has no operations.
+        get_state(simulation, assignment.epoch + 1)
+        entry = simulation.monitor.chain[assignment.epoch + 1].entry
     assert any(isinstance(operation, Attendance) for operation in entry.body)
 
 

@@ -1,7 +1,8 @@
 """An exhaustive model of P2: the rules of consensus/hotstuff.py and node/vote_store.py, across a registry change.
 
 Every leader is hostile, hostile nodes sign everything, and messages take any time. Timeouts and unsynced locks only
-forbid votes, so the model omits them, and a restart with an intact disk changes nothing.
+forbid votes, so the model omits them, and a restart with an intact disk changes nothing. A view without a leader
+offers the lock or the default block, which are among the blocks that a hostile leader can offer.
 
 A chain has one letter per block. "a" and "b" hold no operation, and "m" replaces the leavers by the joiners.
 An upper-case letter is the same block with the recovery nonce.

@@ -302,14 +302,14 @@ Body: TypeAlias = tuple[Operation, ...]
 class Block(Record, frozen=True):
     epoch: Index
     view: Index  # The view in which the block was first proposed.
-    parent_hash: Digest
+    parent_hash: OptionalDigest  # A proposal omits it and the two roots that follow from it.
     beacon_signature: OptionalSignature  # Empty in the default block.
     body_digest: OptionalDigest  # Empty if the block has no operations.
     slices: Bitmap  # The version of each possible part of the delta, with zeros for absent ones. Empty if all are.
     manifest_digest: Digest
     weights_root: Digest  # Root of the blob tree over the serialized checkpoint.
-    state_root: Digest  # Of the state after the parent block, whose registry certifies this one.
-    history_root: Digest  # Of the mountain range over the hashes of all earlier epochs, from epoch 0.
+    state_root: OptionalDigest  # Of the state after the parent block, whose registry certifies this one.
+    history_root: OptionalDigest  # Of the mountain range over the hashes of all earlier epochs, from epoch 0.
 
 
 class LedgerEntry(Record, frozen=True):

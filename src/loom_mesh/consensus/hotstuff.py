@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.records import Block, Certificate, Equivocation, Kind, Topic, hash_block
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum, has_leader
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import (
@@ -69,6 +70,14 @@ def verify_proposal(outbox: Outbox, local: LocalState, sender: int, proposal: Pr
     if not is_valid:
         outbox.emit(IgnoreSender(sender))
     return is_valid
+
+
+def expand_proposal(proposal: Proposal, parent: ChainState) -> Block:
+    """Return the proposed block with the fields that every voter knows already."""
+    block = proposal.block
+    if block.parent_hash:
+        return block
+    return replace(block, parent_hash=parent.block_hash, state_root=parent.state_root, history_root=parent.history_root)
 
 
 class Consensus:
@@ -206,9 +215,9 @@ class Consensus:
 
     def accept_proposal(self, proposal: Proposal, sender: int | None = None) -> None:
         """The leader of its view has signed `proposal`."""
-        view, block, lock = proposal.view, proposal.block, self.log.lock
+        view, block, lock = proposal.view, expand_proposal(proposal, self.local.state), self.log.lock
         if known := self._proposals.get(view):
-            if known.block != block:
+            if known.block != proposal.block:
                 self._broadcast.publish_message(proposal, sender)  # All nodes then end the view.
                 self._report_equivocation(known, proposal)
         elif block.view == view < VIEWS_PER_ROUND or (lock and lock.digest == hash_block(block)):
@@ -236,7 +245,7 @@ class Consensus:
             return None
         if view == 0 and self._derived_block:
             return self._derived_block
-        return proposal.block if (proposal := self._find_proposal(view)) else None
+        return expand_proposal(proposal, self.local.state) if (proposal := self._find_proposal(view)) else None
 
     def _find_proposal(self, view: int) -> Proposal | None:
         return None if view in self._rejected_views else self._proposals.get(view)
@@ -384,6 +393,7 @@ class Consensus:
 
     def _sign_proposal(self, view: int, block: Block) -> Proposal:
         self._outbox.record_event("proposed", epoch=block.epoch, view=view)
+        block = replace(block, parent_hash=b"", state_root=b"", history_root=b"")
         signature = self.local.sign_vote(Topic(Kind.PROPOSE, block.epoch, view), hash_block(block))
         return Proposal(view, block, signature)
 

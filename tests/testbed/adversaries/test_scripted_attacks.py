@@ -133,7 +133,7 @@ def test_heartbeats_of_consecutive_epochs_have_independent_aggregators():
     for epoch in range(1, 9):
         assert simulation.run_until(lambda epoch=epoch: epoch in consensus._heartbeats)
         tree = consensus._heartbeats[epoch].tree
-        aggregator_sets.add(frozenset(tree.list_aggregators(tree.root_level, 0, 0)))
+        aggregator_sets.add(frozenset(tree.list_aggregators(tree.root_level, 0)[: tree.max_copy_count]))
     assert len(aggregator_sets) >= 6
 
 

@@ -9,6 +9,7 @@ from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.checkpoints import apply_manifest, compute_weights_root
 from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Presence, Topic, hash_block
 from loom_mesh.chain.transition import hash_manifest
+from loom_mesh.consensus.hotstuff import expand_proposal
 from loom_mesh.exchange.channel import PARENT_GRACE
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
@@ -83,7 +84,7 @@ class VoteForEveryBlock(Behavior):
         state, node_id = self.context.state, self.context.node_id
         is_lock = isinstance(message, Certificate) and message.topic.kind == Kind.PREPARE
         if isinstance(message, Proposal | Certificate) and (is_lock or isinstance(message, Proposal)):
-            digest = hash_block(message.block) if isinstance(message, Proposal) else message.digest
+            digest = hash_block(expand_proposal(message, state)) if isinstance(message, Proposal) else message.digest
             source = create_announcement(message).topic
             if node_id in state.registry and (source.index, digest) not in self._signed_blocks:
                 self._signed_blocks.add((source.index, digest))
