@@ -81,7 +81,7 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
 def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed, request):
     violations = run_seed(family, seed).violations
     assert [violation for violation in violations if violation.invariant != "traffic"] == []
-    if seed in (15, 23):
+    if seed == 15:
         reason = "a failed round follows the parts of several pipelined epochs in one window"
         request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     assert violations == []

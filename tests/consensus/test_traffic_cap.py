@@ -51,15 +51,12 @@ def test_only_the_budget_and_the_planner_act_on_the_cap():
 
 
 @pytest.mark.parametrize("action", ["partition", "crash"])
-def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action, request):
+def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action):
     chain = simulation.monitor.chain
     duration_seconds = 10 * (chain[6].time - chain[2].time) / 4
     simulation.faults.schedule_fault(Fault(simulation.scheduler.now, action, tuple(range(15)), duration_seconds))
     assert simulation.run_to_epoch(10)
     assert chain[9].time - chain[6].time > duration_seconds
-    if action == "crash" and not simulation.config.outbound_only_fraction:
-        reason = "with the recovery, the stall exceeds twelve epochs, and the exchange spends the renewal"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 

@@ -168,7 +168,11 @@ class Aggregation:
         pool = self._pools[level, index][digest]
         if level < self.tree.root_level:
             self._start_retries(level, index, functools.partial(self._build_report, level, index))
-            if self._report_counts[level, index] < MAX_REPORT_COUNT:
+            has_share = pool.signer_count * len(self._committee) >= self._threshold * len(
+                self.tree.get_range(level, index)
+            )
+            # The votes of later views arrive over a longer time, and those views must be cheap.
+            if self._report_counts[level, index] < (1 + 2 * has_share if self._topic.index else MAX_REPORT_COUNT):
                 report = functools.partial(self._report_range, level, index)
                 self._timers.schedule((level, index), self._compute_report_delay(level, index, pool), report)
         elif self._on_certificate and pool.signer_count >= self._threshold:
