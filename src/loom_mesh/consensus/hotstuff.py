@@ -59,6 +59,7 @@ VOTE_KINDS = (Kind.PREPARE, Kind.COMMIT, Kind.TIMEOUT)
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MIN_DELAY_SECONDS = 0.001
 MAX_TIMEOUT_EXPONENT = 12
+STALL_EPOCH_COUNT = 2
 MAX_NEWCOMER_SHARE = 0.08
 
 
@@ -123,6 +124,11 @@ class Consensus:
 
     def has_proposal(self) -> bool:
         return self._find_active_view() is not None
+
+    def has_stalled(self) -> bool:
+        """Return whether the round expired so long ago that this node may have been cut off."""
+        expiry_time = self._compute_view_deadline() + STALL_EPOCH_COUNT * self.local.timing.epoch_seconds
+        return self.has_timed_out and self._outbox.time() > expiry_time
 
     def count_votes(self) -> int:
         return max((aggregation.count_votes() for aggregation in self._aggregations.values()), default=0)
@@ -279,7 +285,7 @@ class Consensus:
             self.log = replace(self.log, lock=certificate)
             self._outbox.record_event("locked", epoch=topic.epoch, view=topic.index)
         else:
-            self.is_late |= self._outbox.time() > self._compute_view_deadline() + 2 * self.local.timing.epoch_seconds
+            self.is_late |= self.has_stalled()
             self.log = replace(self.log, timeout_certificate=certificate)
         self._on_certificate(certificate)
         self.is_ready = True

@@ -56,7 +56,7 @@ class ConsensusService:
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
-        self._committed_epoch = 0
+        self._timely_epoch = 0
         self._is_replaying = False
         self.broadcast = Broadcast(outbox, local, rank_nodes(local))
         self.instance: Consensus | None = None
@@ -94,7 +94,7 @@ class ConsensusService:
             if log.epoch - epoch <= PACED_EPOCH_COUNT
         ]
         self.instance.min_commit_time = max(times, default=-math.inf)
-        self.instance.is_late = self._committed_epoch < local.state.epoch
+        self.instance.is_late = self._timely_epoch < local.state.epoch
         # Timeouts that are too short for any leader would otherwise finalize only default blocks.
         self.instance.timeout_exponent = self._aggregators.failed_round_count // 2
         self._ready_time = self._lock_time = None
@@ -204,7 +204,9 @@ class ConsensusService:
             self._lock_time = now if topic.kind == Kind.PREPARE and not self._is_replaying else None
             self._schedule_status(0)
             return
-        self._latest_certificate, self._committed_epoch = certificate, topic.epoch
+        self._latest_certificate = certificate
+        if self.instance and not self.instance.has_stalled():
+            self._timely_epoch = topic.epoch
         self._timers.cancel("status")
         if self.instance and self._lock_time is not None:
             vote_time = min(now, max(self._lock_time, self.instance.min_commit_time))
