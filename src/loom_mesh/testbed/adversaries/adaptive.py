@@ -72,9 +72,10 @@ class SteerDraws(EvictHonestNodes, OperationSender):
         victims.sort(key=lambda node_id: -state.missed_heartbeats.get(node_id, 0))
         ranks = {node_id: rank for rank, node_id in enumerate(dict.fromkeys((*omitted, *victims)))}
         for epoch, signatures in sorted(self.config.heartbeats.signatures.items(), reverse=True):
-            assignment = state.find_assignment(epoch)
-            if assignment and len(signatures) >= (quorum := compute_quorum(len(assignment.registry))):
-                order = sorted((ranks.get(assignment.registry[index], len(ranks)), index) for index in signatures)
+            registry = assignment.registry if (assignment := state.find_assignment(epoch)) else ()
+            signers = [(index, node_id) for index, node_id in enumerate(registry) if index in signatures]
+            if len(signers) >= (quorum := compute_quorum(len(registry))):
+                order = sorted((ranks.get(node_id, len(ranks)), index) for index, node_id in signers)
                 indices = [index for _, index in order[-quorum:]]
                 signature = self.context.key.scheme.combine_signatures([signatures[index] for index in indices])
                 return (Attendance(epoch, Aggregate(encode_mask(build_mask(indices)), signature)),)
