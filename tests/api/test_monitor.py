@@ -8,7 +8,7 @@ import pytest
 
 from loom_mesh.api import monitor
 from loom_mesh.api.http_client import fetch_json, stream_response
-from loom_mesh.api.monitor import limit_time_share
+from loom_mesh.api.monitor import Monitor, limit_time_share
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.cli.main import main
 
@@ -88,3 +88,24 @@ def test_delay_after_an_evaluation_omits_the_time_of_a_suspension(monkeypatch, c
 
     asyncio.run(run_evaluation())
     sleep.assert_awaited_once_with(expected_delay)
+
+
+def test_time_share_does_not_delay_the_divergence_alarm(create_stored_chain, monkeypatch):
+    chain, losses, evaluations = create_stored_chain(), [2.0], []
+    monkeypatch.setattr("loom_mesh.api.monitor.MAX_EVALUATION_TIME_SHARE", 1e-12)
+    monkeypatch.setattr("loom_mesh.api.monitor.SAMPLE_INTERVAL_SECONDS", 0.001)
+    monkeypatch.setattr(
+        chain.learner, "compute_validation_loss", lambda _, count: evaluations.append(count) or losses[-1]
+    )
+
+    async def count_epochs_until_alarm():
+        async with Monitor(chain, chain.learner).follow_tip(1) as monitor:
+            for epoch_count in range(-5, 11):
+                losses.append(3.0 if epoch_count > 0 else 2.0)
+                chain.append_epochs(1)
+                await asyncio.sleep(0.1)
+                if "divergence" in monitor.get_status().training.alarms:
+                    return epoch_count
+
+    assert asyncio.run(count_epochs_until_alarm()) in range(1, 11)
+    assert evaluations.count(max(evaluations)) == 3

@@ -2,6 +2,7 @@
 
 import csv
 import io
+from pathlib import Path
 
 import pytest
 import safetensors.numpy
@@ -10,13 +11,15 @@ from loom_mesh.api import client
 from loom_mesh.api.client import MeshClient
 
 
-@pytest.mark.parametrize("change", ["none", "swap", "nudge"])
+@pytest.mark.parametrize("change", ["none", "swap", "nudge", "config"])
 def test_exported_weights_verify_only_unchanged(stored_chain, start_api, run_loom, change):
     url = start_api(stored_chain)
     assert run_loom(f"export {url} --epoch 5 --output-directory model").exit_status == 0
     tensors = safetensors.numpy.load_file("model/model.safetensors")
     row = tensors["lm_head.weight"][3]
-    row[:2] = {"none": row[:2], "swap": row[1::-1], "nudge": row[:2] * 1.000001}[change]
+    row[:2] = {"swap": row[1::-1], "nudge": row[:2] * 1.000001}.get(change, row[:2])
+    if change == "config":
+        (path := Path("model/config.json")).write_text(path.read_text().replace("silu", "gelu"))
     safetensors.numpy.save_file(tensors, "model/model.safetensors")
     result = run_loom(f"verify {url} --model model --trusted-checkpoint 6:{stored_chain.tip.state.block_hash.hex()}")
     assert result.exit_status == (change != "none"), result.stderr

@@ -24,6 +24,8 @@ MAX_EVALUATION_TIME_SHARE = 0.05  # Of the periodic evaluations; a slow machine 
 MAX_CURVE_TIME_SHARE = 0.25  # Tasks wait during an evaluation, since both need the memory of the activations.
 VALIDATION_TOKEN_COUNT = 128 * 128
 MAX_VALIDATION_SEQUENCE_COUNT = 128
+PROBE_TOKEN_COUNT = 512
+PROBE_INTERVAL_EPOCHS = 4
 MAX_LOSS_POINT_COUNT = 48
 CURVE_IDLE_TIMEOUT_SECONDS = 30.0  # Old checkpoints are evaluated only while a client polls for the curve.
 DIVERGENCE_RATIO = 1.2
@@ -58,6 +60,7 @@ class Monitor:
         self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._losses: dict[int, float] = {}
         self._lowest_loss = math.log(self._config.model.vocabulary_size)  # That of uniform predictions.
+        self._probe_epoch, self._lowest_probe_loss = 0, self._lowest_loss
         self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
         self._error: str | None = None
         self._curve_deadline = 0.0
@@ -126,7 +129,7 @@ class Monitor:
         }
 
     async def _sample_tips(self, loss_interval_epochs: int) -> None:
-        epoch, evaluation = None, None
+        epoch, evaluation, probe = None, None, None
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
@@ -141,6 +144,16 @@ class Monitor:
                 is_due = 0 < loss_interval_epochs <= epoch - max(self._losses, default=-loss_interval_epochs)
                 if is_due and (evaluation is None or evaluation.done()):
                     evaluation = tasks.create_task(self._evaluate_within_time_share())
+                elif is_due and epoch >= self._probe_epoch + PROBE_INTERVAL_EPOCHS and (probe is None or probe.done()):
+                    self._probe_epoch, probe = epoch, tasks.create_task(self._probe_divergence(self.node.tip))
+
+    async def _probe_divergence(self, tip: Tip) -> None:
+        """The time share must not delay an alarm, so a rise of the loss on a few tokens overrides it once."""
+        loss = await self._compute_loss(tip, PROBE_TOKEN_COUNT) or self._lowest_probe_loss
+        has_risen = loss > DIVERGENCE_RATIO * self._lowest_probe_loss
+        self._lowest_probe_loss = loss if has_risen else min(loss, self._lowest_probe_loss)
+        if has_risen:
+            await self._evaluate_tip(tip)
 
     async def _evaluate_within_time_share(self) -> None:
         # The first evaluation includes the compilation of kernels.
@@ -169,8 +182,8 @@ class Monitor:
                 except OSError as error:
                     self._error = str(error)
 
-    async def _evaluate_tip(self, tip: Tip) -> None:
-        sequence_count = max(1, VALIDATION_TOKEN_COUNT // self._config.model.sequence_length)
+    async def _compute_loss(self, tip: Tip, token_count: int) -> float | None:
+        sequence_count = max(1, token_count // self._config.model.sequence_length)
 
         def compute_loss() -> float:
             weights = self.learner.get_weights(tip.checkpoint)
@@ -181,10 +194,14 @@ class Monitor:
             loss = await asyncio.get_running_loop().run_in_executor(self._executor, compute_loss)
         except (ValueError, OSError) as error:  # The data mirror is unreachable or corrupt.
             self._error = str(error)
-            return
+            return None
         self._error = None
-        self._losses[tip.state.epoch] = loss if loss < MAX_REPORTED_LOSS else MAX_REPORTED_LOSS
-        self._lowest_loss = min(self._lowest_loss, self._losses[tip.state.epoch])
+        return loss if loss < MAX_REPORTED_LOSS else MAX_REPORTED_LOSS
+
+    async def _evaluate_tip(self, tip: Tip) -> None:
+        if (loss := await self._compute_loss(tip, VALIDATION_TOKEN_COUNT)) is None:
+            return
+        self._losses[tip.state.epoch], self._lowest_loss = loss, min(self._lowest_loss, loss)
         latest_epoch = max(self._losses)
         stride = select_loss_epochs(latest_epoch).step
         first_epochs = {epoch // stride: epoch for epoch in sorted(self._losses, reverse=True)}
