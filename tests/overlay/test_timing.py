@@ -60,3 +60,9 @@ def test_timer_keeps_its_earliest_deadline_and_ends_with_its_set():
     timers.close()
     scheduler.advance_time(10)
     assert expiries == [1]
+
+
+def test_follower_of_a_fast_mesh_assumes_no_longer_epochs_than_its_peers_report():
+    estimator = TimingEstimator(create_plan(RunConfig(mesh=MeshConfig(uplink_bits_per_second=1e8)), 16))
+    estimator.record_peer_estimates([0.001, 0.3, 500])
+    assert estimator.estimate_timing().epoch_seconds == pytest.approx(0.3, rel=0.1)

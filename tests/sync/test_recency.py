@@ -78,7 +78,4 @@ def test_run_planned_for_fast_links_trains_from_its_start_and_after_a_restart_of
     events = simulation.monitor.records.events
     task_counts = Counter(event.fields["epoch"] for event in events if event.name == "task_started")
     assert simulation.monitor.records.violations == []
-    if (pipeline_depth, uplink_bits_per_second, training_seconds) == (3, 5e6, 6):
-        reason = "the nodes that restart later stay one epoch behind, so depth 3 runs their tasks as replays"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     assert min(task_counts[epoch] for epoch in (1, 2, 3, *range(9, 14))) >= 14

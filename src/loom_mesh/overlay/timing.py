@@ -134,7 +134,10 @@ class TimingEstimator:
 
     def _estimate_hop_seconds(self) -> float:
         if len(self._hop_samples) < MIN_SAMPLE_COUNT:
-            return self._transmission_seconds + PROPAGATION_SECONDS
+            # A node that follows a faster mesh would otherwise poll and retry too rarely ever to reach its tip.
+            hop_count = ROOFLINE_FACTOR * 2 * count_phase_hops(self._node_count)
+            peer_hop_seconds = statistics.median_high(self._peer_epoch_seconds) / hop_count or PROPAGATION_SECONDS
+            return self._transmission_seconds + min(PROPAGATION_SECONDS, max(MIN_HOP_SECONDS, peer_hop_seconds))
         return max(
             sorted(self._hop_samples)[len(self._hop_samples) // 3],
             self._transmission_seconds / HOP_RANGE + MIN_HOP_SECONDS,
