@@ -22,7 +22,7 @@ from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, Simula
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
-CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "window_limit_bytes"}
+CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "usable_traffic_bytes", "window_limit_bytes"}
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
@@ -120,15 +120,11 @@ def test_allowance_renews_only_after_twelve_usual_epochs_and_at_half_the_permitt
         assert sum(shares) <= clock.time() / nominal_epoch_seconds / 2
 
 
-@pytest.mark.parametrize(
-    "timeout_seconds",
-    [120, pytest.param(50, marks=pytest.mark.xfail(strict=True, reason="the node waits for a renewed allowance"))],
-)
-def test_node_with_a_full_window_catches_up_after_a_partition(timeout_seconds):
+def test_node_with_a_full_window_catches_up_after_a_partition():
     simulation = Simulation(create_small_config(node_count=10))
     assert simulation.run_to_epoch(4)
     simulation.faults.schedule_fault(Fault(simulation.scheduler.now, "partition", (0,), 20))
     simulation.advance_time(19)
     simulation.hosts[0].process.endpoint.sent_bytes += int(0.8 * simulation.genesis.plan.traffic_cap_bytes)
     epoch = simulation.monitor.latest_state.epoch
-    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch), timeout_seconds)
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch), 50)

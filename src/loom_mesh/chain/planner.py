@@ -159,6 +159,26 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
         return self.exchange.topology.group_count
 
     @property
+    def usable_traffic_bytes(self) -> int:
+        """The limit of a window. The rest of the cap is for bytes that are already under way."""
+        return int(0.95 * self.traffic_cap_bytes)
+
+    @property
+    def peer_quota_bytes(self) -> int:
+        """Accepted from one peer in one window without a request."""
+        return self.traffic_cap_bytes // 12
+
+    @property
+    def history_peer_bytes(self) -> int:
+        """Of old epochs, served to one peer in one window."""
+        return self.traffic_cap_bytes // 16
+
+    @property
+    def old_delta_bytes(self) -> int:
+        """For the repair of old deltas in one window."""
+        return self.traffic_cap_bytes // 4
+
+    @property
     def optional_traffic_bytes(self) -> int:
         """A fuller window gets no optional transfers."""
         return int(0.7 * self.traffic_cap_bytes)

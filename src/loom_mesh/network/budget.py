@@ -43,6 +43,7 @@ _DEFAULT_SHARES = {
     TrafficAccount.TRANSPORT: (0.02, 0.02),
 }
 REPAIR_SHARE = 0.1
+UPKEEP_SHARE = 0.015
 MAX_DEFAULT_QUOTA_BYTES = 20_000  # Control messages do not grow with the model.
 # Peers can make a node spend from these accounts, so each has a ceiling, as a share of the limit.
 _MAX_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.15, TrafficAccount.MEMBERSHIP: 0.15}
@@ -80,6 +81,7 @@ class TrafficBudget:
         self._requested_bytes = self._lag_epoch_count = self._flood_bytes = self._renewed_bytes = 0
         self._repair_quotas: dict[TrafficAccount, int] = {}
         self._scale = 1.0
+        self._upkeep_bytes: Counter[TrafficAccount] = Counter()
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
             self._spent_bytes[account] += byte_count
@@ -95,6 +97,11 @@ class TrafficBudget:
 
     def is_extended(self) -> bool:
         return self._scale > 1
+
+    def refill_upkeep(self) -> None:
+        """Fund a few polls and paths in a full window. Without them, the node would never learn of the next block."""
+        for account in (TrafficAccount.TRANSPORT, TrafficAccount.POLLING):
+            self._upkeep_bytes[account] = int(UPKEEP_SHARE * self._limit_bytes)
 
     def fund_repairs(self) -> None:
         """Once per window, raise the quotas of the bulk accounts. A missing part can be what fails the views."""
@@ -138,7 +145,8 @@ class TrafficBudget:
         free_bytes = self._count_free_bytes()
         if account is TrafficAccount.RESYNC:
             free_bytes += max(0, self._get_lag_bytes() - self._spent_bytes[account])
-        return max(0, min(free_bytes - self._get_margin_bytes(account), self._get_share_bytes(account, free_bytes)))
+        free_bytes = min(free_bytes - self._get_margin_bytes(account), self._get_share_bytes(account, free_bytes))
+        return max(0, free_bytes, self._upkeep_bytes[account])
 
     def get_limit_bytes(self) -> int:
         return int(self._scale * self._limit_bytes)
@@ -181,6 +189,7 @@ class TrafficBudget:
         if byte_count > self.get_available_bytes(account):
             return False
         self._spent_bytes[account] += byte_count
+        self._upkeep_bytes[account] -= byte_count
         return True
 
     def try_reserve(self, account: TrafficAccount, key: Hashable, byte_count: int) -> bool:

@@ -54,7 +54,7 @@ def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = 
         datagram_bytes=plan.datagram_bytes,
         # The registry, and so the signer bitmap of an entry, can outgrow the plan.
         max_message_bytes=max(plan.delta_part_bytes, plan.chunk_bytes) + plan.entry_bytes + MAX_BITMAP_BYTES,
-        window_limit_bytes=int(0.95 * plan.traffic_cap_bytes),  # The rest is for bytes that are already under way.
+        window_limit_bytes=plan.usable_traffic_bytes,
         window_seconds=plan.nominal_epoch_seconds,
-        peer_quota_bytes=plan.traffic_cap_bytes // 12,
+        peer_quota_bytes=plan.peer_quota_bytes,
     )

@@ -8,13 +8,12 @@ from loom_mesh.network.interface import Clock
 
 MIN_PAUSE_EPOCHS = 12  # A shorter stall may be a slow epoch, which earns nothing.
 RENEWAL_SHARE = 0.5  # Of the cap, per period or missed epoch. P5 allows the whole cap for each.
-UPKEEP_SHARE = 0.05  # Per period in a full window, for the polls and paths without which the node would stay cut off.
 
 
 class TrafficWindow:
     def __init__(self, clock: Clock, budget: TrafficBudget, plan: Plan, epoch: int) -> None:
         self._clock, self._budget, self._plan = clock, budget, plan
-        budget.epoch = epoch
+        budget.epoch, self._upkeep_time = epoch, -math.inf
         self._start_time, self._renewal_time, self._missed_epoch_count = clock.time(), math.inf, 0.0
 
     def start_window(self, epoch: int) -> None:
@@ -30,11 +29,12 @@ class TrafficWindow:
         if missed_epoch_count > self._missed_epoch_count:
             budget.extend_window(RENEWAL_SHARE * (missed_epoch_count - self._missed_epoch_count))
             self._missed_epoch_count = missed_epoch_count
-        period_seconds = max(self._plan.nominal_epoch_seconds, epoch_seconds)
-        is_exhausted = (budget.find_closed_account() or TrafficAccount.SYNC) < TrafficAccount.SYNC
-        is_paused = now - self._start_time >= MIN_PAUSE_EPOCHS * epoch_seconds
-        if is_exhausted or is_paused:
+        if (budget.find_closed_account() or TrafficAccount.SYNC) < TrafficAccount.SYNC and now >= self._upkeep_time:
+            self._upkeep_time = now + self._plan.nominal_epoch_seconds
+            budget.refill_upkeep()
+        if now - self._start_time >= MIN_PAUSE_EPOCHS * epoch_seconds:
+            period_seconds = max(self._plan.nominal_epoch_seconds, epoch_seconds)
             self._renewal_time = min(self._renewal_time, now + period_seconds)
         if now >= self._renewal_time:
             self._renewal_time = math.inf
-            budget.renew_window(RENEWAL_SHARE if is_paused else UPKEEP_SHARE)
+            budget.renew_window(RENEWAL_SHARE)

@@ -16,8 +16,6 @@ from loom_mesh.sync.streams import Stream
 # Shares of the uplink that do not wait for idle link time. The ledger cannot be recomputed.
 GUARANTEED_UPLINK_SHARES: dict[int, float] = {Stream.OLD_LEDGER: 0.25, Stream.HISTORY: 0.05}
 # Shares of the traffic cap.
-MAX_PEER_SHARE = 1 / 16
-MAX_DELTA_SHARE = 1 / 4
 OFFERS_PER_WINDOW = 3
 MAX_DEFERRED_COUNT = 8
 WINDOW_EPOCHS = 1.5  # In a longer epoch, failed views need the rest of the budget.
@@ -26,10 +24,10 @@ WINDOW_EPOCHS = 1.5  # In a longer epoch, failed views need the rest of the budg
 class HistoryServer:
     def __init__(self, outbox: Outbox, transport: Transport, archive: Archive, transport_key: bytes) -> None:
         self._outbox, self._transport, self._archive, self._transport_key = outbox, transport, archive, transport_key
-        self._cap_bytes, self._chunks = archive.rules.genesis.plan.traffic_cap_bytes, ChunkSource(archive)
+        self._plan, self._chunks = archive.rules.genesis.plan, ChunkSource(archive)
         self._server = ChunkServer(outbox, transport, TrafficAccount.SYNC, Peer, self._read_chunk, self._get_priority)
         self._server.estimate_size = self._estimate_affordable_size
-        self._server.max_peer_bytes = 2 * MAX_PEER_SHARE * self._cap_bytes  # With offers and refusals.
+        self._server.max_peer_bytes = 2 * self._plan.history_peer_bytes  # With offers and refusals.
         self._peer_bytes: Counter[bytes] = Counter()
         self._deferred_keys: dict[bytes, ChunkKey] = {}  # By peer. The next window offers them.
         self._sent_bytes: Counter[int] = Counter()  # By stream, in this window.
@@ -52,7 +50,7 @@ class HistoryServer:
     def count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return how much of the account a transfer must leave, so that repair takes under half of the spare bytes."""
         used_bytes = self._sent_bytes + self._received_bytes
-        is_exhausted = key.stream == Stream.HISTORY and used_bytes[key.stream] >= MAX_DELTA_SHARE * self._cap_bytes
+        is_exhausted = key.stream == Stream.HISTORY and used_bytes[key.stream] >= self._plan.old_delta_bytes
         if is_exhausted or self._outbox.time() > self._end_time:
             return self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
         return used_bytes[key.stream] if key.stream == Stream.OLD_LEDGER else used_bytes.total()
@@ -78,7 +76,7 @@ class HistoryServer:
             return None
         needed_bytes = size + self.count_reserved_bytes(key) + self._archive.layout.delta_bytes // 2
         is_affordable = needed_bytes <= self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
-        if is_affordable and self._peer_bytes[peer] < MAX_PEER_SHARE * self._cap_bytes:
+        if is_affordable and self._peer_bytes[peer] < self._plan.history_peer_bytes:
             return size
         insert_bounded(self._deferred_keys, peer, key, MAX_DEFERRED_COUNT)
         return None
