@@ -144,6 +144,8 @@ class ConsensusService:
         match message:
             case Contribution():
                 self._route_message(sender, message)
+                if message.needs_acknowledgement and message.level == 0:
+                    self._answer_repeated_vote(sender, message.topic)
             case Certificate() | Proposal() | BlockTemplate():
                 self.broadcast.record_delivery(sender, message)
                 self._route_message(sender, message)
@@ -151,7 +153,7 @@ class ConsensusService:
                 if self.instance:
                     self.instance.handle_acknowledgement(sender, message)
             case ViewStatus():
-                self._answer_status(sender, message)
+                self._send_replies(sender, self._list_missing_messages(message))
             case _:
                 self.broadcast.handle_message(sender, message)
 
@@ -264,7 +266,13 @@ class ConsensusService:
                 self.broadcast.renew_subscription(attempt)
             self._schedule_status(attempt + 1)
 
-    def _answer_status(self, sender: int, status: ViewStatus) -> None:
+    def _answer_repeated_vote(self, sender: int, topic: Topic) -> None:
+        """The sender lacks whatever ends the vote, so the broadcast does not reach it."""
+        status = ViewStatus(topic.epoch, topic.index, topic.index, topic.index - (topic.kind == Kind.PREPARE), True)
+        messages = self._list_missing_messages(status)
+        self._send_replies(sender, [message for message in messages if not isinstance(message, ViewStatus)])
+
+    def _list_missing_messages(self, status: ViewStatus) -> list[ConsensusMessage]:
         latest = self._latest_certificate
         messages: list[ConsensusMessage] = []
         if latest and status.epoch <= latest.topic.epoch:
@@ -273,6 +281,9 @@ class ConsensusService:
             messages += self.instance.list_missing_messages(status)
         elif self.instance and not self.instance.commit_certificate:
             messages.append(self.instance.create_status())
+        return messages
+
+    def _send_replies(self, sender: int, messages: list[ConsensusMessage]) -> None:
         for message in messages:
             self._reply_counts[sender, message] += 1
             if self._reply_counts[sender, message].bit_count() == 1:  # Replies can be lost, so they back off.

@@ -137,6 +137,8 @@ class Broadcast:
         self._send_message([node for node in self._subscribers if node not in holders.union(pushed)], announcement)
         if sender is not None and sender == self._parent:
             self._promote_faster_source(announcers)
+        elif sender is not None and not (announcers or sender in self.sources or self._local.node_id in ranking.core):
+            self._set_sources([*self.sources[:SOURCE_COUNT], sender], sender)  # All other sources have been silent.
 
     def record_delivery(self, sender: int, message: BroadcastMessage) -> None:
         """`message` is not verified yet, and may be too early or too late for that."""
