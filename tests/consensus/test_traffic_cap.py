@@ -60,11 +60,15 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
+EXCEEDS_CAP = pytest.mark.xfail(strict=True, reason="votes continue in a full window")
+
+
 @pytest.mark.parametrize(
-    "failure_count",
-    [3, pytest.param(6, marks=pytest.mark.xfail(strict=True, reason="votes continue in a full window"))],
+    ("simulation", "failure_count"),
+    [(0, 3), (0.8, 1), pytest.param(0, 6, marks=EXCEEDS_CAP), pytest.param(0.8, 3, marks=EXCEEDS_CAP)],
+    indirect=["simulation"],
 )
-def test_views_that_fail_after_their_votes_need_no_more_than_one_allowance(simulation, monkeypatch, failure_count):
+def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(simulation, monkeypatch, failure_count):
     accept_certificate = Consensus._accept_certificate
 
     def drop_early_locks(consensus, certificate, sender=None):

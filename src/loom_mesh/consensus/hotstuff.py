@@ -283,6 +283,8 @@ class Consensus:
             self.close()
         elif topic.kind == Kind.PREPARE:
             self.log = replace(self.log, lock=certificate)
+            if topic.index == self.log.view:  # A proposal in the open view would pre-empt the commit votes.
+                self.log = replace(self.log, proposed_view=max(self.log.proposed_view, self.view))
             self._outbox.record_event("locked", epoch=topic.epoch, view=topic.index)
         else:
             self.is_late |= self.has_stalled()
