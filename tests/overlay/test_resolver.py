@@ -64,7 +64,7 @@ class Node(Outbox):
                 self.queue = [item for item in self.queue if item[0].tag != effect.tag]
             case SendMessage():
                 size = HEADER_BYTES + len(msgspec.msgpack.encode(effect.message))
-                if self.budget.try_spend(effect.account, size):
+                if effect.is_charged or self.budget.try_spend(effect.account, size):
                     self.queue.append((effect, size))
                     self.queue.sort(key=lambda item: item[0].priority)
                 if not self.is_sending:

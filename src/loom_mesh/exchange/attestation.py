@@ -25,6 +25,7 @@ ATTESTATION_BYTES = 150  # At IP level.
 MAX_VOTES_PER_MEMBER = 3  # A merger votes again when more inputs arrive.
 ROTATION_EPOCHS = 3
 VOTE_TIMEOUT_HOPS = 6
+RETRY_TASK_SHARE = 1 / 8
 VOTE_TIMEOUT_FACTOR = 1.25  # On the previous wait for the attestation.
 
 
@@ -181,9 +182,10 @@ class RoleVoter:
             channel.fetch_chunk(self._route, self.accept_attestation)
             self._timers.schedule("retry", VOTE_TIMEOUT_HOPS / 2 * channel.local.timing.hop_seconds, retry_vote)
 
-        backoff_seconds = (
-            VOTE_TIMEOUT_HOPS * channel.local.timing.hop_seconds * (2 ** min(attempt, MAX_BACKOFF_EXPONENT) - 1)
-        )
+        # The members of a group finish a task at different times, and most retries only wait for the slower ones.
+        spread_seconds = 0 if self._topic.index else RETRY_TASK_SHARE * channel.task_seconds
+        retry_seconds = max(spread_seconds, VOTE_TIMEOUT_HOPS * channel.local.timing.hop_seconds)
+        backoff_seconds = retry_seconds * (2 ** min(attempt, MAX_BACKOFF_EXPONENT) - 1)
         self._timers.schedule("retry", backoff_seconds or self.get_timeout_seconds(), handle_timeout)
         if channel.node_id in self._assignment.era.get_attesters(self._topic.group):
             channel.outbox.send_message(collectors, vote, TrafficAccount.CONSENSUS)

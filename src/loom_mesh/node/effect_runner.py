@@ -59,5 +59,5 @@ class EffectRunner:
         for receiver in effect.receivers:
             peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
             is_skipped = receiver == local.node_id or (account and transport.is_throttled(peer.transport_key, account))
-            if not is_skipped and transport.budget.try_spend(effect.account, byte_count):
+            if not is_skipped and (effect.is_charged or transport.budget.try_spend(effect.account, byte_count)):
                 transport.send_message(peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown)

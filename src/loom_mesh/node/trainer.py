@@ -1,8 +1,9 @@
 """Runs this node's tasks in order, and keeps or recomputes its group's private state.
 
 A task may start on a proposed block, so that training overlaps consensus. Its result is used only once a block with the
-same task id is final. A late task is a replay: it keeps the private state and can earn credit, but its sketch is never
-signed. See journal/private-state.md.
+same task id is final. A late task is a replay: it keeps the private state and can earn credit. A sketch is signed
+only while its epoch is open. The signature has an effect only if the mesh has not finalized that epoch either, and then
+the base was at most two epochs behind during the whole task. See journal/private-state.md.
 """
 
 import math
@@ -217,7 +218,8 @@ class Trainer:
         if current.cancellation.is_set():
             self._current = None
         elif current.tentative_task_id is None:
-            step, is_in_time, seconds = current.step, not self.is_replaying, self._durations[-1]
+            step, seconds = current.step, self._durations[-1]
+            is_in_time = step.epoch > self._local.state.epoch
             self._current, self._finished, self._residual = None, step, current.update.residual
             self._outbox.record_event(
                 "task_finished", epoch=step.epoch, group=step.group, seconds=seconds, in_time=is_in_time

@@ -41,6 +41,7 @@ class SendMessage(Effect):
     account: TrafficAccount
     priority: Priority
     tag: Hashable
+    is_charged: bool = False  # The sender has charged `account` already.
 
 
 @dataclass(frozen=True)

@@ -24,8 +24,8 @@ from loom_mesh.network.chunks import (
     ChunkStatus,
 )
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.overlay.chunk_server import MAX_QUEUED_CHUNK_COUNT, PeerId, estimate_wire_bytes
-from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.chunk_server import MAX_QUEUED_CHUNK_COUNT, STATUS_BYTES, PeerId, estimate_wire_bytes
+from loom_mesh.overlay.effects import Outbox, SendMessage
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import Timing
 
@@ -326,19 +326,23 @@ class Resolver(Generic[PeerId]):
         busy = [other.requested_source for other in stream.fetches.values()]
         for source, max_count in stream.ready_sources.items():
             if busy.count(source) < max_count and source in fetch.sources:
-                byte_count = estimate_wire_bytes(fetch.max_bytes)
-                if self._can_afford(key, fetch) and self._transport.budget.try_reserve(
-                    self.account, (source, key), byte_count
-                ):
+                if self._can_afford(key, fetch) and self._try_charge_request(key, source, fetch.max_bytes):
                     fetch.requested_source = source
                     self._timers.cancel((source, key))
                     self._admit_chunk(source, fetch.max_bytes)
-                    self._send_message(source, ChunkRequest(key, ChunkAction.SEND))
+                    peers, request = (self._get_peer(source),), ChunkRequest(key, ChunkAction.SEND)
+                    self._outbox.emit(SendMessage(peers, request, self.account, Priority.CONTROL, None, True))
                     self._schedule_timeout(key, source, MAX_TIMEOUT_EXTENSIONS)
                 return
 
+    def _try_charge_request(self, key: ChunkKey, source: PeerId, max_bytes: int) -> bool:
+        """Charge a request with its reply, or the other reservations of this event could leave no bytes for it."""
+        budget, reply_bytes = self._transport.budget, estimate_wire_bytes(max_bytes)
+        is_charged = budget.try_spend(self.account, STATUS_BYTES)
+        return is_charged and budget.try_reserve(self.account, (source, key), reply_bytes)
+
     def _can_afford(self, key: ChunkKey, fetch: _Fetch[PeerId]) -> bool:
-        byte_count = estimate_wire_bytes(fetch.max_bytes) + self._count_reserved_bytes(key)
+        byte_count = STATUS_BYTES + estimate_wire_bytes(fetch.max_bytes) + self._count_reserved_bytes(key)
         return byte_count <= self._transport.budget.get_available_bytes(self.account)
 
     def _get_progress(self, source: PeerId) -> int:

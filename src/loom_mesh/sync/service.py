@@ -7,7 +7,6 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Transport
 from loom_mesh.network.messages import ChunkMessage
-from loom_mesh.overlay.chunk_server import STATUS_BYTES
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
@@ -16,7 +15,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.custody import Custody
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.history import PARALLEL_ENTRY_COUNT, History
+from loom_mesh.sync.history import History
 from loom_mesh.sync.history_server import HistoryServer
 from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
@@ -112,10 +111,7 @@ class SyncService:
                 self.history.request_entry_for_peer(key.index)  # The sender cannot know its replicas.
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
-        """Repair also leaves the bytes of its requests, which are charged after their replies have been reserved."""
-        if key.stream not in HISTORY_STREAMS:
-            return 0
-        return self._history_server.count_reserved_bytes(key) + PARALLEL_ENTRY_COUNT * STATUS_BYTES
+        return self._history_server.count_reserved_bytes(key) if key.stream in HISTORY_STREAMS else 0
 
     def _handle_tick(self) -> None:
         timing = self._local.timing
