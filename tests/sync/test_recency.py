@@ -64,7 +64,7 @@ def test_founder_that_is_suspended_during_its_first_task_does_not_start_the_seco
 @pytest.mark.parametrize("uplink_bits_per_second", [3e5, 5e6])
 @pytest.mark.parametrize("pipeline_depth", [2, 3])
 def test_run_planned_for_fast_links_trains_from_its_start_and_after_a_restart_of_all_nodes(
-    uplink_bits_per_second, training_seconds, pipeline_depth, request
+    uplink_bits_per_second, training_seconds, pipeline_depth
 ):
     mesh_settings = {"uplink_bits_per_second": uplink_bits_per_second, "pipeline_depth": pipeline_depth}
     config = create_small_config(

@@ -25,6 +25,7 @@ MAX_EARLY_MESSAGE_COUNT = 256
 MAX_EARLY_MESSAGES_PER_PEER = 32
 CONTROL_BYTES_PER_ROLE = 1500  # Guaranteed for a member's votes, queries and leases.
 EARLY_DELTA_SHARE = 0.7  # Of the delta after the next, what is expected to arrive in the same window.
+MAX_OVERLAP_TASK_ROOFLINES = 3.5  # A longer task hides a whole exchange, so overlapping two gains no time.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
 
@@ -141,13 +142,21 @@ class Exchange:
             if lead > 1 and previous and not exchange.is_released:
                 era_age = self._get_era_age(exchange)
                 delay = previous.start_time + local.plan.roofline_epoch_seconds - now
-                if lead > DELTAS_PER_WINDOW or era_age == 1 or (era_age == 2 and not previous.is_delta_ready):
+                if lead > DELTAS_PER_WINDOW or not self._may_overlap(exchange):
+                    return
+                if era_age == 2 and not previous.is_delta_ready:
                     return
                 if delay > 0 and not previous.is_delta_ready:
                     if math.isfinite(delay):
                         self._timers.schedule("release", delay + local.timing.hop_seconds, self._release_updates)
                     return
             exchange.release_sketches()
+
+    def _may_overlap(self, exchange: EpochExchange) -> bool:
+        """Early sketches of fast groups take the bytes that the repairs of a slow group's parts will need."""
+        max_seconds = MAX_OVERLAP_TASK_ROOFLINES * self._channel.local.plan.roofline_epoch_seconds
+        max_seconds = max(max_seconds, 2 * exchange.estimate_transfer_seconds())
+        return self._get_era_age(exchange) != 1 and self._channel.task_seconds <= max_seconds
 
     def _get_era_age(self, exchange: EpochExchange) -> int:
         """Return the number of consecutive earlier epochs of the era that had tasks."""
@@ -211,7 +220,7 @@ class Exchange:
 
     def _count_later_inbound_bytes(self) -> int:
         later = self.epochs.get(self._channel.local.state.epoch + 2)
-        if later is None or self._get_era_age(later) == 1:
+        if later is None or not self._may_overlap(later):
             return self._upkeep_bytes
         return self._upkeep_bytes + later.count_missing_bytes(EARLY_DELTA_SHARE)
 
