@@ -24,7 +24,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Size of a delta, plus that of a sketch if there are gossip rounds. By default `payload_share` sets it.
     payload_bytes: PositiveInt | None = None
     # Share of the largest payload that fits the cap. The rest lets nodes cover for slow, silent and joining ones.
-    payload_share: Annotated[float, Meta(ge=0.7, le=1)] = 0.75
+    payload_share: Annotated[float, Meta(ge=0.3, le=1)] = 0.75
     # By default each era has the most groups, up to 64, that its registry can fill safely.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
     # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.
