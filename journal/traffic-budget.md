@@ -59,7 +59,22 @@ cap holds if consensus ends within that room.
 | Other change | Result |
 |---|---|
 | Five closing levels, with a throttle at the first request | Throttles cost 3 to 8 kB in a full window. Three levels and the second request cost 1 to 5 kB |
-| Half a cap for a node that has timed out with a full window | Serving spent it in slow epochs: 97 kB. It is now 5% |
+| Half a cap for a node that has timed out with a full window | Serving spent it in slow epochs: 97 kB. It is now 3%, for polls and paths only |
 | An empty keepalive and its echo, for a challenge and its response | 56 bytes per neighbor and interval, from 125 |
 | Try a peer's previous address before a lookup | No gain in `home`. It would also make a Linux router map another port. Rejected |
 | Keepalives to all four directory nodes every 110 s in a stall | A router with a 30 s timeout changed its port, and its node stayed unreachable. One path now keeps 22 s |
+| No exception for polls | A node with a full window took 85 s to learn that it was behind. Rejected |
+
+## Open
+
+The planner lets the worst node use 66 kB, but the exchange stops at 56 kB. Stopping it at 49 kB gained nothing, because
+missing parts then fail views. A smaller payload helps, at a cost in loss per epoch that was not measured:
+
+| `payload_share` | Of the 17 hardest seeds, those over the cap |
+|---|---|
+| 0.75, the default | 12 |
+| 0.52 | 9 |
+| 0.36 | 5 |
+
+Attackers that keep requesting (`drain_servers`, `drain_leases`) ignore throttles. They added up to 50 kB to a stalled
+window, which the checker does not count as a flood.

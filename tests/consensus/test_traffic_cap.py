@@ -119,8 +119,7 @@ def test_allowance_renews_only_after_twelve_usual_epochs_and_at_half_the_permitt
     for count in range(1, 101):
         clock.time = (count * epoch_seconds).__float__
         window.renew_allowance(epoch_seconds, certified_epoch=5)
-        assert count > 12 or not shares
-        assert shares or count < 17
+        assert bool(shares) == (count >= 12 + max(1, nominal_epoch_seconds / epoch_seconds))
         assert sum(shares) <= clock.time() / nominal_epoch_seconds / 2
 
 
