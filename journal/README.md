@@ -9,6 +9,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A benchmark in which an exchange can help](node-speed-benchmark.md)
 - [Adversarial review](adversarial-review.md)
 - [The independent promise check](promise-check.md) †
+- [Independent checks of version 0.2.0](independent-checks.md)
+- [The soak, and a mesh that its own nodes could not rejoin](soak.md)
 - [Results of the first design](first-results.md) †
 - [Baselines](baselines.md) †
 - [The baseline commit](baseline.md) †

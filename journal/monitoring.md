@@ -17,3 +17,16 @@ and any node's URL can be followed.
 
 The dashboard's curve shows the later half of its points by default. A logarithmic axis was the other candidate, but losses
 between 5.5 and 0.9 span less than one decade, so it would have left late progress almost as flat.
+
+## On a real mesh
+
+Chromium followed 24 processes with home links, two gossip rounds and a forger. A frozen node showed its warning after 4 s.
+A mirror outage raised its alarm at the sixth empty block. A node that was paused for 25 s lost no credit in two of three
+trials, because it replayed its tasks; in the third, the dashboard listed the lost epochs.
+
+The status once showed a loss that was 39 epochs old. The 5% cap was the wrong guess: the test bed had turned the periodic
+evaluation off. Reading that code still showed two faults, which only unit tests have reproduced:
+
+- A suspension during an evaluation postponed the next one by 19 times its length. Only CPU time counts now.
+- At 256 tokens/s, the cap allows one evaluation in about 47 epochs (calculated). Between two, a node now evaluates 512 tokens
+  every four epochs, and a rise starts a full evaluation. Fewer tokens in every evaluation would make the curves of nodes differ.

@@ -1,0 +1,21 @@
+# The soak, and a mesh that its own nodes could not rejoin
+
+`scenarios/soak.toml` runs 20 real processes on four saturated cores, with attackers, churn and epochs of about 0.3 s.
+Each row is one run. None has reached the goal of 20,000 epochs.
+
+| Code | Registered nodes | Outcome |
+|---|---|---|
+| `19855a0` | 13 at epoch 2,000, and 4 at 6,700 | Halt at 7,854. 56 of 67 rejoins never finished. P1, P5 and P6 broke |
+| `fd74e4f`, 16 public nodes | 5 at 2,550 | Stopped |
+| `6cbe3d1` | 14 at 1,250 | Stopped |
+| `6cbe3d1` with the bound below | 19 at 1,700 and at 2,800; 15 at 3,800 | Followers still lag at times |
+
+Nodes that had restarted followed 10 to 60 epochs behind the tip, for thousands of epochs. The first guess was that the few
+servers had no bytes left, since some sent 82 kB in an epoch. But the mesh of public nodes shrank too, with servers at 12 to
+17 kB of 89 kB.
+
+A follower has measured no hop, and assumed 0.1 s. Its polls and retries derive from that, so each took several of the mesh's
+epochs. It now assumes no longer hops than fit into the epochs that its peers report.
+
+In the first run, the median node's private memory rose from 28 MB at epoch 650 to 36 MB at 7,850. The largest descriptor
+count stayed at 144 or 145.
