@@ -42,11 +42,11 @@ def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, is_br
     simulation, steered_count = run_attack("steer_draws", node_count=16, epoch_count=3), 0
     host = next(host for host in simulation.hosts if host.adversary)
     behavior = SteerDraws(host.process.core, simulation.learner, host.adversary)
-    for epoch in range(4, 28):
+    for epoch in range(4, 76):
         assert simulation.run_until(lambda epoch=epoch: behavior.context.state.epoch >= epoch)
         state = behavior.predict_state(behavior.alter_body(behavior.context.state.epoch + 1, ()))
         steered_count += bool(simulation.hosts[state.next_leader].adversary)
-    assert (steered_count > 9) == is_broken  # Chance gives 3 of 24, and steering 15.
+    assert (steered_count > 23) == is_broken  # Chance gives 9 of 72, and steering about half.
     assert is_broken or list_invariants(simulation) == set()
 
 
@@ -73,7 +73,7 @@ def test_ignoring_senders_of_invalid_signatures_bounds_their_cost(monkeypatch):
     monkeypatch.setattr(
         NodeCore, "_route_effect", lambda core, effect: isinstance(effect, IgnoreSender) or route_effect(core, effect)
     )
-    assert attacked_seconds < 1.2 * usual_seconds < measure_busy_seconds("invalid_signatures")
+    assert attacked_seconds < 1.05 * usual_seconds < measure_busy_seconds("invalid_signatures")
 
 
 @pytest.mark.parametrize("is_broken", [False, True])
