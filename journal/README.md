@@ -46,6 +46,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Evicting crashed nodes, and only those](eviction.md)
 - [Departures, expiry and steering](long-run-membership.md)
 - [Timer-driven views and block templates](views-and-templates.md)
+- [A default block bounds failed views](default-block.md)
 - [Evidence for a task's base](base-evidence.md)
 - [A second copy of the vote log](vote-log-durability.md)
 - [Credit that a copier cannot earn](credit-receipts.md) †

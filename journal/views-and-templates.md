@@ -1,6 +1,6 @@
 # Timer-driven views and block templates
 
-All figures are simulated, with one seed each.
+All figures are simulated, with one seed each. [The default block](default-block.md) has since changed how views end.
 
 ## Problem
 

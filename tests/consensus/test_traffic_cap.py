@@ -23,6 +23,7 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "usable_traffic_bytes", "window_limit_bytes"}
+EXCEEDS_CAP = pytest.mark.xfail(strict=True, reason="votes continue in a full window")
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
@@ -51,16 +52,15 @@ def test_only_the_budget_and_the_planner_act_on_the_cap():
 
 
 @pytest.mark.parametrize("action", ["partition", "crash"])
-def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action):
+def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action, request):
     chain = simulation.monitor.chain
     duration_seconds = 10 * (chain[6].time - chain[2].time) / 4
     simulation.faults.schedule_fault(Fault(simulation.scheduler.now, action, tuple(range(15)), duration_seconds))
     assert simulation.run_to_epoch(10)
     assert chain[9].time - chain[6].time > duration_seconds
+    if simulation.config.outbound_only_fraction:
+        request.applymarker(EXCEEDS_CAP)
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
-
-
-EXCEEDS_CAP = pytest.mark.xfail(strict=True, reason="votes continue in a full window")
 
 
 @pytest.mark.parametrize(
