@@ -90,6 +90,58 @@ vocabulary, need tuning.
 runs at 8 kB give `groups / S = 3.8 + 0.09 x`. The 1.3B run on 100B tokens has `x = 6`, so `S = 15`, or 12 at its density of 1.3%.
 If each tenfold size gains the 10M run's 18%, `S` is about 20. That misses the aim of 30.
 
+## A second round, for 12 groups and 8 kB
+
+About 120 runs on a two-layer proxy: 12 groups, 1,000 epochs of 2,048 tokens, the density of 8 kB. Its loss is 1.100 with a noise
+of 0.002, and 0.001 is about 1% of `S`.
+
+| Change alone, one seed | Loss |
+|---|---|
+| **Weight decay in proportion to the schedule** | -0.006 |
+| **A local rate that falls faster** | -0.002 |
+| **Basis entries four times as coarse**, which is 2 bits less for each in a download | -0.001 |
+| Payload of 4, 6 or 12 kB | +0.031, +0.006, -0.013 |
+| 8 or 16 groups | +0.014, -0.013 |
+| Tasks of 6, 12 or 16 s instead of 8, at equal bytes per second | +0.002, -0.005, +0.001 |
+| Eras of 128 epochs instead of 256; no reset | +0.007; -0.005 |
+| Depth 2 or 4 | -0.006, +0.001 |
+| 2.5 times the bits in sketches, in the delta, or in both | -0.008, -0.014, -0.018 |
+| Error feedback of the quantizer. It would couple all coefficients, so that no replay could start in mid-era | -0.003 |
+| Five local steps instead of two, for about a third more time | -0.004 |
+| Bases on the hidden axes | -0.003 |
+
+A regression over 27 settings in 40 runs then moved the rates of four roles and the schedule's shape. It also showed that a much
+smaller checkpoint is not free: a weight grid of one step instead of half costs 0.006, and bases another four times as coarse 0.005.
+
+We expected 7% from all of it, and the full model gained 4%:
+
+| Groups, payload, task tokens, epochs | `S` before | After |
+|---|---|---|
+| 12, 8 kB, 2,560, 1,000; `tune` corpus | 3.76, 3.82 | 3.94, 3.93 |
+| 64, 8 kB, 512, 1,600 | 14.0, 13.7, 13.2 | 14.2, 13.8, 13.9 |
+| 64, 8 kB, 3,200, 620 | 7.31 | 7.60 |
+| 16, 16 kB, 80,640, 290 | 2.12 | 2.25 |
+
+The 10M run ends at 0.9405. Over three paired seeds, [the six attacks](learner-robust-averaging.md) cost 0.9 to 1.8% of the loss, and
+modelled churn 0.6%.
+
+## Precision of the products at 100M
+
+BPE, two groups, 80 epochs of 3,072 tokens, two seeds, before the second round. At the default rates, 15 bits in all rotations and
+factors gain less than the seeds differ. At twice the rates, which is too high here, they gain 1.7%.
+
+| Loss | 8 bits | 15 bits |
+|---|---|---|
+| Default rates | 4.160, 4.171 | 4.157, 4.170 |
+| Twice the rates | 4.467, 4.548 | 4.400, 4.460 |
+
+## Five real epochs at 1.3B
+
+Three 8-core machines without a GPU, three groups, two gossip rounds, tasks of 2,048 tokens, and pacers at 20 Mbit/s
+(`benchmarks.gpu_mesh`). All finalized equal hashes in view 0, with at most 17 MB per epoch and 26 to 27 GB of memory. The epochs took
+485, 182, 122, 117 and 91 s. Most of that is the factors' products, which a GPU would do: 282 to 359 s at first, then 52 to 106 s in
+each early step. Some merges waited as long as those. Nodes wrongly reported "too few volunteers answer" in two long epochs.
+
 ## Work per epoch at 1.3B
 
 `python -m benchmarks.epoch_work`, 8 EPYC threads, without training and products.
@@ -103,6 +155,11 @@ If each tenfold size gains the 10M run's 18%, `S` is about 20. That misses the a
 The aim was 4 s. The passes move about 60 GB (counted), which is 1.5 s at an assumed 40 GB/s. They take 17 to 25 core-seconds, but
 keep only four of the eight threads busy, probably because NumPy's `bincount` and gathers hold the GIL. Turning off `mmap` in
 the allocator gained nothing. A fused kernel for the selected coefficients comes next.
+
+Two further steps kept every bit. Reused temporaries, sums by key in a kernel, and finishing each matrix during the backward pass
+took the first machine from 4.8 to 3.9 s: `munmap` and `bincount` had held the GIL. Gathers in kernels and overlapping hash batches
+gave 3.7 s. Fifteen runs on five virtual machines took 3.7 to 4.9 s, with a median of 3.98; seven exceeded 4 s. They use 16 to 20
+core-seconds, so half of the time is still idle, probably in part because each vocabulary matrix is one job.
 
 For the 1M model, a node's epoch takes about 0.1 s of one core: 46 ms of gradients, 36 ms for the rest of the task (mostly
 Python dispatch), 11 ms to apply, 4 ms of factors and 2.5 ms to hash.

@@ -33,4 +33,6 @@ Two real node processes, one per group, trained 12 epochs of eight 512-token seq
 fell from 1.618 to 1.607 (standard error of the difference 0.002; 28 sequences improved), and it completed
 `def fibonacci(n):` correctly. This is one short run, and no other scale was tried: 0.03 was estimated from the step
 size of ordinary pretraining. The default rates at this model size have since fallen about threefold, so an import now
-suggests 0.1. That run was not repeated.
+suggests 0.1. With that scale and the retuned learner, the loss on 64 other sequences fell from 1.797 to 1.779 (standard
+error 0.004; 48 improved), and the export completed the function again. Three of those 12 epochs were empty, because a task
+that started late was never signed.

@@ -75,3 +75,15 @@ the copy that encodes has its special tokens renamed. A final count of special t
 The target of 80% is missed with release 1. It takes about 13 core-seconds per GB, and parsing, hashing for duplicates,
 hashing the shards and writing take 7 more, so even perfect overlap gives 65%. On 500 MB, a process pool took 5.4 s
 against 6.1 s for threads, which did not justify it. Allocator settings and a shorter switch interval changed nothing.
+
+Later, shards were written as a stream, which cut page faults from 360,000 to 80,000 and memory from 0.5 to 0.3 GB. On four
+virtual cores, where the library alone takes 3.3 to 4.0 s, the target is still missed:
+
+| Batch | Whole command, s | With the library's own threads off |
+|---|---|---|
+| 1 MiB | 12.1, 12.1 (28 to 34%; 56 to 65% on one core) | 9.4, 10.1 |
+| 4 MiB | 9.5, 9.3 | 7.6, 8.1 |
+| 8 MiB | 9.3, 9.5 | 8.4, 7.9 |
+
+About 3.3 s per GB hold the GIL, as long as the library needs in all, so threads cannot reach 80%. Processes that each read,
+parse and hash their own byte range were not tried.
