@@ -9,6 +9,7 @@ import pytest
 from loom_mesh.api import restoration
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.genesis import Predecessor, create_genesis
+from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.storage import layout
 from loom_mesh.sync import history_scan, history_server, replicas
@@ -97,7 +98,7 @@ def test_entry_backfill_is_not_limited_by_the_scan_rate(monkeypatch):
 def test_newcomers_without_the_ledger_register_only_while_a_quorum_holds_it(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     with monkeypatch.context() as patch:
-        patch.setattr(history_server, "MAX_PEER_SHARE", 0)
+        patch.setattr(Plan, "history_peer_bytes", 0)
         assert wait_for_registration(simulation, first := simulation.admit_host())
         second = simulation.admit_host()
         assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 40)
