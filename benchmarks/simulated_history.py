@@ -25,7 +25,7 @@ DEFAULTS = create_small_config(
 )
 DEPARTURE_FRACTION = 0.6
 JOIN_SECONDS = 300  # A node leaves this long after its replacement has started.
-TIMEOUT_SECONDS = 6000
+TIMEOUT_SECONDS = 6000  # Without a fetched epoch.
 
 
 def create_faults(config, replacement_count, lifetime_seconds):
@@ -66,6 +66,8 @@ def print_holder_counts(simulation, label):
 def count_fetched_epochs(simulation, last_epoch):
     """Each epoch is downloaded by a node that lacks it, unless all hold it."""
     cores = [core for core in list_honest_cores(simulation) if core.ledger.is_caught_up]
+    if not cores:
+        return 0
     queues = {core: [] for core in cores}
     for epoch in range(last_epoch, 0, -1):
         if readers := [core for core in cores if not has_epoch(simulation, core, epoch)]:
@@ -78,10 +80,12 @@ def count_fetched_epochs(simulation, last_epoch):
                 epochs.pop()
             if epochs:
                 core.fetch_epoch(epochs[-1], needs_delta=True)
-        return not any(queues.values())
+        return sum(map(len, queues.values()))
 
-    simulation.run_until(poll_readers, TIMEOUT_SECONDS)
-    return last_epoch - sum(map(len, queues.values()))
+    while missing_count := poll_readers():
+        if not simulation.run_until(lambda: poll_readers() < missing_count, TIMEOUT_SECONDS):
+            break
+    return last_epoch - missing_count
 
 
 def main():

@@ -8,8 +8,7 @@ gigabytes of deltas, which no volunteer can keep.
 | Reed-Solomon shards at rate 1/10 | 1.8% | Shard roots and custody certificates on the chain, and a codec |
 | 64 replicas (chosen) | About 9% | Nothing new: the chain's digests verify a replica |
 
-Erasure coding remains the better design for traffic, and for meshes of a few hundred nodes, where replicas leave every node its
-own copies. It is not built.
+The sections up to "A request that its own reservation blocked" describe the first design, of commit `6c8d0f4`.
 
 Entries cannot be recomputed, so they always get 64 replicas and are repaired first. A certificate can be checked only against
 the registry of its time. The unit of assignment is therefore a segment, which shares one state, not an epoch.
@@ -73,3 +72,70 @@ Backfill stalled for 16 epochs whenever the reservation for a reply took a windo
 Making every resolver leave room for its open requests fixed that. It also changed when repairs of the exchange are sent, and two
 regression scenarios got worse, one of them to a halt; whether by cause or by chance is unknown. So only backfill leaves that
 room. The exchange can still lose a request this way. Charging the request together with its reservation would cover both.
+
+## A quorum of holders
+
+No repair rate suffices for every chain length, so something else must yield.
+
+| Option | Result |
+|---|---|
+| Every newcomer fetches its share before it registers | Join time grows with the chain even where repair keeps up. Not built |
+| Smaller entries, faster repair | A constant factor |
+| A leaver hands over | Crashes bypass it, and a closed terminal cannot wait. Not built |
+| Only a newcomer that would end the holders' quorum waits (chosen) | One flag in the profile, and one Presence per newcomer |
+
+The chain enforces the rule, so concurrent joins cannot overshoot it. Up to 64 nodes, a quorum of holders includes `f + 1` honest
+ones. Above that the flag counts nodes, not segments: a node with an empty share is a holder, so the rule binds only once most
+nodes have a segment. Departures are not limited. Deltas are left out, since they can be recomputed and a mesh that cannot admit
+nodes cannot. The cost: a mesh of up to 64 stand-in nodes cannot sustain 30% churn once its ledger takes over a lifetime to
+download. We extrapolate that limit at about 10,000 epochs.
+
+A newcomer must know its share before it has a node id. The first 64 ranks by key could be captured by grinding keys, so each
+node is a replica independently, with probability `64 / n`. That also removed the salts and the three replica counts.
+
+Repair now has its own server without slots; one slot had let only one node of a small mesh repair at a time. Its first version
+sent no refusal when it was out of bytes, so requests timed out. With refusals, an offer in the next window and no reserve at the
+receiver, a newcomer among four simulated nodes fetched 72 deltas in 21 epochs instead of 42. A custody proof is now a hash of 32
+bytes, not a slice.
+
+## Erasure codes
+
+`experiments/erasure_history.py`: a model of churn, and the real time of `zfec` for one delta at 1.3B.
+
+| Shards needed | Stored copies | Copies moved per lifetime | Loss if 60% leave | Unreadable behind a symmetric NAT | Codec |
+|---|---|---|---|---|---|
+| 1 of 64 (kept) | 64 | 64 | 2e-12 | 6e-6 | None |
+| 4 of 80 | 20 | 21 | 8e-9 | 2e-3 | 0.11 s |
+| 8 of 80 | 10 | 12 | 9e-6 | 8e-2 | 0.10 s |
+| 16 of 160 | 10 | 12 | 4e-9 | 3e-2 | 0.19 s |
+| 25 of 250 | 10 | 12 | 1e-12 | 2e-2 | 0.28 s |
+
+A code is five times better in traffic at equal loss. At 4,000 nodes and 100B tokens, however, replicas take 0.8 GB of a node's
+40 GB and about 3% of the cap; snapshots and recent deltas take the rest. A code would save 2% of the disk, and needs shard roots
+on the chain, a repairer that pushes, and relays for symmetric NATs. It is not built. It would pay for 1.3B on a few hundred nodes,
+where replicas take 108 GB of 148 GB.
+
+## Results
+
+One seed each, with 32-epoch segments. A tenth of the nodes withhold data, the oldest leave first, and 60% leave at the end.
+Real runs use a model of 37,024 parameters and a cap of eight times its size. Simulated ones use the stand-in's links and cap.
+
+| Run | Nodes | Churn | Replacements | Result |
+|---|---|---|---|---|
+| Real | 152 | One node per epoch | 3 | P1 to P6 kept over 532 epochs. The final probe of 51 nodes took 25 s |
+| Real | 100 | The same | 3 | P1 to P6 kept over 367 epochs. The probe took 13 s |
+| Real | 300 | 7.5 nodes per epoch | 1.6 | Halted at 23 nodes: blocks admitted two to four newcomers |
+| Simulated | 300 | 100% an hour, 20 s tasks | 3 | 546 of 546 epochs fetched, none recomputed |
+| Simulated, two seeds | 20 | 30% an hour, 240 s tasks | 3 | 134 of 134 and 135 of 135 fetched, none recomputed. One node exceeded the cap in a stall |
+| Simulated | 10 | 600% an hour; a node leaves once its replacement is registered | 9 | 725 of 725 entries kept, where the first design lost 364 of 608. 556 deltas recomputed |
+| Simulated | 10 | The same, but nodes leave on schedule | 7 | Shrank to four nodes and halted at epoch 467; then its last holders left |
+
+The simulated run of 300 predates the budget's closing levels and had 48 violations; the ten printed exceeded the cap in one slow
+epoch. In the first two real runs, five and two nodes were behind at the end; those logged were newcomers still at epoch 0.
+
+The runs of 20 nodes suspended delta repair during pauses, which the product does not yet do. Without that, one of the two seeds
+lost six deltas and no entry. A simulated run of 300 nodes at 30% an hour was stopped unfinished in its third replacement. After
+the second, it had lost nothing, but its registry had shrunk to 254.
+
+A real run of 100 nodes without churn checked the disk plan. Its deltas were 15 snapshots' size, as for 100B tokens at 1.3B. The
+plan gave 4.5 MB without the event log; the stores took 2.9 to 4.0 MB, and held the deltas of 81 to 209 of 209 epochs.
