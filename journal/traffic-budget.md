@@ -67,6 +67,10 @@ cap holds if consensus ends within that room.
 
 ## Open
 
+Of 42 seeds of the five hardest families, 17 exceeded the cap before these changes. Together with the default block and
+the exchange's shared deadlines, 12 did, and 7 with `payload_share = 0.4`. Two with tasks of 180 s still stalled. A
+partition of ten epochs on home links cost 88 to 123 kB, of which about 15 kB were prepare votes.
+
 The planner lets the worst node use 66 kB, but the exchange stops at 56 kB. Stopping it at 49 kB gained nothing, because
 missing parts then fail views. A smaller payload helps, at a cost in loss per epoch that was not measured:
 
