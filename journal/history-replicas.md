@@ -134,8 +134,10 @@ The simulated run of 300 predates the budget's closing levels and had 48 violati
 epoch. In the first two real runs, five and two nodes were behind at the end; those logged were newcomers still at epoch 0.
 
 The runs of 20 nodes suspended delta repair during pauses, which the product does not yet do. Without that, one of the two seeds
-lost six deltas and no entry. A simulated run of 300 nodes at 30% an hour was stopped unfinished in its third replacement. After
-the second, it had lost nothing, but its registry had shrunk to 254.
+lost six deltas and no entry. A simulated run of 300 nodes at 30% an hour was stopped during its final downloads. Three
+replacements lost nothing, but its registry shrank to 195, for an unknown reason. After the departure, the 12 inspected disks (an
+eighth of all) lacked 32 entries and 64 deltas. A run of 20 nodes behind NAT lost nothing, but fetched only 444 of 609 epochs
+before a timeout of 6,000 s.
 
 A real run of 100 nodes without churn checked the disk plan. Its deltas were 15 snapshots' size, as for 100B tokens at 1.3B. The
 plan gave 4.5 MB without the event log; the stores took 2.9 to 4.0 MB, and held the deltas of 81 to 209 of 209 epochs.
