@@ -12,6 +12,11 @@ machines, so its times were added to the history. Each row is one run.
 |---|---|---|
 | `19855a0` | Two machines | P1 to P4 and P6 kept. 2.79% of the model size, without the partition's renewals. Epochs were slow for 20 blocks |
 | `a392cf7` | All | P1 to P6 and progress kept; 1.88%. Three empty blocks, and normal epochs after nine |
+| `7391cd7`, seeds 1 and 2 | All | P1 to P6 and progress kept; 1.47% and 1.67%, or 2.82% and 2.40% without renewals. Three empty blocks, of up to 63 s |
+
+On one machine, `adaptive-attack.toml` at `7391cd7` kept P1 to P4, P6 and progress, and banned no honest node. It broke P5 14 times,
+with up to 2.62%. At `a5c7901`, `churn-outruns-eviction.toml` finished but reached 2.11%, and `restart-all-stops-training.toml`
+merged 36 of 48 updates.
 
 ## Faults of `ed5b38b`
 

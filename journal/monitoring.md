@@ -21,7 +21,8 @@ between 5.5 and 0.9 span less than one decade, so it would have left late progre
 ## On a real mesh
 
 Chromium followed 24 processes with home links, two gossip rounds and a forger. A frozen node showed its warning after 4 s.
-A mirror outage raised its alarm at the sixth empty block. A node that was paused for 25 s lost no credit in two of three
+A mirror outage raised its alarm at the sixth empty block, and a tenfold learning rate three epochs after it took effect.
+A node that was paused for 25 s lost no credit in two of three
 trials, because it replayed its tasks; in the third, the dashboard listed the lost epochs.
 
 The status once showed a loss that was 39 epochs old. The 5% cap was the wrong guess: the test bed had turned the periodic

@@ -8,7 +8,7 @@ Each row is one run. None has reached the goal of 20,000 epochs.
 | `19855a0` | 13 at epoch 2,000, and 4 at 6,700 | Halt at 7,854. 56 of 67 rejoins never finished. P1, P5 and P6 broke |
 | `fd74e4f`, 16 public nodes | 5 at 2,550 | Stopped |
 | `6cbe3d1` | 14 at 1,250 | Stopped |
-| `6cbe3d1` with the bound below | 19 at 1,700 and at 2,800; 15 at 3,800 | Followers still lag at times |
+| `6cbe3d1` with the bound below | Median 20 at first, 16 or 17 from epoch 3,000; at least 13 | Stopped at 8,704, before the final checks. No fork |
 
 Nodes that had restarted followed 10 to 60 epochs behind the tip, for thousands of epochs. The first guess was that the few
 servers had no bytes left, since some sent 82 kB in an epoch. But the mesh of public nodes shrank too, with servers at 12 to
@@ -18,4 +18,6 @@ A follower has measured no hop, and assumed 0.1 s. Its polls and retries derive 
 epochs. It now assumes no longer hops than fit into the epochs that its peers report.
 
 In the first run, the median node's private memory rose from 28 MB at epoch 650 to 36 MB at 7,850. The largest descriptor
-count stayed at 144 or 145.
+count stayed at 144 or 145. In the last run, median memory rose from 35 to 39 MB by epoch 4,000 and stayed there, but the
+largest rose from 42 to 59 MB. The median epoch grew from 0.28 s to between 0.38 and 0.46 s. Some followers still lagged for over
+100 epochs; they compete for the same cores, but that cause is unproven.
