@@ -285,3 +285,23 @@ to all downloads did not speed up other joiners.
 | An account holds the only slot with one query per epoch | No join in 120 epochs | Unused capacity adds slots | 10 epochs |
 
 On `benchmark-64.toml` (four seeds, 80 epochs), the share and the voters' limits changed nothing beyond the spread between seeds.
+
+## Serving the shortest download first
+
+In `scenarios/benchmark-16.toml`, one of six simulated seeds shrinks from 16 registered nodes to 6 and halts. I guessed
+that the servers share their bytes among too many downloads, and tried three changes together: the node that lacks the
+fewest deltas goes first, a node behind a symmetric NAT precedes the others at public servers, and a server whose budget
+is spent adds no slots.
+
+| Server | Registered at the end of up to 1,350 epochs, seeds 1 to 6 | 64 nodes, 400 epochs |
+|---|---|---|
+| Order by the first request (kept) | 6 (halted), 15, 14, 15, 15, 14 | 62 |
+| Shortest download first | 9 (halted), 14, 15, 15, 13, 14 | 64 |
+
+The same seed halted, so the changes were not adopted. Both variants ran on `f0ba5be` with leases for a task's base.
+The runs show two other limits:
+
+- A newcomer behind a symmetric NAT reaches only the few public nodes. It gets about 10 to 30 kB per epoch, so a snapshot
+  takes hundreds of epochs, and it may then need a second one. Every run of 16 nodes ended with such a node unfinished.
+- Late in the halted run, newcomers read the ledger from epoch 1 at one or two entries per epoch. Probably too few of the
+  keys that they trusted remained for a skip; I did not confirm that.

@@ -33,3 +33,12 @@ Seconds after the start, from `benchmarks/simulated_join.py`, with one seed and 
 | 48 on home links | 30,000 | 55 | 253 | 381 | 79 |
 
 After one hour of 30% churn, the two meshes on home links had 40 and 41 registered nodes, and 8 and 7 that were behind.
+
+The runs with 31 equal nodes were repeated at `a5c7901`, simulated with three seeds and epochs of 10 s:
+
+| Chain length | Snapshot | First vote | Download at the idle uplink rate | Download within the cap |
+|---|---|---|---|---|
+| 300 | 257, 234, 230 | 299, 297, 359 | 330, 345, 376 | 49 |
+| 30,000 | 222, 229, 240 | 306, 305, 303 | 288, 281, 295 | 49 |
+
+The medians differ by 2%. The last column assumes that servers lengthen the epochs to fill their caps, which they do not.
