@@ -69,6 +69,7 @@ def print_summary(simulation):
     print(
         f"RESULT epochs={len(monitor.chain)} mean={statistics.fmean(periods):.1f} "
         f"median={statistics.median(periods):.1f} max={max(periods):.0f} "
+        f"tokens/s={monitor.latest_state.merged_token_count / max(times, default=1):.0f} "
         f"merged={monitor.judge_progress().merged_share or 0:.3f} "
         f"sent={records.sent_bytes_by_type.total() // node_epoch_count} "
         f"worst={max(records.window_bytes, default=0)} {dict(Counter(item.invariant for item in records.violations))}"
