@@ -23,7 +23,7 @@ from loom_mesh.learning.data.shard_writer import ShardWriter
 from loom_mesh.learning.data.source_files import find_files, has_suffix, normalize_content
 from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenizer, Tokenizer
 
-BATCH_BYTES = 2**20
+BATCH_BYTES = 2**22
 CONCURRENT_BATCH_COUNT = 4  # Reading, writing and a batch's longest document then leave no core idle.
 PENDING_ITEMS_PER_THREAD = 4
 
