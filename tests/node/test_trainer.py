@@ -62,13 +62,15 @@ def test_merged_work_is_credited_after_a_restart_of_all_nodes():
 
 
 def test_slow_member_starts_no_task_that_the_next_finalization_would_make_stale():
-    simulation = Simulation(create_small_config({"pipeline_depth": 3, "era_epochs": 100}))
-    simulation.hosts[0].job_duration_factor = 12
-    assert simulation.run_to_epoch(20)
-    tip_epoch, lags, late_count = 0, set(), 0
-    for event in simulation.monitor.records.events:
-        if event.host_index == 0:
-            tip_epoch = event.fields["epoch"] if event.name == "finalized" else tip_epoch
-            lags |= {tip_epoch - event.fields["base_epoch"]} if event.name == "task_started" else set()
-            late_count += event.name == "task_finished" and not event.fields["in_time"]
+    lags, late_count = set(), 0
+    for factor in (5, 6, 12):
+        simulation = Simulation(create_small_config({"pipeline_depth": 3, "era_epochs": 100}))
+        simulation.hosts[0].job_duration_factor = factor
+        assert simulation.run_to_epoch(20)
+        tip_epoch = 0
+        for event in simulation.monitor.records.events:
+            if event.host_index == 0:
+                tip_epoch = event.fields["epoch"] if event.name == "finalized" else tip_epoch
+                lags |= {tip_epoch - event.fields["base_epoch"]} if event.name == "task_started" else set()
+                late_count += event.name == "task_finished" and not event.fields["in_time"]
     assert late_count and max(lags) == 1
