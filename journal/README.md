@@ -7,6 +7,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 
 - [The speed-up of real meshes](real-speedup.md)
 - [Task sizes by group](task-sizes.md)
+- [A lease for P4, not merged](pace-lease.md)
 - [A benchmark in which an exchange can help](node-speed-benchmark.md)
 - [Adversarial review](adversarial-review.md)
 - [The independent promise check](promise-check.md) †

@@ -15,6 +15,7 @@ class CreditLog:
         self._judged_epoch, self._delay_epochs = start_epoch, pipeline_depth + 2
         self._results: dict[int, Commitment | None] = {}  # By epoch. None if the sketch was not comparable.
         self._open_reasons: dict[int, str] = {}  # By epoch whose credit can still change.
+        self._credited_epochs: set[int] = set()  # Not judged yet. A snapshot can skip the states that show the credit.
 
     def record_result(self, epoch: int, commitment: Commitment | None) -> None:
         self._results[epoch] = commitment
@@ -28,10 +29,14 @@ class CreditLog:
         previous_epoch = self._judged_epoch
         for epoch in range(previous_epoch + 1, state.epoch + 1 - self._delay_epochs)[-MAX_REFUSAL_COUNT:]:
             self._judged_epoch, merged = epoch, state.find_merged_epoch(epoch)
+            if epoch in self._credited_epochs:
+                continue
             if merged is None:  # A snapshot skipped it.
                 self._open_reasons[epoch] = _NO_TASK_REASON
             elif merged.assignment.has_task:
                 self._open_reasons[epoch] = self._explain_refusal(state, merged, node_id)
+        epochs = range(self._judged_epoch + 1, state.epoch + 1)
+        self._credited_epochs = {epoch for epoch in epochs if get_credit_status(state, epoch, node_id) == "credited"}
         for epoch, reason in list(self._open_reasons.items()):
             status = get_credit_status(state, epoch, node_id)
             if status in ("credited", "pending"):
