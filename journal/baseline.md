@@ -32,3 +32,17 @@ local steps instead of 32, so that its task (13 to 15 s) filled an exchange. Its
 Its runs were sized to last four times as long as ours had taken on Zen 5. The machines turned out to be Zen 3, where
 our tasks take three times as long. The lower bounds therefore show factors of only 2.97 and 2.7, although the tag was
 still 0.5 and 0.8 above the target losses. Measure the machine before fixing a run length.
+
+## The redesign against both
+
+`scenarios/attack.toml` with 32 nodes on 32 cores and three groups. The commits alternated, each with its default task size,
+and every run kept P1 to P6. Cells are seconds to a validation loss.
+
+| Commit | Epochs | Task tokens | 3.0 | 2.488 (bigram) | 2.0 |
+|---|---|---|---|---|---|
+| `baseline` | 5 | 16,384 | 46.3, 47.1, 47.6 | not reached | not reached |
+| `ed5b38b` | 3 | 16,384 | 7.7, 7.5, 7.6 | 13.1, 13.2, 13.4 | 18.6, 18.3, 18.5 |
+| `aeb3540` | 12 | 4,096 | 35.3, 36.8, 36.4 | 42.9, 44.4, 44.4 | 59.9, 62.0, 62.3 |
+
+The redesign needs 3.3 to 4.8 times as long as `ed5b38b` here. Its tasks are a quarter as large, and most coefficients are first
+sent after tens of epochs. We did not separate the two causes, and did not compare longer runs or throttled nodes.

@@ -113,15 +113,17 @@ of 0.002, and 0.001 is about 1% of `S`.
 A regression over 27 settings in 40 runs then moved the rates of four roles and the schedule's shape. It also showed that a much
 smaller checkpoint is not free: a weight grid of one step instead of half costs 0.006, and bases another four times as coarse 0.005.
 
-We expected 7% from all of it, and the full model gained 4%:
+We expected 7% from all of it, and the full model gained 1 to 6%:
 
 | Groups, payload, task tokens, epochs | `S` before | After |
 |---|---|---|
 | 12, 8 kB, 2,560, 1,000; `tune` corpus | 3.76, 3.82 | 3.94, 3.93 |
 | 64, 8 kB, 512, 1,600 | 14.0, 13.7, 13.2 | 14.2, 13.8, 13.9 |
-| 64, 8 kB, 3,200, 620 | 7.31 | 7.60 |
+| 64, 8 kB, 3,200, 620 | 7.31, 7.26, 7.51 | 7.60, 7.57, 7.50 |
+| 12, 12 kB, 3,072, 1,200, eras of 128 | 4.09, 4.03, 4.10 | 4.10, 4.05, 4.21 |
 | 16, 16 kB, 80,640, 290 | 2.12 | 2.25 |
 
+The loss still falls with each count from 1 to 64 groups, on both datasets (one seed).
 The 10M run ends at 0.9405. Over three paired seeds, [the six attacks](learner-robust-averaging.md) cost 0.9 to 1.8% of the loss, and
 modelled churn 0.6%.
 
