@@ -44,8 +44,5 @@ bounds a window's inbound traffic.
 
 ## What remains
 
-A holder that refuses a lease but keeps answering queries stays the parent, so its child waits for the repair timer in
-every epoch.
-
 A long epoch costs bytes even without failed views, since paths need upkeep and repairs repeat. A failed consensus round
 adds proposals and votes at public nodes, and is the usual cause of the remaining windows above the cap.
