@@ -45,7 +45,6 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Chain and consensus
 
 - [Draws that a leader cannot steer](frozen-draws.md)
-- [Evicting crashed nodes, and only those](eviction.md)
 - [Departures, expiry and steering](long-run-membership.md)
 - [Timer-driven views and block templates](views-and-templates.md)
 - [A default block bounds failed views](default-block.md)

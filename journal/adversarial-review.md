@@ -89,7 +89,7 @@ during a stall, and the attack still merges 100% on two seeds.
 [Guarantees](../docs/guarantees.md) has those that users must know. All of these are calculated.
 
 - Attackers decide an epoch's attendance if they lead or hold all four roots, about 13% of the epochs. An
-  [eviction](eviction.md) takes twelve such epochs, or four and six witnesses.
+  eviction takes twelve such epochs, or four and six witnesses.
 - On the stand-in, padded attendances and departures can take most of a body.
 - Each account can draw four downloads ahead of newcomers, once per 2.7 epochs per node.
 - All eight nodes of the broadcast core are hostile in 0.07% of the eras on home links. Their epochs then need view 6.

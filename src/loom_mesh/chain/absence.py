@@ -1,4 +1,4 @@
-"""Decides which registered nodes are evicted for absence. See journal/eviction.md.
+"""Decides which registered nodes are evicted for absence.
 
 The heartbeats of a quorum count one miss for every other node. A leader selects them, so an eviction takes either many
 misses under distinct leaders, or few misses and the reports of drawn witnesses, who sign only if epochs are long.
