@@ -94,7 +94,7 @@ def test_interrupted_download_resumes_its_snapshot_and_leaves_no_loose_chunk():
     ("join_epoch", "newcomer_count"),
     [
         pytest.param(
-            27, 4, marks=pytest.mark.xfail(strict=True, reason="the node needs over ten epochs to vote again")
+            27, 4, marks=pytest.mark.xfail(strict=True, reason="the newcomers finish their downloads too soon")
         ),
         (28, 10),
     ],
