@@ -17,11 +17,12 @@ def list_task_sizes(state: ChainState, era: Era, config: RunConfig) -> tuple[int
     controls = state.controls
     if not controls.task_seconds:
         return (controls.sequence_count,) * era.group_count
-    capacities = {
-        node_id: speed * controls.task_seconds / config.model.sequence_length or controls.sequence_count
-        for node_id in state.registry
-        for speed in [state.accounts[node_id].profile.tokens_per_second]
-    }
+
+    def compute_capacity(node_id: int) -> float:
+        speed = state.accounts[node_id].profile.tokens_per_second
+        return speed * controls.task_seconds / config.model.sequence_length if speed else controls.sequence_count
+
+    capacities = {node_id: compute_capacity(node_id) for node_id in state.registry}
     # Hostile nodes can hold the deciding rank of a depleted group, but not the lower quartile of the registry.
     lower_quartile = sorted(capacities.values())[len(capacities) // 4]
     min_size = max(1, lower_quartile / 2, controls.sequence_count / MAX_TASK_SIZE_RATIO)

@@ -112,7 +112,8 @@ class Consensus:
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
         self.is_late = False  # Others may have begun this round long ago, so a proposal opens its view at once.
-        self.timeout_exponent = 0
+        # Timeouts that are too short for any leader would otherwise finalize only default blocks.
+        self._timeout_exponent = aggregators.failed_round_count // 2
         self.min_commit_time = -math.inf  # No commit vote is cast earlier.
         self.quorum = compute_quorum(len(self._registry))
         self.commit_certificate: Certificate | None = None
@@ -330,7 +331,7 @@ class Consensus:
 
     def _compute_view_deadline(self) -> float:
         timing, active_view = self.local.timing, self._find_active_view()
-        factor = TIMEOUT_GROWTH ** min(self.timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
+        factor = TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
         phase_seconds = factor * (timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds)
         spread_seconds = factor * timing.spread_seconds
         if self.view in self._rejected_views:

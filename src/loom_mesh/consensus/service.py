@@ -95,8 +95,6 @@ class ConsensusService:
         ]
         self.instance.min_commit_time = max(times, default=-math.inf)
         self.instance.is_late = self._timely_epoch < local.state.epoch
-        # Timeouts that are too short for any leader would otherwise finalize only default blocks.
-        self.instance.timeout_exponent = self._aggregators.failed_round_count // 2
         self._ready_time = self._lock_time = None
         self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
         self._schedule_status(0)

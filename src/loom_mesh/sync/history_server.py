@@ -15,7 +15,6 @@ from loom_mesh.sync.streams import Stream
 
 # Shares of the uplink that do not wait for idle link time. The ledger cannot be recomputed.
 GUARANTEED_UPLINK_SHARES: dict[int, float] = {Stream.OLD_LEDGER: 0.25, Stream.HISTORY: 0.05}
-# Shares of the traffic cap.
 OFFERS_PER_WINDOW = 3
 MAX_DEFERRED_COUNT = 8
 WINDOW_EPOCHS = 1.5  # In a longer epoch, failed views need the rest of the budget.
