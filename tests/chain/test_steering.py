@@ -73,12 +73,12 @@ def test_removal_bans_a_node_but_keeps_its_credit_and_revokes_an_unused_ticket(c
 
 def test_upgrade_activates_at_85_percent_and_deregisters_the_rest(create_chain):
     chain = create_chain(20)
-    chain.append_block(create_steering(chain, Upgrade(2, "9.1")))
-    state = chain.append_block(*(chain.create_presence(node_id, protocol_version=2) for node_id in range(16)))
-    assert chain.append_block(chain.create_presence(16, protocol_version=2)).upgrade == state.upgrade
+    chain.append_block(create_steering(chain, Upgrade(3, "9.1")))
+    state = chain.append_block(*(chain.create_presence(node_id, protocol_version=3) for node_id in range(16)))
+    assert chain.append_block(chain.create_presence(16, protocol_version=3)).upgrade == state.upgrade
     assert chain.append_block().registry == tuple(range(17))
     assert not chain.is_accepted(chain.create_presence(17))
-    assert chain.is_accepted(chain.create_presence(17, protocol_version=2))
+    assert chain.is_accepted(chain.create_presence(17, protocol_version=3))
     with pytest.raises(ValueError, match=r"install loom-mesh 9\.1 or later"):
         chain.append_block()
 

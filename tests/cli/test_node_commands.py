@@ -27,7 +27,7 @@ def get_program(protocol_version):
 def start_node():
     with contextlib.ExitStack() as cleanup:
 
-        def start(name, options, protocol_version=1):
+        def start(name, options, protocol_version=2):
             command = f"node --device numpy --api 127.0.0.1:0 --data-directory {name} {options}"
             with open(f"{name}.log", "w") as log:
                 process = subprocess.Popen([*get_program(protocol_version), *command.split()], stderr=log)
@@ -114,15 +114,15 @@ def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_
     assert "out of sequence" in run_loom("steer submit change.json --data-directory ada").stderr
     assert "learning_rate_scale=0.0 is invalid" in run_loom("steer train --learning-rate-scale 0 --number 9").stderr
 
-    assert "it has 1 signatures, but threshold=2" in submit_change(run_loom, "upgrade 2 9.1 --key 1.key").stderr
+    assert "it has 1 signatures, but threshold=2" in submit_change(run_loom, "upgrade 3 9.1 --key 1.key").stderr
     assert run_loom("steer sign change.json --key 2.key").exit_status == 0
     assert "0 of 1" in run_loom("steer submit change.json --data-directory ada").stdout
     founder.terminate()
     assert founder.wait(TIMEOUT_SECONDS) == 0
-    upgraded = start_node("ada", "", protocol_version=2)
+    upgraded = start_node("ada", "", protocol_version=3)
     wait_for_log(upgraded, "ada", r"(credited updates(.|\n)*){6}")
     assert "install loom-mesh 9.1 or later" in run_loom("steer show ada").stderr
-    subprocess.run([*get_program(2), *["verify", "--device", "numpy", "--workers", "1", "ada"]], check=True)
+    subprocess.run([*get_program(3), *["verify", "--device", "numpy", "--workers", "1", "ada"]], check=True)
 
 
 def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_options(run_loom, start_node):

@@ -87,7 +87,7 @@ class _Routes:
                 return await self._load_weights(_parse_epoch(epoch, state), offset, resources)
             case ["v1", "checkpoints", epoch, "state"]:
                 old_state = await self._load_state(_parse_epoch(epoch, state), state, resources)
-                return await self._run_job(lambda: Response(msgspec.msgpack.encode(old_state)))
+                return await self._run_job(lambda: Response(old_state.encode_fields()))
             case ["v1", "checkpoints", epoch, "proof"] if number := _parse_epoch(epoch, state):
                 read_path = functools.partial(self._node.archive.read_history_path, number, state)
                 return Response(msgspec.msgpack.encode(await self._history.read_restored(number, read_path)))

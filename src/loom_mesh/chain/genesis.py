@@ -20,12 +20,15 @@ from loom_mesh.chain.records import (
     Profile,
     PublicKey,
     Signature,
+    Upgrade,
     build_possession_message,
     hash_public_key,
 )
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
+
+INITIAL_UPGRADES = {3: Upgrade(1, "0"), 4: Upgrade(2, "0.3.0")}  # By genesis version.
 
 
 class Member(Struct, frozen=True, forbid_unknown_fields=True):
@@ -60,7 +63,7 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     admission_key: PublicKey
     members: tuple[Member, ...]
     seed: bytes
-    version: Literal[3] = 3  # Also the version of every record and message of the run.
+    version: Literal[3, 4] = 4  # It selects the protocol of the first block.
     predecessor: Predecessor | None = None
 
     def __post_init__(self) -> None:

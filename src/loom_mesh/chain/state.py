@@ -289,6 +289,17 @@ class ChainState(Record, frozen=True, dict=True):
     pending_steering: tuple[Steering, ...] = ()
     restore_points: tuple[tuple[int, bytes], ...] = ()  # The epochs that can be adopted, each with its weights root.
     is_finished: bool = False  # No further block follows.
+    # Protocol 2 adds the fields below. Each keeps its default until `has_protocol_2`.
+
+    @property
+    def has_protocol_2(self) -> bool:
+        return self.upgrade.protocol_version >= 2
+
+    def encode_fields(self) -> bytes:
+        """Return the bytes that `state_root` covers: the fields of the active protocol."""
+        values = msgspec.structs.astuple(self)
+        field_count = len(values) if self.has_protocol_2 else self.__struct_fields__.index("is_finished") + 1
+        return msgspec.msgpack.encode(values[:field_count])
 
     @functools.cached_property
     def _account_index(self) -> AccountIndex:
@@ -302,7 +313,7 @@ class ChainState(Record, frozen=True, dict=True):
     @functools.cached_property
     def state_root(self) -> bytes:
         """The root of the blob tree over the encoded state. The next block holds it."""
-        return hash_bytes(build_index_blobs([msgspec.msgpack.encode(self)], STATE_CHUNK_BYTES)[-1])
+        return hash_bytes(build_index_blobs([self.encode_fields()], STATE_CHUNK_BYTES)[-1])
 
     @property
     def history_root(self) -> bytes:

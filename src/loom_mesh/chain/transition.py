@@ -17,7 +17,7 @@ from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.credit import advance_periods, is_settled
-from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.genesis import INITIAL_UPGRADES, Genesis
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Authority,
@@ -29,7 +29,6 @@ from loom_mesh.chain.records import (
     LedgerEntry,
     Manifest,
     Topic,
-    Upgrade,
     get_commitments,
     hash_block,
     hash_public_key,
@@ -93,12 +92,18 @@ class ChainRules:
         buckets: dict[int, list[ExpiredAccount]] = {}
         for key_hash, account in inherited.items():
             buckets.setdefault(key_hash[0], []).append(account)
+        upgrade = INITIAL_UPGRADES[genesis.version]
         state = ChainState(
             epoch=0,
             block_hash=genesis.run_id,
             history_peaks=(genesis.run_id,),
             beacon=hash_values("initial beacon", genesis.seed),
-            accounts=tuple(Account(member.identity, -1, member.create_profile()) for member in genesis.members),
+            accounts=tuple(
+                Account(
+                    member.identity, -1, replace(member.create_profile(), protocol_version=upgrade.protocol_version)
+                )
+                for member in genesis.members
+            ),
             removal_epochs={},
             expired_accounts={index: tuple(bucket) for index, bucket in buckets.items()},
             used_invitations={},
@@ -126,7 +131,7 @@ class ChainRules:
                 final_epoch=config.mesh.final_epoch or 0,
                 task_seconds=config.mesh.task_seconds or 0.0,
             ),
-            upgrade=Upgrade(1, "0"),
+            upgrade=upgrade,
         )
         state = replace(state, candidates=state.roster)
         for _ in range(genesis.config.mesh.pipeline_depth):

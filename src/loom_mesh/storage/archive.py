@@ -74,7 +74,7 @@ class Archive:
         return values, [msgspec.msgpack.encode(entry.block), *inner_nodes]
 
     def encode_state(self, state: ChainState) -> dict[str, object]:
-        return {f"state/{state.epoch}": state}
+        return {f"state/{state.epoch}": msgspec.Raw(state.encode_fields())}
 
     def encode_skip(self, state: ChainState) -> dict[str, object]:
         return self.encode_state(state) | {"first_epoch": state.epoch, "latest_epoch": state.epoch}
@@ -116,7 +116,7 @@ class Archive:
         return nodes
 
     def read_parent_state(self, block: Block) -> ChainState:
-        return decode_parent_state(block, msgspec.msgpack.encode(self.read_state(block.epoch - 1)))
+        return decode_parent_state(block, self.read_state(block.epoch - 1).encode_fields())
 
     def list_missing_parts(self, entry: LedgerEntry) -> list[bytes]:
         return [digest for digest in list_part_digests(entry.manifest) if self.store.read_blob(digest) is None]

@@ -8,8 +8,6 @@ import functools
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-import msgspec
-
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
@@ -156,7 +154,7 @@ class Ledger:
         if uses_ticket:
             self.state_sync.start_from_descendant(self.trusted_epoch, self._trusted_hash)
         else:
-            max_bytes = MAX_STATE_GROWTH * len(msgspec.msgpack.encode(self.state)) + STATE_GROWTH_ALLOWANCE_BYTES
+            max_bytes = MAX_STATE_GROWTH * len(self.state.encode_fields()) + STATE_GROWTH_ALLOWANCE_BYTES
             self.state_sync.start_from_registry(self.state, max_bytes)
 
     def _end_skip(self, epoch: int, state: ChainState | None) -> None:
