@@ -66,6 +66,15 @@ def merge_departures(
     return [Departure(epoch, aggregate) for epoch, aggregate in merged.items()]
 
 
+def _is_decodable(operation: Operation) -> bool:
+    """Only decoding checks the bounds of a record, and a leader's own operations reach its pool without it."""
+    try:
+        msgspec.msgpack.decode(msgspec.msgpack.encode((operation,)), type=Body)
+    except msgspec.ValidationError:
+        return False
+    return True
+
+
 def _measure_coverage(operation: Operation) -> int:
     if isinstance(operation, Presence):
         return operation.epoch  # It covers the heartbeats up to this one.
@@ -191,7 +200,12 @@ class OperationPool:
             # Each repetition of a Presence is valid after the previous one.
             key = get_subject(operation) if isinstance(operation, Presence) else operation
             size, apply = len(msgspec.msgpack.encode(operation)), functools.partial(editor.apply_operation, operation)
-            if size <= free_bytes and key not in body and check_operation(operation, apply):
+            if (
+                size <= free_bytes
+                and key not in body
+                and _is_decodable(operation)
+                and check_operation(operation, apply)
+            ):
                 body[key] = operation
                 free_bytes -= size
         return tuple(body.values())

@@ -4,6 +4,7 @@ import math
 
 MAX_INTERVAL_EPOCHS = 256  # Each declaration takes a Presence, and a household's uploads come and go.
 RATE_TOLERANCE = 0.25
+MAX_BYTES_PER_SECOND = 2**31 - 1  # The bound of `Profile.uplink_bytes_per_second`.
 
 
 class UplinkDeclaration:
@@ -13,6 +14,7 @@ class UplinkDeclaration:
 
     def select_new_rate(self, bytes_per_second: float, epoch: int) -> int | None:
         """Return the rate to declare at `epoch`, if the measured `bytes_per_second` calls for one."""
+        bytes_per_second = min(bytes_per_second, MAX_BYTES_PER_SECOND)
         is_unchanged = math.isclose(bytes_per_second, self._bytes_per_second, rel_tol=RATE_TOLERANCE)
         if is_unchanged or epoch < self._epoch + self._interval_epochs:
             return None
