@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import os
 import random
 import shutil
@@ -219,3 +220,43 @@ def test_reader_needs_no_writable_disk(tmp_path, has_crashed):
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, original_limits)
     assert value == b"value"
+
+
+def test_files_of_the_user_stay_in_a_linked_store(tmp_path):
+    (user_path := tmp_path / "disk" / "files" / "thesis.txt").parent.mkdir(parents=True)
+    user_path.write_text("text")
+    (directory := tmp_path / "store").symlink_to(tmp_path / "disk")
+    for is_damaged in (False, False, True):
+        if is_damaged:
+            (directory / DATABASE_NAME).write_bytes(LARGE_BLOB)
+        with DiskStore(directory) as store:
+            store.write_batch({}, [LARGE_BLOB])
+        assert user_path.read_text() == "text"
+        assert directory.is_symlink()
+
+
+@pytest.mark.parametrize("remove_database", [Path.unlink, lambda path: path.write_bytes(b"")])
+def test_files_of_a_missing_database_are_moved_aside(directory, remove_database):
+    with DiskStore(directory) as store:
+        store.write_batch({VOTE_LOG_KEY: b"vote"}, [LARGE_BLOB])
+    remove_database(directory / DATABASE_NAME)
+    with DiskStore(directory) as store:
+        assert store.read_record(VOTE_LOG_KEY) == b"vote"
+    (path,) = (directory.with_name("store.corrupt-1") / "files").iterdir()
+    assert path.read_bytes() == LARGE_BLOB
+
+
+def test_corrupt_database_on_a_mount_point_is_moved_into_a_subdirectory(directory, monkeypatch):
+    def rename_within_mount(source, target, rename=os.rename):
+        if directory not in Path(source).parents or directory not in Path(target).parents:
+            raise OSError(errno.EXDEV, "Invalid cross-device link")
+        rename(source, target)
+
+    with DiskStore(directory) as store:
+        store.write_batch({VOTE_LOG_KEY: b"vote"})
+    (directory / DATABASE_NAME).write_bytes(LARGE_BLOB)
+    monkeypatch.setattr(os, "rename", rename_within_mount)
+    with DiskStore(directory) as store:
+        assert store.read_record(VOTE_LOG_KEY) == b"vote"
+    assert (directory / "store.corrupt-1" / DATABASE_NAME).read_bytes() == LARGE_BLOB
+    assert list(directory.parent.iterdir()) == [directory]

@@ -7,6 +7,7 @@ a large write holds the database lock only for its index rows. Every read verifi
 import contextlib
 import itertools
 import logging
+import re
 import secrets
 import shutil
 import sqlite3
@@ -16,7 +17,8 @@ from pathlib import Path
 from threading import Lock
 from typing import Any, Self
 
-from loom_mesh.storage.files import open_atomic_file, sync_directory, sync_file, write_atomic_file
+from loom_mesh.filesystem.directories import create_directory, sync_directory
+from loom_mesh.storage.files import open_atomic_file, sync_file, write_atomic_file
 from loom_mesh.storage.interface import VOTE_LOG_KEY, StorageError
 from loom_mesh.storage.record_mirror import read_mirror, write_mirror
 
@@ -39,6 +41,7 @@ _SCHEMA = f"""
     COMMIT;
 """
 _LOST_DATA_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, sqlite3.SQLITE_IOERR_FSYNC)
+_OWN_FILE_NAME = re.compile(r"([0-9a-f]{16}|[0-9a-f]{64})(\.[0-9a-f]{8}\.tmp)?")  # A snapshot or a large blob.
 _LIST_SCHEMA = "SELECT CAST(sql AS BLOB) FROM sqlite_master ORDER BY name"
 
 
@@ -76,11 +79,9 @@ class DiskStore:
             except CorruptStoreError as error:
                 if read_only:
                     raise
-                candidates = (directory.with_name(f"{directory.name}.corrupt-{index}") for index in itertools.count(1))
-                target = directory.rename(next(path for path in candidates if not path.exists()))
-                logger.warning("%s; moved it to %s and starting with an empty store", error, target)
+                logger.warning("%s; moved it to %s and starting with an empty store", error, self._move_aside())
                 self._open_connections(read_only)
-                if vote_log := read_mirror(target / VOTE_LOG_KEY):
+                if vote_log := read_mirror(directory / VOTE_LOG_KEY):
                     self.write_batch({VOTE_LOG_KEY: vote_log})
 
     def __enter__(self) -> Self:
@@ -237,8 +238,8 @@ class DiskStore:
 
     def _open_connections(self, read_only: bool, lockless_options: str = "") -> None:
         if not read_only:
-            self._files_directory.mkdir(parents=True, exist_ok=True)
-            self._verify_write_version()
+            create_directory(self._files_directory)
+            self._verify_header()
         with contextlib.ExitStack() as cleanup:
             self._writer = cleanup.enter_context(contextlib.closing(self._open_connection(read_only, lockless_options)))
             self._reader = cleanup.enter_context(contextlib.closing(self._open_connection(True, lockless_options)))
@@ -262,11 +263,41 @@ class DiskStore:
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
         return connection
 
-    def _verify_write_version(self) -> None:
-        """SQLite silently opens a database read-only if this byte of its header is damaged."""
+    def _list_own_files(self) -> list[Path]:
+        """`directory` may be a link to a disk that also holds the user's files."""
+        paths = self._files_directory.iterdir()
+        return [path for path in paths if _OWN_FILE_NAME.fullmatch(path.name) and path.is_file()]
+
+    def _move_aside(self) -> Path:
+        """Move the database and its files to a new directory, and return that. The vote log's mirror stays."""
+        try:
+            target = self._move_database(self.directory if self.directory.is_symlink() else self.directory.parent)
+        except OSError:  # `directory` is a mount point.
+            target = self._move_database(self.directory)
+        (target / "files").mkdir()
+        for path in self._list_own_files():
+            shutil.move(path, target / "files")
+        return target
+
+    def _move_database(self, parent: Path) -> Path:
+        candidates = (parent / f"{self.directory.name}.corrupt-{index}" for index in itertools.count(1))
+        create_directory(target := next(path for path in candidates if not path.exists()))
+        try:
+            for path in sorted(self.directory.glob(f"{DATABASE_NAME}*")):
+                path.rename(target / path.name)
+        except OSError:
+            target.rmdir()
+            raise
+        return target
+
+    def _verify_header(self) -> None:
+        header = b""
         with contextlib.suppress(FileNotFoundError), (self.directory / DATABASE_NAME).open("rb") as file:
-            if file.read(19)[18:] > b"\x02":
-                raise CorruptStoreError(f"the store in {self.directory} is corrupt: its header is damaged")
+            header = file.read(19)
+        if not header and self._list_own_files():
+            raise CorruptStoreError(f"the store in {self.directory} is corrupt: {DATABASE_NAME} is missing or empty")
+        if header[18:] > b"\x02":  # SQLite silently opens a database read-only if this byte is damaged.
+            raise CorruptStoreError(f"the store in {self.directory} is corrupt: its header is damaged")
 
     def _verify_format(self) -> bool:
         """Return whether the database is still empty."""
@@ -298,8 +329,8 @@ class DiskStore:
             write_mirror(self.directory / VOTE_LOG_KEY, vote_log)
         query = "SELECT digest FROM blobs WHERE value IS NULL UNION ALL SELECT file_id FROM snapshots"
         referenced_names = {row[0].hex() for row in self._writer.execute(query) if isinstance(row[0], bytes)}
-        for path in self._files_directory.iterdir():
-            if path.name not in referenced_names and path.is_file():
+        for path in self._list_own_files():
+            if path.name not in referenced_names:
                 path.unlink()
 
 

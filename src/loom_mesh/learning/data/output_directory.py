@@ -1,26 +1,78 @@
 """Creating an output directory atomically."""
 
 import contextlib
-import tempfile
+import json
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
+
+import filelock
+
+from loom_mesh.filesystem.directories import create_directory, sync_directory, sync_tree
+
+_PARTIAL_NAME = ".partial-output"
 
 
 @contextlib.contextmanager
 def create_output_directory(output_directory: Path) -> Iterator[Path]:
-    """Yield a staging directory that becomes `output_directory` on success and is removed on failure."""
-    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
-        raise FileExistsError(f"output_directory={str(output_directory)!r} exists and is not an empty directory")
+    """Yield a staging directory that becomes the synced `output_directory` on success and is removed on failure.
+
+    What a killed call has left for the same `output_directory` is removed first.
+    """
+    error = FileExistsError(f"output_directory={str(output_directory)!r} exists and is not an empty directory")
     output_directory = output_directory.resolve()
-    output_directory.parent.mkdir(parents=True, exist_ok=True)
     # An existing directory may be a mount point or the working directory, so it is filled instead of replaced.
-    parent_directory = output_directory if output_directory.exists() else output_directory.parent
-    with tempfile.TemporaryDirectory(prefix=".partial-", dir=parent_directory) as temporary_directory:
-        staging_directory = Path(temporary_directory, "output")
-        staging_directory.mkdir()
-        yield staging_directory
-        if parent_directory == output_directory:
-            for path in list(staging_directory.iterdir()):
-                path.rename(output_directory / path.name)
-        else:
-            staging_directory.rename(output_directory)
+    if is_existing := output_directory.exists():
+        partial_directory = output_directory / _PARTIAL_NAME
+        if not output_directory.is_dir() or (any(output_directory.iterdir()) and not partial_directory.is_dir()):
+            raise error
+    else:
+        partial_directory = output_directory.with_name(f"{_PARTIAL_NAME}-{output_directory.name}")
+    staging_directory, journal_path = partial_directory / "output", partial_directory / "moved-files.json"
+    with _lock_directory(partial_directory, output_directory):
+        try:
+            _discard_output(staging_directory, journal_path, output_directory)
+            if output_directory.exists() and set(output_directory.iterdir()) - {partial_directory}:
+                raise error
+            staging_directory.mkdir()
+            yield staging_directory
+            sync_tree(staging_directory)
+            if is_existing:
+                inodes = {path.name: path.stat().st_ino for path in staging_directory.iterdir()}
+                journal_path.write_text(json.dumps(inodes))
+                for name in inodes:
+                    (staging_directory / name).rename(output_directory / name)
+                journal_path.unlink()
+            else:
+                staging_directory.rename(output_directory)
+            sync_directory(partial_directory)
+            sync_directory(partial_directory.parent)
+        finally:
+            _discard_output(staging_directory, journal_path, output_directory)
+
+
+@contextlib.contextmanager
+def _lock_directory(partial_directory: Path, output_directory: Path) -> Iterator[None]:
+    create_directory(partial_directory)
+    lock = filelock.FileLock(lock_path := partial_directory / "lock")
+    try:
+        lock.acquire(timeout=0)
+    except filelock.Timeout:
+        raise FileExistsError(f"another command is writing output_directory={str(output_directory)!r}") from None
+    try:
+        yield
+    finally:
+        lock.release()
+        with contextlib.suppress(OSError):  # The next command may already use the directory.
+            lock_path.unlink(missing_ok=True)
+            partial_directory.rmdir()
+
+
+def _discard_output(staging_directory: Path, journal_path: Path, output_directory: Path) -> None:
+    """Remove the staged files, including those that an interrupted call has already moved to `output_directory`."""
+    with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):  # Nothing has been moved.
+        for name, inode in json.loads(journal_path.read_text()).items():
+            if (path := output_directory / name).exists() and path.stat().st_ino == inode:
+                path.rename(staging_directory / name)
+    journal_path.unlink(missing_ok=True)
+    shutil.rmtree(staging_directory, ignore_errors=True)
