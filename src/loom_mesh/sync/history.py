@@ -170,8 +170,9 @@ class History:
         if isinstance(missing, MissingBlobs):
             self._fetch_blobs(channel, epochs.start, missing)
         elif isinstance(missing, Block):
-            rules, epoch = self._archive.rules, missing.epoch - 1
-            self._state_sync = StateSync(self._outbox, rules, channel, channel, epoch, self._store_state)
+            archive, epoch = self._archive, missing.epoch - 1
+            self._state_sync = StateSync(self._outbox, archive, channel, channel, epoch, self._store_state, str(epoch))
+            self._state_sync.on_progress = self._record_progress
             self._state_sync.start_from_block(missing)
         else:
             self._parent = missing

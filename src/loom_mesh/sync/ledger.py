@@ -26,6 +26,8 @@ MAX_REGISTRATION_LAG_EPOCHS = 5
 STALL_EPOCHS = 2  # After this many epoch durations without an entry, the peers' claims are believed.
 MAX_STATE_GROWTH = 8  # In one skip. It bounds the download that a forged block can cause.
 STATE_GROWTH_ALLOWANCE_BYTES = 64 << 10
+EXPIRING_TIMEOUT_SHARE = 0.25  # Of the timeout, for a state that peers may have deleted.
+ACCOUNTS_PER_ENTRY = 2  # This many accounts of a state take the bytes of a small entry.
 
 
 class UntrustedChainError(ValueError):
@@ -64,6 +66,7 @@ class Ledger:
         self._entries = EntryDownload(channels[Stream.ENTRY], local.rules, self._append_downloads)
         self._highest_claim, self._may_skip = 0, True
         self.state_sync: StateSync | None = None
+        self._needs_permanent_state = False  # A state has expired during its download.
         self._skip_limit_epoch = 0  # After a failed skip, none passes this epoch.
         self.state, self.first_epoch = local.state, 0  # The entries after `first_epoch` are stored without a gap.
         with contextlib.suppress(ChainError):
@@ -123,14 +126,14 @@ class Ledger:
 
     def continue_download(self, snapshot_epoch: int, timeout_seconds: float) -> None:
         """`snapshot_epoch` is that of the snapshot which this node will need, or 0 if it will apply every delta."""
-        if self.state_sync and (
-            self.state_sync.epoch <= self.state.epoch
-            or self.is_caught_up
-            or self._archive.layout.is_state_expiring(self.state_sync.epoch, self.estimate_latest_epoch())
-            or self._outbox.time() - self.state_sync.progress_time > timeout_seconds
-        ):
-            self.state_sync.cancel()
-            self.state_sync = None
+        if state_sync := self.state_sync:
+            is_expiring = self._archive.layout.is_state_expiring(state_sync.epoch, self.estimate_latest_epoch())
+            idle_seconds = self._outbox.time() - state_sync.progress_time
+            has_timed_out = idle_seconds > timeout_seconds * (EXPIRING_TIMEOUT_SHARE if is_expiring else 1)
+            if state_sync.epoch <= self.state.epoch or self.is_caught_up or has_timed_out:
+                self._needs_permanent_state |= has_timed_out and is_expiring
+                state_sync.cancel()
+                self.state_sync = None
         if snapshot_epoch and self._may_skip and not (self.state_sync or self.is_caught_up):
             self._start_skip(snapshot_epoch)
         self._append_downloads()
@@ -144,13 +147,18 @@ class Ledger:
         epoch = layout.find_state_epoch(
             min(snapshot_epoch, self.trusted_epoch if uses_ticket else latest_epoch), latest_epoch
         )
+        if self._needs_permanent_state:
+            epoch = layout.find_segment_start(epoch + 1)
         if self._skip_limit_epoch > self.state.epoch:
             epoch = min(epoch, layout.find_segment_start(self._skip_limit_epoch))
         if epoch <= self.state.epoch + layout.state_interval_epochs:
             return
+        # A large state is old once it has arrived, so each skip would otherwise be followed by another.
+        if self.first_epoch and (epoch - self.state.epoch) * ACCOUNTS_PER_ENTRY <= len(self.state.accounts):
+            return
         blocks, states = self._channels[Stream.BLOCK], self._channels[Stream.STATE]
         on_done = functools.partial(self._end_skip, epoch)
-        self.state_sync = StateSync(self._outbox, self._rules, blocks, states, epoch, on_done)
+        self.state_sync = StateSync(self._outbox, self._archive, blocks, states, epoch, on_done, "skip")
         if uses_ticket:
             self.state_sync.start_from_descendant(self.trusted_epoch, self._trusted_hash)
         else:

@@ -1,4 +1,8 @@
-"""Downloads one chain state, so that the ledger can skip the entries before it."""
+"""Downloads one chain state, so that the ledger can skip the entries before it.
+
+Chunks are stored as they arrive, so a later attempt resumes. They are records named by their position, not blobs:
+a forged tree could name any blob, and its deletion would then destroy that.
+"""
 
 import functools
 from collections.abc import Callable
@@ -6,10 +10,11 @@ from collections.abc import Callable
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
 from loom_mesh.chain.records import MAX_BITMAP_BYTES, Block, hash_block
 from loom_mesh.chain.state import STATE_CHUNK_BYTES, ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import parse_index_blob
+from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.overlay.effects import JobQueue, Outbox
-from loom_mesh.storage.archive import decode_value
+from loom_mesh.storage.archive import Archive, decode_value
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
 
 MAX_TRUSTED_STATE_BYTES = 1 << 30
@@ -23,13 +28,18 @@ class StateSync:
     def __init__(
         self,
         outbox: Outbox,
-        rules: ChainRules,
+        archive: Archive,
         blocks: Channel,
         states: Channel,
         epoch: int,
         on_done: Callable[[ChainState | None], None],
+        cache_name: str,
     ) -> None:
-        self._outbox, self._rules, self._blocks, self._states, self._on_done = outbox, rules, blocks, states, on_done
+        """Attempts with the same `cache_name` reuse or overwrite each other's chunks."""
+        self._outbox, self._archive, self._rules, self._on_done = outbox, archive, archive.rules, on_done
+        self._blocks, self._states, self._cache_name = blocks, states, cache_name
+        self._chunk_keys: list[str] = []
+        self.on_progress: Callable[[], None] = lambda: None
         self.epoch, self.progress_time = epoch, outbox.time()
         self._max_bytes = MAX_TRUSTED_STATE_BYTES
         self._is_final: Callable[[ChainState], bool] = lambda state: True
@@ -80,7 +90,13 @@ class StateSync:
     def _fetch_level(self, block: Block, digests: list[bytes], max_height: int) -> None:
         """Fetch one level of the state's blob tree. A forged tree is bounded before its leaves are requested."""
         blobs: dict[bytes, bytes] = {}
-        missing = list(dict.fromkeys(digests))
+        keys = {digest: f"state_chunk/{self._cache_name}/{max_height}/{index}" for index, digest in enumerate(digests)}
+        for digest, key in keys.items():
+            if (stored := self._archive.read_value(key, bytes)) and hash_bytes(stored) == digest:
+                blobs[digest] = stored
+                self._chunk_keys.append(key)
+        missing = [digest for digest in keys if digest not in blobs]
+        stored_count = len(blobs)
 
         def fetch_blob(index: int) -> None:
             for digest in missing[index : index + 1]:
@@ -88,12 +104,19 @@ class StateSync:
 
         def add_blob(digest: bytes, blob: bytes) -> None:
             blobs[digest], self.progress_time = blob, self._outbox.time()
-            fetch_blob(MAX_PENDING_COUNT + len(blobs) - 1)
-            if len(blobs) == len(missing):
+            self._outbox.write_values({keys[digest]: blob})
+            self._chunk_keys.append(keys[digest])
+            self.on_progress()
+            fetch_blob(MAX_PENDING_COUNT + len(blobs) - stored_count - 1)
+            check_level()
+
+        def check_level() -> None:
+            if len(blobs) == len(keys):
                 self._handle_level(block, [blobs[digest] for digest in digests], max_height)
 
         for index in range(MAX_PENDING_COUNT):
             fetch_blob(index)
+        check_level()
 
     def _handle_level(self, block: Block, blobs: list[bytes], max_height: int) -> None:
         if max_height == 0:
@@ -118,3 +141,4 @@ class StateSync:
             self._unverified_source = None if state else self._unverified_source
             self.cancel()
             self._on_done(state)
+            self._outbox.write_values(dict.fromkeys(self._chunk_keys))
