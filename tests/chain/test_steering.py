@@ -13,6 +13,7 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.learning.hyperparameters import compute_rate_share
 
 
 def create_steering(chain, change, epoch=0, keys=None):
@@ -106,3 +107,53 @@ def test_adoption_needs_a_restore_point_and_a_quorum_of_holders_besides_the_host
     assignments = [chain.append_block().assignments[-1] for _ in range(3)]
     assert [(item.adoption, item.has_task) for item in assignments] == [(change, False), (None, False), (None, True)]
     assert set(assignments[-1].residual_start_epochs) == {assignments[-1].epoch}
+
+
+@pytest.mark.parametrize("has_new_signers", [True, False])
+def test_new_steering_keys_withdraw_the_changes_that_the_old_ones_scheduled(chain, has_new_signers):
+    old_authority, new_key = chain.state.authority, chain.create_key("new").public_key
+    chain.append_block(create_steering(chain, old_authority, epoch=6))
+    new_authority = Authority(new_key, (new_key,) if has_new_signers else old_authority.steering_keys, 1)
+    chain.append_block(create_steering(chain, new_authority))
+    for _ in range(6):
+        chain.append_block()
+    assert chain.state.authority == (new_authority if has_new_signers else old_authority)
+
+
+def finish_run(chain, changes):
+    """Return the assignments of all blocks. `changes` is by the epoch of the block that holds each."""
+    assignments = []
+    while not chain.state.is_finished:
+        assert chain.state.epoch < 100
+        assignments.append(chain.state.assignments[0])
+        change = changes.get(chain.state.epoch + 1)
+        chain.append_block(*([create_steering(chain, change)] if change else []), is_empty=True)
+    return assignments
+
+
+@pytest.mark.parametrize("depth", [1, 2, 3])
+@pytest.mark.parametrize("pause_epoch", [1, 7, 9, 10])
+def test_pause_changes_neither_the_number_of_tasks_nor_their_rates_and_data(create_chain, depth, pause_epoch):
+    def list_tasks(changes):
+        chain = create_chain(final_epoch=10, pipeline_depth=depth)
+        config = chain.genesis.config
+        tasks = [
+            (compute_rate_share(config.model, config.training, item.settings, item.epoch), item.first_sequence_index)
+            for item in finish_run(chain, changes)
+            if item.has_task
+        ]
+        assert chain.state.steering_count == len(changes) and len(tasks) == 10
+        return tasks
+
+    changes = {pause_epoch: ChangeTraining(is_paused=True), 30: ChangeTraining(is_paused=False)}
+    assert list_tasks(changes) == list_tasks({})
+
+
+@pytest.mark.parametrize("ready_epoch", [6, 9, 10, 20])
+def test_run_does_not_finish_before_its_adoption(create_chain, ready_epoch):
+    chain, change = create_chain(final_epoch=10), AdoptWeights(4, bytes(32))
+    for epoch in range(1, ready_epoch):
+        operations = [create_steering(chain, change, epoch=11)] if epoch == 5 else []
+        assert not chain.append_block(*operations, is_empty=True).is_finished
+    chain.append_block(*(chain.create_presence(node_id, prepared_epoch=4) for node_id in range(16)), is_empty=True)
+    assert change in [assignment.adoption for assignment in finish_run(chain, {})]

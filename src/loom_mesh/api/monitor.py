@@ -107,11 +107,12 @@ class Monitor:
             if not status.stall_reason:  # Only a stall lowers the rate between two finalizations.
                 elapsed_seconds -= status.seconds_since_finalization
             elapsed_seconds, final_epoch = max(elapsed_seconds, 1e-3), state.controls.final_epoch
+            remaining_epoch_count = max(0, final_epoch - state.trained_epoch_count)
             epoch_seconds = elapsed_seconds / (state.epoch - first.epoch)
             training = replace(
                 training,
                 tokens_per_second=(state.merged_token_count - first.token_count) / elapsed_seconds,
-                remaining_seconds=max(0, final_epoch - state.epoch) * epoch_seconds if final_epoch else None,
+                remaining_seconds=remaining_epoch_count * epoch_seconds if final_epoch else None,
             )
         return replace(status, activity=describe_activity(status), training=training)
 

@@ -92,6 +92,7 @@ def describe_overview(
         "parameter_count": genesis.config.model.parameter_count,
         "epoch": state.epoch,
         "final_epoch": state.controls.final_epoch or None,
+        "trained_epoch_count": state.trained_epoch_count,
         "checkpoints": [msgspec.structs.replace(describe_checkpoint(entry), entry=None) for entry in recent_entries],
         "membership": {
             "account_count": len(nodes),

@@ -73,10 +73,10 @@ def verify_admission(
     admission: bytes,
     invitation: InvitationProof | None,
 ) -> bool:
-    """Return whether the current admission key admits `identity`. Tickets of the predecessor run stay valid."""
+    """Return whether the current admission key admits `identity`. Tickets of earlier runs stay valid."""
     message, keys = build_admission_message(genesis.run_id, identity), [state.authority.admission_key]
     if invitation is None:
-        run_ids = [genesis.run_id, genesis.predecessor.run_id] if genesis.predecessor else [genesis.run_id]
+        run_ids = genesis.run_id, *genesis.ancestor_run_ids
         return any(scheme.verify_signature(keys, build_admission_message(run, identity), admission) for run in run_ids)
     invitation_message = _build_invitation_message(genesis.run_id, invitation.public_key, invitation.expiry_epoch)
     return (

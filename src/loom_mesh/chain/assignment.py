@@ -19,7 +19,7 @@ from loom_mesh.chain.task_sizes import list_task_sizes
 from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, MAX_ATTESTER_COUNT, compute_frozen_threshold
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.epoch_settings import EpochSettings, RateSchedule
 
 LAG_EPOCHS = 16
 ERA_CHANGE_DIVISOR = 5  # An era ends once this fraction of its attesters has left, or of the candidates is new.
@@ -130,20 +130,26 @@ def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignm
     )
 
 
-def _derive_settings(genesis: Genesis, state: ChainState, era: Era) -> EpochSettings:
+def _derive_settings(genesis: Genesis, state: ChainState, era: Era, epoch_offset: int) -> EpochSettings:
     controls, task_sizes = state.controls, list_task_sizes(state, era, genesis.config)
+    final_epoch = controls.final_epoch or None
     return replace(
         create_epoch_settings(genesis.config, era.exchange),
         sequence_count=round(sum(task_sizes) / len(task_sizes)),
         task_sizes=task_sizes,
         learning_rate_scale=controls.learning_rate_scale,
-        final_epoch=controls.final_epoch or None,
+        final_epoch=RateSchedule(final_epoch, epoch_offset) if epoch_offset else final_epoch,
         data=controls.data,
     )
 
 
-def _count_assigned_sequences(latest: Assignment) -> int:
-    return latest.first_sequence_index + latest.has_task * sum(latest.settings.task_sizes)
+def _compute_training_position(genesis: Genesis, state: ChainState, previous: Assignment | None) -> tuple[int, int]:
+    """Return the `epoch_offset` and the `first_sequence_index` of the assignment after `previous`."""
+    if previous is None:
+        inherited = genesis.inherited_state
+        return inherited.trained_epoch_count, inherited.first_sequence_index
+    epoch_offset = previous.settings.rate_schedule.epoch_offset - (state.has_protocol_2 and not previous.has_task)
+    return epoch_offset, previous.first_sequence_index + previous.has_task * sum(previous.settings.task_sizes)
 
 
 def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment | None) -> ChainState:
@@ -159,6 +165,7 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
     leaders = list(filter(set(state.registry).__contains__, shuffle_nodes(candidates.nodes, "leader", seed)))
     leader = state.next_leader if state.next_leader in state.registry else leaders[-1]
     next_leader = next((node_id for node_id in leaders if node_id not in state.failed_leaders), leaders[0])
+    epoch_offset, first_sequence_index = _compute_training_position(genesis, state, previous)
     assignment = Assignment(
         epoch,
         state.epoch,
@@ -171,8 +178,8 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         state.roster.public_nodes or state.registry,
         leader,
         state.controls,
-        _derive_settings(genesis, state, era),
+        _derive_settings(genesis, state, era, epoch_offset),
         mergers,
-        _count_assigned_sequences(previous) if previous else 0,
+        first_sequence_index,
     )
     return replace(state, assignments=(*state.assignments, assignment), next_leader=next_leader)

@@ -3,15 +3,16 @@
 import functools
 import ipaddress
 from collections.abc import Sequence
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan, create_plan, validate_group_count
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, Reachability
 from loom_mesh.chain.records import (
+    Authority,
     Digest,
     ExpiredAccount,
     Identity,
@@ -20,10 +21,12 @@ from loom_mesh.chain.records import (
     Profile,
     PublicKey,
     Signature,
+    Steering,
     Upgrade,
     build_possession_message,
     hash_public_key,
 )
+from loom_mesh.chain.state import TrainingControls
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
@@ -47,6 +50,29 @@ class Member(Struct, frozen=True, forbid_unknown_fields=True):
         return Profile(reachability, self.uplink_bytes_per_second, tokens_per_second=self.tokens_per_second)
 
 
+class InheritedState(Struct, frozen=True, forbid_unknown_fields=True):
+    """What the first state of a run takes over, apart from the accounts."""
+
+    authority: Authority
+    controls: Annotated[tuple[TrainingControls, ...], msgspec.Meta(min_length=1)]  # By epoch; the last stay in force.
+    steering_count: Index = 0
+    pending_steering: tuple[Steering, ...] = ()
+    trained_epoch_count: Index = 0
+    first_sequence_index: int = 0
+    merged_token_count: int = 0
+    is_finished: bool = False
+
+
+def create_default_inheritance(config: RunConfig, admission_key: bytes) -> InheritedState:
+    """Return the values of a run that has neither trained nor been steered."""
+    controls = TrainingControls(
+        config.training.get_sequence_count(),
+        final_epoch=config.mesh.final_epoch or 0,
+        task_seconds=config.mesh.task_seconds or 0.0,
+    )
+    return InheritedState(Authority(admission_key, (admission_key,), 1), (controls,))
+
+
 class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     """The run that this one continues."""
 
@@ -55,6 +81,9 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     block_hash: Digest
     weights_root: Digest  # Of this run's checkpoint 0.
     accounts: tuple[ExpiredAccount, ...]
+    # Genesis version 3 lacks the fields below.
+    state: InheritedState | UnsetType = UNSET
+    earlier_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Its own predecessors, the latest first.
 
 
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -69,11 +98,31 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def __post_init__(self) -> None:
         if not self.members or self.plan != create_plan(self.config, len(self.members)):
             raise ValueError("the plan is not the one that the settings and members give, so the genesis is damaged")
+        if self.predecessor and self.version > 3:
+            banned_hashes = {account.key_hash for account in self.predecessor.accounts if account.is_banned}
+            for member in self.members:
+                if hash_public_key(member.identity.public_key) in banned_hashes:
+                    raise ValueError(f"member {member.identity.name!r} is banned, so it cannot be a founder")
 
     @functools.cached_property
     def run_id(self) -> bytes:
         """The hash of checkpoint 0. Every signature of the run is bound to it."""
         return hash_values("genesis", self)
+
+    @property
+    def inherited_state(self) -> InheritedState:
+        if self.predecessor is None or self.predecessor.state is UNSET:
+            return create_default_inheritance(self.config, self.admission_key)
+        return self.predecessor.state
+
+    @property
+    def ancestor_run_ids(self) -> tuple[bytes, ...]:
+        """The runs that this one continues, the latest first."""
+        return (self.predecessor.run_id, *(self.predecessor.earlier_run_ids or ())) if self.predecessor else ()
+
+    def find_inherited_account(self, public_key: bytes) -> ExpiredAccount | None:
+        accounts, key_hash = self.predecessor.accounts if self.predecessor else (), hash_public_key(public_key)
+        return next((account for account in accounts if account.key_hash == key_hash), None)
 
     @functools.cached_property
     def founder_addresses(self) -> dict[bytes, NodeAddress]:

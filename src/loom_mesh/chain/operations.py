@@ -40,7 +40,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.chain.signing import bind_task, build_operation_message
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.steering import change_controls, explain_refusal, is_due, schedule_change
+from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
 from loom_mesh.crypto.signatures import SignatureScheme
 
 # A block's further operations of a kind are skipped unverified, which bounds the time to apply it.
@@ -85,12 +85,14 @@ class StateEditor:
 
     def build_state(self, leader: int) -> ChainState:
         """Activate the changes that are due, and return the edited state."""
-        pending = []
+        pending, authority = [], self._state.authority
         for steering in self._state.pending_steering:
             if is_due(self._state, steering):
                 self._activate_change(steering.change)
             else:
                 pending.append(steering)
+        if self._state.has_protocol_2 and not has_same_signers(authority, self._state.authority):
+            pending.clear()  # Only the retired keys have signed them.
         self._registry.ban_nodes(list_false_accusers(self._audits), "false_accusation")
         periods = tuple(self._periods.values())
         state = replace(self._state, credit_periods=periods, audits=self._audits, pending_steering=tuple(pending))

@@ -75,7 +75,7 @@ class TrainingControls(Record, frozen=True):
 
     sequence_count: int  # Per task, unless declared speeds and `task_seconds` give another size.
     learning_rate_scale: float = 1.0
-    final_epoch: int = 0  # The last epoch with a task; 0 if the run has no end.
+    final_epoch: int = 0  # The last training epoch; 0 if the run has no end.
     is_paused: bool = False
     task_seconds: float = 0.0  # If positive, each group's task size follows its members' speeds.
     data: DataConfig | None = None  # By default that of the genesis.
@@ -135,7 +135,12 @@ class Assignment(Record, frozen=True, dict=True):
         if self.base_epoch == 0 and len(self.registry) > 2 * len(self.public_nodes) + MAX_UNMATCHED_FOUNDER_COUNT:
             return False  # Connecting the founders behind NAT fills the first traffic windows of the public ones.
         is_suspended = self.era.is_provisional or controls.is_paused or self.base_epoch < controls.adoption_epoch
-        return not is_suspended and self.epoch <= (controls.final_epoch or self.epoch)
+        return not is_suspended and not 0 < controls.final_epoch < self.training_epoch
+
+    @property
+    def training_epoch(self) -> int:
+        """One more than the earlier epochs with a task, those of earlier runs included. Protocol 1 counts any epoch."""
+        return self.epoch + self.settings.rate_schedule.epoch_offset
 
     @property
     def adoption(self) -> AdoptWeights | None:
@@ -294,6 +299,10 @@ class ChainState(Record, frozen=True, dict=True):
     @property
     def has_protocol_2(self) -> bool:
         return self.upgrade.protocol_version >= 2
+
+    @property
+    def trained_epoch_count(self) -> int:
+        return self.assignments[0].training_epoch - 1
 
     def encode_fields(self) -> bytes:
         """Return the bytes that `state_root` covers: the fields of the active protocol."""

@@ -4,7 +4,7 @@ import operator
 
 from msgspec.structs import asdict, replace
 
-from loom_mesh.chain.records import AdoptWeights, Block, ChangeTraining, Steering, Upgrade
+from loom_mesh.chain.records import AdoptWeights, Authority, Block, ChangeTraining, Steering, Upgrade
 from loom_mesh.chain.state import ChainState, TrainingControls
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
@@ -64,6 +64,25 @@ def is_due(state: ChainState, steering: Steering) -> bool:
         return False
     is_training = isinstance(change, ChangeTraining | AdoptWeights)
     return steering.epoch <= (state.assignments[-1].epoch if is_training else state.epoch) + 1
+
+
+def has_same_signers(first: Authority, second: Authority) -> bool:
+    return (set(first.steering_keys), first.threshold) == (set(second.steering_keys), second.threshold)
+
+
+def has_training_ended(state: ChainState) -> bool:
+    """Return whether the weights are final after the block of `state.assignments[0]`, whose operations are applied."""
+    controls, (current, *later) = state.controls, state.assignments
+    if not controls.final_epoch or any(assignment.has_task for assignment in later):
+        return False
+    if not state.has_protocol_2:
+        return controls.final_epoch <= current.epoch
+    awaits_adoption = controls.adoption_epoch > current.epoch or any(
+        isinstance(item.change, AdoptWeights) and item.epoch <= state.assignments[-1].epoch + 1
+        for item in state.pending_steering
+    )
+    has_tasks_left = current.training_epoch + current.has_task <= controls.final_epoch
+    return not (has_tasks_left or controls.is_paused or awaits_adoption)
 
 
 def find_upcoming_adoption(state: ChainState) -> AdoptWeights | None:

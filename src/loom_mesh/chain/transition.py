@@ -20,7 +20,6 @@ from loom_mesh.chain.credit import advance_periods, is_settled
 from loom_mesh.chain.genesis import INITIAL_UPGRADES, Genesis
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
-    Authority,
     Block,
     BlockContent,
     Body,
@@ -42,9 +41,8 @@ from loom_mesh.chain.state import (
     ChainState,
     MergedEpoch,
     Roster,
-    TrainingControls,
 )
-from loom_mesh.chain.steering import add_restore_point
+from loom_mesh.chain.steering import add_restore_point, has_training_ended
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
@@ -86,7 +84,7 @@ class ChainRules:
         return Verifier(self.genesis.run_id, self.scheme, state.accounts)
 
     def create_initial_state(self) -> ChainState:
-        genesis, config = self.genesis, self.genesis.config
+        genesis, inherited_state = self.genesis, self.genesis.inherited_state
         inherited = {item.key_hash: item for item in genesis.predecessor.accounts} if genesis.predecessor else {}
         founders = [inherited.pop(hash_public_key(member.identity.public_key), None) for member in genesis.members]
         buckets: dict[int, list[ExpiredAccount]] = {}
@@ -114,7 +112,7 @@ class ChainRules:
             banned={},
             credits=tuple(account.credit if account else 0 for account in founders),
             credit_periods=(),
-            merged_token_count=0,
+            merged_token_count=inherited_state.merged_token_count,
             missed_heartbeats={},
             attendance_epoch=0,
             attendance_leaders=(),
@@ -125,16 +123,17 @@ class ChainRules:
             omitting_leaders={},
             merger_miss_counts={},
             audits=AuditState(),
-            authority=Authority(genesis.admission_key, (genesis.admission_key,), 1),
-            controls=TrainingControls(
-                config.training.get_sequence_count(),
-                final_epoch=config.mesh.final_epoch or 0,
-                task_seconds=config.mesh.task_seconds or 0.0,
-            ),
+            authority=inherited_state.authority,
+            controls=inherited_state.controls[-1],
             upgrade=upgrade,
+            steering_count=inherited_state.steering_count,
+            pending_steering=inherited_state.pending_steering,
+            is_finished=inherited_state.is_finished,
         )
         state = replace(state, candidates=state.roster)
-        for _ in range(genesis.config.mesh.pipeline_depth):
+        depth = genesis.config.mesh.pipeline_depth
+        for controls in (*inherited_state.controls[-depth:], *(state.controls,) * depth)[:depth]:
+            state = replace(state, controls=controls)
             state = append_assignment(genesis, state, state.assignments[-1] if state.assignments else None)
         return state
 
@@ -201,9 +200,7 @@ class ChainRules:
         merged_groups = set(list_merged_groups(content.manifest))
         periods = advance_periods(state.credit_periods, merged.assignment, merged_groups)
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
-        has_ended = 0 < state.controls.final_epoch <= block.epoch and not any(
-            item.has_task for item in parent.assignments[1:]
-        )
+        has_ended = has_training_ended(state)
         state = replace(
             state,
             epoch=block.epoch,

@@ -81,7 +81,9 @@ class CheckpointCodec:
     def encode_checkpoint(self, checkpoint: Checkpoint) -> Iterator[bytes | memoryview]:
         arrays = {**checkpoint.tensors, "epoch": np.array([checkpoint.epoch])}
         yield self._header
-        for name, (dtype, _) in self._tensors.items():
+        for name, (dtype, shape) in self._tensors.items():
+            if arrays[name].shape != shape:
+                raise CheckpointFormatError(f"tensor {name!r} has shape {arrays[name].shape}; expected {shape}")
             yield np.ascontiguousarray(arrays[name], _NUMPY_TYPES[dtype]).data.cast("B").toreadonly()
 
     def decode_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:

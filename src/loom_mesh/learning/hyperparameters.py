@@ -111,7 +111,7 @@ def get_width_scale(model: ModelConfig, role: str) -> float:
 
 
 def _get_end_epoch(training: TrainingConfig, settings: EpochSettings) -> int | None:
-    return training.cooldown_end_epoch or settings.final_epoch
+    return training.cooldown_end_epoch or settings.rate_schedule.final_epoch
 
 
 def count_local_steps(model: ModelConfig, training: TrainingConfig, sequence_count: int) -> int:
@@ -160,7 +160,7 @@ def derive_hyperparameters(model: ModelConfig, training: TrainingConfig, setting
 
 def compute_rate_share(model: ModelConfig, training: TrainingConfig, settings: EpochSettings, epoch: int) -> float:
     """Warm up, and decay almost linearly to a floor and then fast to zero. Without an end, decay as 1 / sqrt(epoch)."""
-    end_epoch = _get_end_epoch(training, settings)
+    end_epoch, epoch = _get_end_epoch(training, settings), epoch + settings.rate_schedule.epoch_offset
     warmup = min(1, epoch / (training.warmup_epochs or max(3, (end_epoch or 0) / 200)))
     if not end_epoch:
         return warmup / math.sqrt(1 + epoch / training.learning_rate_decay_epochs)

@@ -55,7 +55,7 @@ function renderStatus(status, overview) {
   ];
   setContent("alerts", ...alerts.filter(Boolean).map((text) => createElement("li", { class: "alert" }, text)));
   const summary = [
-    ["Finalized epoch", status.finalized_epoch + (overview.final_epoch ? ` of ${overview.final_epoch}` : "")],
+    ["Finalized epoch", status.finalized_epoch + (overview.final_epoch ? ` (${overview.trained_epoch_count} of ${overview.final_epoch} trained)` : "")],
     ["Validation loss", formatOptional(training.loss, (loss) => loss.toFixed(3))],
     ["Updates merged recently", formatOptional(training.merged_share, formatShare)],
     ["Updates credited to this node", status.credit],
