@@ -28,6 +28,9 @@ from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkAction, 
 
 FINGERPRINT_BYTES = 4
 CLAIM_PROOF_BYTES = 8
+MAX_EPOCH_RANGE_COUNT = 16
+
+EpochRanges: TypeAlias = Annotated[tuple[tuple[Index, Index], ...], Meta(max_length=MAX_EPOCH_RANGE_COUNT)]
 
 
 class Contribution(Record, frozen=True, tag=1):
@@ -119,6 +122,20 @@ class TicketProof(Record, frozen=True, tag=32):
     signature: OptionalSignature = b""  # By the node over its own keys. It suffices for an expired account.
 
 
+class CustodyQuery(Record, frozen=True, tag=45):
+    """Asks which of these half-open ranges of epochs the receiver holds. For a leaver, it fetches the others."""
+
+    is_leaving: bool
+    entries: EpochRanges
+    deltas: EpochRanges
+
+
+class CustodyReport(Record, frozen=True, tag=46):
+    is_leaving: bool
+    entries: EpochRanges
+    deltas: EpochRanges
+
+
 class DeliveryMode(IntEnum):
     NONE = 0
     ANNOUNCE = 1
@@ -157,6 +174,7 @@ class Announcement(Record, frozen=True, tag=20):
 
 ChunkMessage: TypeAlias = ChunkRequest | ChunkLease | ChunkStatus | Chunk
 SyncMessage: TypeAlias = TicketProof | ChunkMessage
+CustodyMessage: TypeAlias = CustodyQuery | CustodyReport
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | AdmissionRefusal
 BroadcastMessage: TypeAlias = Certificate | Proposal | BlockTemplate
 ConsensusMessage: TypeAlias = (
@@ -168,7 +186,7 @@ ConsensusMessage: TypeAlias = (
     | BroadcastRequest
     | ViewStatus
 )
-Message: TypeAlias = ConsensusMessage | ResultVote | MembershipMessage | Poll | PollReply | SyncMessage
+Message: TypeAlias = ConsensusMessage | ResultVote | MembershipMessage | Poll | PollReply | SyncMessage | CustodyMessage
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
@@ -178,7 +196,7 @@ def get_throttled_account(message: Message | None) -> TrafficAccount | None:
     match message:
         case Poll() | ViewStatus():
             return TrafficAccount.POLLING
-        case Submission() | LeaveRequest() | Claim():
+        case Submission() | LeaveRequest() | Claim() | CustodyQuery():
             return TrafficAccount.MEMBERSHIP
         case ChunkRequest(key, action) if action != ChunkAction.CANCEL:
             return TrafficAccount.SYNC if key.stream < FIRST_EXCHANGE_STREAM else TrafficAccount.EXCHANGE

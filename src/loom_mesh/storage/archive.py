@@ -188,12 +188,16 @@ class Archive:
                 tip = self.advance_tip(learner, tip)
         return tip
 
-    def write_snapshot(self, learner: Learner, tip: Tip, requested_epochs: Sequence[int] = ()) -> None:
-        """Store a snapshot, and delete old ones but the first `requested_epochs`. The deltas can reproduce them."""
+    def replace_snapshot(self, learner: Learner, tip: Tip) -> None:
+        """Store a snapshot, and delete none of another epoch."""
         chunk_bytes = self.rules.genesis.plan.chunk_bytes
         chunks = map(bytes, split_chunks(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes))
         index_blobs = build_index_blobs(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes)
         self.store.write_snapshot(tip.state.epoch, itertools.chain(chunks, index_blobs))
+
+    def write_snapshot(self, learner: Learner, tip: Tip, requested_epochs: Sequence[int] = ()) -> None:
+        """Store a snapshot, and delete old ones but the first `requested_epochs`. The deltas can reproduce them."""
+        self.replace_snapshot(learner, tip)
         stored = self.store.list_snapshots()
         retained = {0, *stored[-self.layout.retained_snapshot_count :]}
         depth = self.rules.genesis.config.mesh.pipeline_depth
@@ -206,16 +210,16 @@ class Archive:
         for epoch in set(stored) - {*retained, *requested[:MAX_REQUESTED_SNAPSHOT_COUNT]}:
             self.store.delete_snapshot(epoch)
 
-    def iterate_missing_blobs(self, root: bytes) -> Iterator[bytes]:
-        """Yield the digests that a download of a tree must fetch next."""
+    def iterate_missing_blobs(self, root: bytes, reads_leaves: bool = False) -> Iterator[bytes]:
+        """Yield the digests that a download of a tree must fetch next. `reads_leaves` also finds corrupt ones."""
         if (index_blob := self.store.read_blob(root)) is None:
             yield root
             return
         has_leaves, digests = parse_index_blob(index_blob)
         for digest in digests:
             if not has_leaves:
-                yield from self.iterate_missing_blobs(digest)
-            elif not self.store.has_blob(digest):
+                yield from self.iterate_missing_blobs(digest, reads_leaves)
+            elif self.store.read_blob(digest) is None if reads_leaves else not self.store.has_blob(digest):
                 yield digest
 
     def delete_loose_tree(self, root: bytes) -> None:
