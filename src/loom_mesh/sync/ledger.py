@@ -168,9 +168,11 @@ class Ledger:
     def _end_skip(self, epoch: int, state: ChainState | None) -> None:
         self.state_sync = None
         has_vote_log = self._archive.read_value(VOTE_LOG_KEY, list) is not None
+        node_id = state.find_node_id(self._transport_key) if state else None
+        nonce = self._archive.read_value("recovery_nonce", bytes)
         if state is None:  # Too few trusted nodes signed, or the block was forged.
             self._skip_limit_epoch = (self.state.epoch + epoch) // 2
-        elif state.find_node_id(self._transport_key) in state.registry and has_vote_log:
+        elif node_id in state.registry and (has_vote_log or state.accounts[node_id].nonce == nonce):
             self._may_skip = False
         elif epoch > self.state.epoch:
             self.state, self.first_epoch, self.certified_epoch = state, epoch, max(epoch, self.certified_epoch)
