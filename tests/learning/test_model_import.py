@@ -18,6 +18,7 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.model_import import import_model
 
 torch, transformers = pytest.importorskip("torch"), pytest.importorskip("transformers")
+safetensors_torch = pytest.importorskip("safetensors.torch")
 TOKENS = np.random.default_rng(0).integers(256, size=(4, 33))
 
 
@@ -76,3 +77,41 @@ def test_unsupported_model_is_refused_without_output(tmp_path, file_name, fields
     with pytest.raises(DataError, match=message):
         import_model(tmp_path / "model", tmp_path / "data")
     assert {path.name for path in (tmp_path / "data").iterdir()} == {"manifest.json", "tokenizer.json", "shards"}
+
+
+def rewrite_weights(directory, change_tensors):
+    tensors = {}
+    for path in directory.glob("model*.safetensors*"):
+        tensors |= safetensors_torch.load_file(path) if path.suffix == ".safetensors" else {}
+        path.unlink()
+    safetensors_torch.save_file(tensors | change_tensors(tensors), directory / "model.safetensors", {"format": "pt"})
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_stored_output_layer_of_a_tied_model_keeps_the_logits(tmp_path, is_trained):
+    def add_output_layer(tensors):
+        return {"lm_head.weight": tensors["model.embed_tokens.weight"].roll(int(is_trained), 0)}
+
+    rewrite_weights(tmp_path / "model", add_output_layer)
+    model, weights_hash = import_model(tmp_path / "model", tmp_path / "data")
+    data = DataConfig("shards", str(tmp_path / "data"))
+    export_model(load_exported_weights(model, data, weights_hash), model, data, tmp_path / "export")
+    source, exported = (
+        transformers.AutoModelForCausalLM.from_pretrained(tmp_path / name, dtype=torch.float32)
+        for name in ("model", "export")
+    )
+    torch.testing.assert_close(exported(torch.from_numpy(TOKENS)).logits, source(torch.from_numpy(TOKENS)).logits)
+    assert model.tie_embeddings != is_trained
+
+
+def test_weight_that_no_node_accepts_is_refused(tmp_path):
+    rewrite_weights(tmp_path / "model", lambda tensors: {"model.norm.weight": 2000 * tensors["model.norm.weight"]})
+    with pytest.raises(DataError, match=r"model\.norm\.weight .*2000"):
+        import_model(tmp_path / "model", tmp_path / "data")
+
+
+def test_data_with_another_pre_tokenizer_is_refused(tmp_path):
+    path = tmp_path / "model/tokenizer.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"pre_tokenizer": {"type": "Whitespace"}}))
+    with pytest.raises(DataError, match="another tokenizer"):
+        import_model(tmp_path / "model", tmp_path / "data")

@@ -58,7 +58,7 @@ def _prepare_data(arguments: argparse.Namespace) -> None:
     if arguments.suffixes:
         options["file_suffixes"] = [f".{suffix.lstrip('*.')}" for suffix in arguments.suffixes]
     summary = prepare_shards(arguments.inputs, arguments.output_directory, show_progress=True, **options)
-    for message in summary.skipped_file_errors + summary.skipped_record_errors:
+    for message in summary.skipped_file_errors + summary.skipped_record_errors + summary.alteration_messages:
         print(f"loom data: warning: {escape_text(message)}", file=sys.stderr)
     omitted_files = ", ".join(f"{count:,} {kind}" for kind, count in summary.omitted_file_counts.most_common())
     print_fields(
@@ -77,6 +77,14 @@ def _prepare_data(arguments: argparse.Namespace) -> None:
         print(
             f"loom data: warning: {summary.unknown_token_count:,} tokens ({share:.2%}) are the tokenizer's unknown "
             "token, and their text is lost; a byte-level tokenizer encodes all text",
+            file=sys.stderr,
+        )
+    if summary.altered_document_count:
+        lost = summary.lost_characters
+        examples = "".join(f", {character!r} ({count:,})" for character, count in lost.most_common(20))
+        print(
+            f"loom data: warning: the tokenizer altered {summary.altered_document_count:,} documents, and lost "
+            f"{lost.total():,} characters{examples}",
             file=sys.stderr,
         )
     location = json.dumps(str(arguments.output_directory.absolute()), ensure_ascii=False)

@@ -1,11 +1,16 @@
 """Makes a published Hugging Face Llama model the initial weights of a run."""
 
+import contextlib
 import tempfile
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
+import safetensors
+from msgspec.structs import replace
 
+from loom_mesh.filesystem.directories import sync_directory, sync_tree
 from loom_mesh.learning.data.config import DataError
 from loom_mesh.learning.data.shard_format import MANIFEST_FILE_NAME, decode_manifest
 from loom_mesh.learning.data.tokenizer import read_tokenizer_file
@@ -13,8 +18,11 @@ from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file, writ
 from loom_mesh.learning.exported_weights import read_llama_tensors
 from loom_mesh.learning.llama_config import parse_llama_config
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.weights import MAX_WEIGHT
 
 IMPORTED_LEARNING_RATE_SCALE = 0.1  # The default rates are for random weights. See journal/model-import.md.
+_EMBEDDING = "model.embed_tokens.weight"
+_OUTPUT_LAYER = "lm_head.weight"
 
 
 def import_model(model_directory: Path, data_directory: Path) -> tuple[ModelConfig, str]:
@@ -30,10 +38,37 @@ def import_model(model_directory: Path, data_directory: Path) -> tuple[ModelConf
     paths = sorted(model_directory.glob(WEIGHTS_FILE_NAME)) or sorted(model_directory.glob("model-*.safetensors"))
     if not paths:
         raise DataError(f"{model_directory} has no {WEIGHTS_FILE_NAME} and no model-*.safetensors")
+    tensors = _read_tensors(model, paths)
+    model = replace(model, tie_embeddings=_OUTPUT_LAYER not in tensors)
     with tempfile.TemporaryDirectory(prefix=".partial-", dir=data_directory) as directory:
-        write_weights_file(dict(read_llama_tensors(model, paths)), Path(directory, WEIGHTS_FILE_NAME))
+        write_weights_file(tensors, Path(directory, WEIGHTS_FILE_NAME))
+        sync_tree(Path(directory))
         Path(directory, WEIGHTS_FILE_NAME).rename(target_path)
+    sync_directory(data_directory)
     return model, hash_weights_file(target_path)
+
+
+def _read_tensors(model: ModelConfig, paths: list[Path]) -> dict[str, Any]:
+    """`transformers` uses a stored output layer that differs from the embedding, even if the settings tie them."""
+    is_tied = model.tie_embeddings and not any(map(_has_output_layer, paths))
+    tensors = dict(read_llama_tensors(replace(model, tie_embeddings=is_tied), paths))
+    if model.tie_embeddings and not is_tied and np.array_equal(tensors[_OUTPUT_LAYER], tensors[_EMBEDDING]):
+        del tensors[_OUTPUT_LAYER]
+    for name, tensor in tensors.items():
+        if (magnitude := float(np.abs(tensor).max())) > MAX_WEIGHT:
+            raise DataError(f"{name} has a weight of {magnitude=}, above {MAX_WEIGHT=}")
+    return tensors
+
+
+def _has_output_layer(path: Path) -> bool:
+    with contextlib.suppress(safetensors.SafetensorError), safetensors.safe_open(path, "numpy") as file:
+        return _OUTPUT_LAYER in file.keys()  # noqa: SIM118
+    return False  # Reading the tensors reports the damage.
+
+
+def _read_encoding_rules(directory: Path) -> list[object]:
+    document = read_tokenizer_file(directory)
+    return [document.get(name) for name in ("model", "normalizer", "pre_tokenizer")]
 
 
 def _check_tokenizers(model: ModelConfig, model_directory: Path, data_directory: Path) -> None:
@@ -41,9 +76,9 @@ def _check_tokenizers(model: ModelConfig, model_directory: Path, data_directory:
     manifest_paths = [*data_directory.glob(MANIFEST_FILE_NAME), *data_directory.glob(f"*/{MANIFEST_FILE_NAME}")]
     if not manifest_paths:
         raise DataError(f"{data_directory} has no prepared data; first {advice}")
-    expected_vocabulary = read_tokenizer_file(model_directory)["model"]["vocab"]
+    expected_rules = _read_encoding_rules(model_directory)
     for path in manifest_paths:
-        if read_tokenizer_file(path.parent)["model"]["vocab"] != expected_vocabulary:
+        if _read_encoding_rules(path.parent) != expected_rules:
             raise DataError(f"the data in {path.parent} has another tokenizer than the model; {advice}")
         if (token_count := decode_manifest(path.read_bytes()).vocabulary_size) > model.vocabulary_size:
             raise DataError(

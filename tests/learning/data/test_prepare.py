@@ -1,11 +1,14 @@
 import codecs
 import gzip
 import json
+import random
 import re
 import sys
+import tracemalloc
 
 import pytest
 
+from loom_mesh.cli.main import main
 from loom_mesh.learning.data import documents, prepare
 from loom_mesh.learning.data.config import DataConfig, DataError
 from loom_mesh.learning.data.dataset import open_dataset
@@ -171,3 +174,136 @@ def test_missing_extra_names_the_install_command(tmp_path, json_lines_path, monk
     monkeypatch.setitem(sys.modules, "tokenizers", None)
     with pytest.raises(DataError, match=r"loom-mesh\[data\]"):
         prepare_shards([json_lines_path], tmp_path / "output", tokenizer=tmp_path)
+
+
+def create_tokenizer_document(kind):
+    if kind == "byte_level":
+        document = json.loads(create_byte_tokenizer_definition().content)
+        document["model"]["vocab"] |= {"</s>": 256, "Ġa": 257}
+        document["model"]["merges"] = ["Ġ a"]
+        document["pre_tokenizer"] |= {"use_regex": True}
+        return document, {"</s>": 256}
+    tokens = ["</s>", *(f"<0x{byte:02X}>" for byte in range(256)), "▁", "a", "b", "▁a"]
+    vocabulary = {token: index for index, token in enumerate(tokens)}
+    decoders = [
+        {"type": "Replace", "pattern": {"String": "▁"}, "content": " "},
+        {"type": "ByteFallback"},
+        {"type": "Fuse"},
+        {"type": "Strip", "content": " ", "start": 1, "stop": 0},
+    ]
+    document = {
+        "model": {"type": "BPE", "vocab": vocabulary, "merges": ["▁ a"], "byte_fallback": True},
+        "decoder": {"type": "Sequence", "decoders": decoders},
+    }
+    if kind == "metaspace":
+        document["pre_tokenizer"] = {"type": "Metaspace", "replacement": "▁", "prepend_scheme": "first", "split": False}
+    else:
+        steps = [{"type": "Prepend", "prepend": "▁"}, {"type": "Replace", "pattern": {"String": " "}, "content": "▁"}]
+        document["normalizer"] = {"type": "Sequence", "normalizers": steps}
+    return document, {"</s>": 0}
+
+
+def decode_documents(tokens, kind, tokenizer_path):
+    """Undo fill-in-the-middle and decode, without the `tokenizers` library."""
+    if kind == "bytes":
+        values = {index: bytes([index]) for index in range(256)}
+    else:
+        document = json.loads(tokenizer_path.read_text())
+        values = {index: bytes([index]) for index in range(256)} | {257: b" a"}
+        if kind != "byte_level":
+            values = {index: token.replace("▁", " ").encode() for token, index in document["model"]["vocab"].items()}
+            values |= {byte + 1: bytes([byte]) for byte in range(256)}
+        values |= zip(
+            (item["id"] for item in document["added_tokens"]), (b"\0", b"\xfd", b"\xfe", b"\xff"), strict=True
+        )
+    stream = re.sub(rb"(?s)\xfd(.*?)\xfe(.*?)\xff([^\0]*)", rb"\1\3\2", b"".join(map(values.get, tokens)))
+    return [text[kind in ("metaspace", "prepend") :] for text in stream.decode().split("\0")[:-1]]
+
+
+@pytest.mark.parametrize("fill_in_middle_rate", [0, 1])
+@pytest.mark.parametrize("kind", ["bytes", "byte_level", "metaspace", "prepend"])
+def test_random_text_round_trips(tmp_path, monkeypatch, kind, fill_in_middle_rate):
+    monkeypatch.setattr("loom_mesh.learning.data.encoding.MAX_PIECE_LENGTH", 16)
+    monkeypatch.setattr(documents, "MAX_CHUNK_LENGTH", 60)
+    generator, options = random.Random(0), {}
+    alphabet = [*"aab  \n\té€你😀\x04\u2028", "</s>", "<fim_prefix>", "\ra"]
+    texts = [f"{index}" + "".join(generator.choices(alphabet, k=generator.randrange(60))) for index in range(200)]
+    (path := tmp_path / "input.jsonl").write_text("\n".join(json.dumps({"text": text}) for text in texts))
+    if kind != "bytes":
+        write_tokenizer(tmp_path, *create_tokenizer_document(kind))
+        options = {"tokenizer": tmp_path}
+    tokens, summary = prepare_tokens(path, tmp_path / "output", fill_in_middle_rate=fill_in_middle_rate, **options)
+    assert decode_documents(tokens, kind, tmp_path / "output/tokenizer.json") == texts
+    assert (summary.document_count, summary.altered_document_count) == (200, 0)
+
+
+def test_characters_outside_the_vocabulary_are_reported(tmp_path, capsys):
+    document, special_tokens = create_tokenizer_document("byte_level")
+    document["model"]["vocab"]["unused"] = document["model"]["vocab"].pop("x")
+    write_tokenizer(tmp_path, document, special_tokens)
+    (path := tmp_path / "input.jsonl").write_text('{"text": "a"}\n{"text": "axbx"}')
+    assert main(["data", "prepare", str(path), f"--tokenizer={tmp_path}", f"--output-directory={tmp_path}/out"]) == 0
+    assert re.search(r"(?s)record 2: .*'axbx' as 'ab'.*altered 1 documents.*'x' \(2\)", capsys.readouterr().err)
+
+
+def test_large_source_file_is_one_document_in_bounded_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(documents, "MAX_CHUNK_LENGTH", 9999)
+    monkeypatch.setattr(prepare, "BATCH_BYTES", 9999)
+    content = "value = 'é'\n".encode() * 400_000
+    (tmp_path / "a.txt").write_bytes(content)
+    (tmp_path / "b.txt").write_bytes(codecs.BOM_UTF8 + content.replace(b"\n", b"\r\n"))
+    (tmp_path / "c.txt").write_bytes(content + b"\xff")
+    tracemalloc.start()
+    try:
+        summary = prepare_shards([tmp_path], tmp_path / "output")
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    (shard_path,) = (tmp_path / "output/shards").iterdir()
+    assert shard_path.read_bytes()[: summary.token_count] == content + b"\0"
+    assert (summary.duplicate_document_count, len(summary.skipped_file_errors)) == (1, 1)
+    assert peak_bytes < len(content) / 2
+
+
+def test_oversized_record_is_refused(tmp_path, monkeypatch, json_lines_path):
+    monkeypatch.setattr(documents, "MAX_RECORD_LENGTH", 20)
+    with pytest.raises(DataError, match=r"line 1: .*longer than 20"):
+        prepare_shards([json_lines_path], tmp_path / "output")
+
+
+def test_parquet_checksums_are_verified(tmp_path):
+    pyarrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+    path, options = tmp_path / "input.parquet", {"compression": "none", "write_statistics": False}
+    parquet.write_table(pyarrow.table({"text": ["RETRY"]}), path, write_page_checksum=True, **options)
+    path.write_bytes(path.read_bytes().replace(b"RETRY", b"SETRY"))
+    with pytest.raises(DataError, match="checksum"):
+        prepare_shards([path], tmp_path / "output")
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize(
+    ("file_name", "content", "message"),
+    [
+        ("a.json", b'{"text": "a\n' + JSON_LINES, "line 1"),
+        ("a.json", b"garbage\n" + JSON_LINES, "line 1"),
+        ("a.json", b'[\n {\n  "text": "a" "b"},\n {"text": "c"}]', "line 2"),
+        ("a.jsonl.gz", b"", "is empty"),
+        ("a.jsonl", JSON_LINES.decode().encode("utf-16"), "UTF-16"),
+        ("a.jsonl", 2 * JSON_LINES.replace(b'"text"', b'"body"'), "set text_field"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_damaged_corpus_stops_the_command_beside_an_intact_one(
+    tmp_path, json_lines_path, file_name, content, message, is_named
+):
+    (tmp_path / file_name).write_bytes(content)
+    with pytest.raises(DataError, match=message):
+        prepare_shards([json_lines_path, tmp_path / file_name] if is_named else [tmp_path], tmp_path / "output")
+
+
+def test_data_files_of_a_source_tree_are_skipped_and_reported(tmp_path):
+    contents = {"log.jsonl": b'{"epoch": 1}', "map.json.gz": gzip.compress(b'{\n"a": 1}'), "empty.jsonl": b""}
+    for name, content in (contents | {"main.py": b"pass\n" * 100}).items():
+        (tmp_path / name).write_bytes(content)
+    summary = prepare_shards([tmp_path], tmp_path / "output")
+    assert (summary.document_count, len(summary.skipped_file_errors)) == (1, 3)

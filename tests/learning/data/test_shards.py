@@ -306,3 +306,62 @@ def test_initial_weights_come_from_an_unreliable_mirror_if_the_local_file_is_wro
     mirror.transform_response = lambda _, headers, body: (next(statuses), headers, body)
     config = DataConfig("shards", str(tmp_path), mirrors=(mirror.url,))
     np.testing.assert_equal(exported_weights.load_exported_weights(model, config, hash_weights_file(path)), weights)
+
+
+@pytest.mark.parametrize("credentials", ["ada:top secret", "ada:7/secret", "ada:a#secret", "a b:x@secret", "x/secret"])
+def test_unusual_password_is_neither_printed_nor_pinned(data_directory, credentials):
+    url = f"http://{credentials}@127.0.0.1/shards"
+    try:
+        result = str(pin_data_config(DataConfig("shards", str(data_directory), mirrors=(url,))).mirrors)
+    except ValueError as error:
+        result = str(error)
+    assert "127.0.0.1/shards" in result
+    assert "secret" not in result
+
+
+def test_password_with_a_space_is_not_printed(config, mirror):
+    mirror.transform_response = lambda *_: (404, {}, b"")
+    with pytest.raises(DataUnavailableError, match="404") as failure:
+        open_dataset(config, 256, mirror.url.replace("//", "//ada:top secret@"))
+    assert "secret" not in str(failure.value)
+
+
+def test_status_200_is_accepted_for_a_whole_file(config, mirror):
+    def replace_status(status, headers, body):
+        return (200, {}, body) if headers["Content-Range"].endswith(f"/{len(body)}") else (status, headers, body)
+
+    mirror.transform_response = replace_status
+    assert pin_data_config(DataConfig("shards", mirror.url)).content_hash == config.content_hash
+
+
+def test_deadline_covers_the_headers(mirror, clock, monkeypatch):
+    def send_slow_headers(handler):
+        handler.wfile.write(b"HTTP/1.1 206 Partial Content\r\nContent-Range: bytes 0-0/1\r\nContent-Length: 0\r\n")
+        clock.sleep(file_store.HTTP_TIMEOUT_SECONDS + 1)
+        handler.wfile.write(b"\r\n")
+
+    monkeypatch.setattr(MirrorHandler, "do_GET", send_slow_headers)
+    with pytest.raises(OSError, match="cannot read"):
+        file_store.HttpStore(mirror.url).read_range("manifest.json", 0, 1)
+
+
+def test_mirror_that_timed_out_is_retried_within_the_backoff_if_no_other_works(clock):
+    store, attempts = file_store.ReplicatedStore(["http://127.0.0.1/slow", "http://127.0.0.1/down"]), []
+
+    def read_data(mirror):
+        attempts.append(mirror.location[-4:])
+        clock.sleep(20 * (attempts[-1] == "slow"))
+        raise ConnectionError
+
+    for _ in range(2):
+        attempts.clear()
+        with pytest.raises(DataUnavailableError):
+            store.read_verified(read_data)
+        clock.sleep(file_store.MAX_BACKOFF_SECONDS)
+    assert attempts == ["down", "slow"]
+
+
+def test_replaced_tokenizer_is_refused_before_a_run_exists(data_directory):
+    (data_directory / "tokenizer.json").write_text("{}")
+    with pytest.raises(DataUnavailableError, match="tokenizer_hash"):
+        pin_data_config(DataConfig("shards", str(data_directory)))

@@ -24,7 +24,7 @@ class DataUnavailableError(OSError):
     def __init__(self, message: str, retry_after_seconds: float = 0.0, is_temporary: bool = False) -> None:
         super().__init__(message)
         self.retry_after_seconds = retry_after_seconds
-        self.is_temporary = is_temporary  # A mirror answered with status 429 or 5xx.
+        self.is_temporary = is_temporary  # A mirror did not answer, or answered with status 429 or 5xx.
 
 
 def _check_hash_format(name: str, value: str) -> None:

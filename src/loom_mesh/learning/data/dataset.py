@@ -18,7 +18,7 @@ from loom_mesh.learning.data.tokenizer import (
     TokenizerDefinition,
     create_byte_tokenizer_definition,
 )
-from loom_mesh.learning.data.urls import is_url, redact_url
+from loom_mesh.learning.data.urls import create_public_url, is_url, redact_url
 
 
 def open_dataset(
@@ -76,11 +76,12 @@ def pin_data_config(config: DataConfig, show_progress: bool = False) -> DataConf
         return replace(config, location=location, content_hash=_open_directory(config, location).content_hash)
     datasets = _open_shards(config, ReplicatedStore([location]))
     for dataset in datasets:
+        dataset.read_tokenizer_definition()
         dataset.verify_shards(show_progress)
     return replace(
         config,
-        location=redact_url(location),
-        mirrors=tuple(map(redact_url, config.mirrors)),
+        location=create_public_url(location) if is_url(location) else location,
+        mirrors=tuple(map(create_public_url, config.mirrors)),
         content_hash="" if config.mixture else datasets[0].content_hash,
         mixture=tuple(
             replace(item, content_hash=datasets[index].content_hash) for index, item in enumerate(config.mixture)

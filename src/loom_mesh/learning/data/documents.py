@@ -1,15 +1,16 @@
 """Reading documents from source files, JSON and Parquet."""
 
 import codecs
+import functools
 import gzip
 import io
 import json
 import re
 import sys
 import zlib
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, TypeAlias
 
 import msgspec
 
@@ -25,37 +26,56 @@ else:
 JSON_SUFFIXES = tuple(name + codec for name in (".jsonl", ".ndjson", ".json") for codec in ("", ".gz", ".zst", ".zstd"))
 PARQUET_SUFFIX = ".parquet"
 DEFAULT_TEXT_FIELDS = ("content", "text", "code")
-MAX_RECORD_LENGTH = 2**28
+MAX_RECORD_LENGTH = 2**26  # Of JSON. A record is parsed whole, which takes several times its size.
+MAX_CHUNK_LENGTH = 2**22  # A longer document is processed in chunks.
 _READ_LENGTH = 2**20
 _PROGRESS_RECORD_COUNT = 256
+_PARQUET_BATCH_ROWS = 32
 # Unlike faster and streaming parsers, it accepts NaN, lone surrogates and huge integers, which other fields often hold.
 _LENIENT_DECODER = json.JSONDecoder(parse_int=lambda digits: 0)
 _NOT_WHITESPACE = re.compile(r"\S")
 
 
+ChunkReader: TypeAlias = Callable[[], Iterator[str]]  # Each call yields the text of one document anew.
+
+
 class UnusableFileError(DataError):
-    """A source file is not UTF-8 text, or a .json file is not a data set."""
+    """A source file is not UTF-8 text, or a data file has no record."""
 
 
-def read_documents(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
+class NoCorpusError(UnusableFileError):
+    """A JSON or Parquet file holds something else than documents. Source trees are full of files like package.json."""
+
+
+def read_documents(path: Path, text_field: str | None) -> Iterator[tuple[ChunkReader, int]]:
     """Yield each record of a JSON or Parquet file, or any other file as one document, with the bytes consumed so far.
 
-    A null value is None. Bytes of a record that are not UTF-8 become lone surrogates.
+    The text has no byte order mark, and LF for line endings. Bytes of a record that are not UTF-8 become surrogates.
     """
-    if has_suffix(path.name, JSON_SUFFIXES):
-        return _read_json(path, text_field)
-    return _read_parquet(path, text_field) if has_suffix(path.name, [PARQUET_SUFFIX]) else _read_source_file(path)
+    if not has_suffix(path.name, [*JSON_SUFFIXES, PARQUET_SUFFIX]):
+        yield functools.partial(_read_source_file, path), path.stat().st_size
+        return
+    read_records, has_records = _read_json if has_suffix(path.name, JSON_SUFFIXES) else _read_parquet, False
+    for text, offset in read_records(path, text_field):
+        has_records = True
+        yield functools.partial(_cut_chunks, (text or "").removeprefix("\ufeff").replace("\r\n", "\n")), offset
+    if not has_records:
+        raise UnusableFileError(f"{path} holds no record")
 
 
-def _read_source_file(path: Path) -> Iterator[tuple[str | None, int]]:
-    content = path.read_bytes()
-    try:
-        text = content.decode()
-    except UnicodeDecodeError as error:
-        raise UnusableFileError(f"{path} is not UTF-8 text: {error}") from error
-    if "\0" in text:
-        raise UnusableFileError(f"{path} is not UTF-8 text: it contains NUL bytes")
-    yield text, len(content)
+def _cut_chunks(text: str) -> Iterator[str]:
+    return (text[start : start + MAX_CHUNK_LENGTH] for start in range(0, len(text), MAX_CHUNK_LENGTH))
+
+
+def _read_source_file(path: Path) -> Iterator[str]:
+    with path.open(encoding="utf-8-sig") as file:
+        try:
+            while text := file.read(MAX_CHUNK_LENGTH):
+                if "\0" in text:
+                    raise UnusableFileError(f"{path} is not UTF-8 text: it contains NUL bytes")
+                yield text
+        except UnicodeDecodeError as error:
+            raise UnusableFileError(f"{path} is not UTF-8 text: {error}") from error
 
 
 class _JsonLinesReader:
@@ -63,8 +83,9 @@ class _JsonLinesReader:
         self._stream, self.line_number = stream, 0
 
     def __iter__(self) -> Iterator[Any]:
-        for line in self._stream:
+        while line := self._stream.readline(MAX_RECORD_LENGTH + 1):
             self.line_number += 1
+            _check_record_length(len(line))
             try:
                 yield msgspec.json.decode(line)
             except ValueError:
@@ -86,7 +107,8 @@ class _JsonArrayReader:
 
     def _extend_buffer(self) -> bool:
         remainder = self._buffer[self._offset :]
-        text = self._stream.read(max(_READ_LENGTH, len(remainder))) if len(remainder) < MAX_RECORD_LENGTH else ""
+        _check_record_length(len(remainder))
+        text = self._stream.read(max(_READ_LENGTH, min(len(remainder), MAX_RECORD_LENGTH - len(remainder))))
         self._buffer, self._offset = remainder + text, 0
         return bool(text)
 
@@ -127,29 +149,34 @@ class _JsonArrayReader:
                     raise ValueError("Expecting ',' or ']'")
 
 
+def _check_record_length(length: int) -> None:
+    if length > MAX_RECORD_LENGTH:
+        raise ValueError(f"the record is longer than {MAX_RECORD_LENGTH} bytes; split it, or store it as a .txt file")
+
+
+def _resembles_corpus(head: bytes, text_field: str | None) -> bool:
+    """Return whether a line of `head`, or the first element of its array, is an object with a text field."""
+    names = "|".join(map(re.escape, DEFAULT_TEXT_FIELDS if text_field is None else [text_field]))
+    return bool(re.search(rb'(?:\A\s*\[\s*\{[^{}]*|^\{[^{}\n]*)"(?:%b)"\s*:\s*"' % names.encode(), head, re.MULTILINE))
+
+
 def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
-    has_records = False
-    try:
-        for record in _read_json_records(path, text_field):
-            has_records = True
-            yield record
-    except DataError as error:
-        if has_records or not has_suffix(path.name, [".json"]):
-            raise
-        raise UnusableFileError(str(error)) from error  # Source trees are full of files like package.json.
-
-
-def _read_json_records(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
     with path.open("rb", buffering=0) as file:
         stream: Any = file
         if has_suffix(path.name, [".gz"]):
+            if path.is_file() and not path.stat().st_size:
+                raise DataError(f"cannot read {path}: it is empty, which no gzip file is")
             stream = gzip.GzipFile(fileobj=file)
         elif has_suffix(path.name, [".zst", ".zstd"]):
             stream = zstd.ZstdFile(file, options={zstd.DecompressionParameter.window_log_max: 31})
         stream = io.BufferedReader(stream, _READ_LENGTH)
+        is_corpus = True
         try:
-            is_array = stream.peek().removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"[")
-            reader = _JsonArrayReader(stream) if is_array else _JsonLinesReader(stream)
+            head = stream.peek().removeprefix(codecs.BOM_UTF8)
+            is_corpus = _resembles_corpus(head, text_field)
+            if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+                raise DataError(f"{path} is UTF-16 text; save it as UTF-8")
+            reader = _JsonArrayReader(stream) if head.lstrip().startswith(b"[") else _JsonLinesReader(stream)
             for record_index, record in enumerate(reader):
                 origin = f"{path}, line {reader.line_number}"
                 if not isinstance(record, dict):
@@ -158,12 +185,12 @@ def _read_json_records(path: Path, text_field: str | None) -> Iterator[tuple[str
                 if record_index % _PROGRESS_RECORD_COUNT == 0:
                     file_offset = file.tell()
                 yield _validate_text(record[text_field], text_field, origin), file_offset
-        except DataError:
-            raise
+                is_corpus = True
         except (ValueError, RecursionError) as error:
-            raise DataError(
-                f"{path}, line {reader.line_number}: expected one JSON object per record: {error}"
-            ) from error
+            message = str(error)
+            if not isinstance(error, DataError):
+                message = f"{path}, line {reader.line_number}: expected one JSON object per record: {error}"
+            raise (DataError if is_corpus else NoCorpusError)(message) from error
         except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
             raise DataError(f"cannot read {path}: {error}") from error
 
@@ -172,16 +199,20 @@ def _read_parquet(path: Path, text_field: str | None) -> Iterator[tuple[str | No
     pyarrow, parquet = import_data_dependency("pyarrow"), import_data_dependency("pyarrow.parquet")
     file_size, row_number = path.stat().st_size, 0
     try:
-        with parquet.ParquetFile(path) as file:
-            text_field = _select_text_field(file.schema_arrow.names, text_field, str(path))
+        options = {"page_checksum_verification": True, "pre_buffer": False, "buffer_size": _READ_LENGTH}
+        with parquet.ParquetFile(path, **options) as file:
+            try:
+                text_field = _select_text_field(file.schema_arrow.names, text_field, str(path))
+            except DataError as error:
+                raise NoCorpusError(str(error)) from None
             row_count = file.metadata.num_rows
-            for batch in file.iter_batches(batch_size=1024, columns=[text_field]):
+            for batch in file.iter_batches(batch_size=_PARQUET_BATCH_ROWS, columns=[text_field], use_threads=False):
                 for value in batch.column(0).to_pylist():
                     row_number += 1
                     text = _validate_text(value, text_field, f"{path}, row {row_number}")
                     yield text, file_size * row_number // row_count
     except (pyarrow.ArrowException, OSError, UnicodeDecodeError) as error:
-        raise DataError(f"cannot read {path} as Parquet: {error}") from error
+        raise DataError(f"cannot read {path} as Parquet after {row_number} rows: {error}") from error
 
 
 def _select_text_field(field_names: Collection[str], text_field: str | None, origin: str) -> str:

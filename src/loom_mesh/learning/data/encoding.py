@@ -1,6 +1,9 @@
 """Encoding documents as one token stream, with separators and fill-in-the-middle."""
 
-from collections.abc import Sequence
+import os
+import re
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -10,46 +13,111 @@ from numpy.typing import NDArray
 from loom_mesh.learning.data.shard_format import compute_token_width
 from loom_mesh.learning.data.tokenizer import Tokenizer
 
+MAX_PIECE_LENGTH = 2**16  # A tokenizer needs about 130 bytes for each character of a text that it encodes.
+_EXCERPT_LENGTH = 12
+_WORD_BOUNDARY = re.compile(r"(?<=\w) \w")
+
 
 class Document(NamedTuple):
+    """A whole document, or one chunk of a long one."""
+
     text: str
     digest: bytes  # SHA-256 of the text. It makes the random choices, so they do not depend on the order of the input.
     path: Path
     record_number: int
+    is_first_chunk: bool
+    is_last_chunk: bool
+
+
+class Alteration(NamedTuple):
+    """The tokens of `document` do not decode to its text."""
+
+    document: Document
+    description: str
+    lost_characters: Counter[str]
 
 
 class EncodedBatch(NamedTuple):
     token_bytes: bytes
     unknown_token_count: int
     dropped_documents: list[Document]  # Their text would have produced a special token.
+    alterations: list[Alteration]
 
 
 def _split_document(document: Document, fill_in_middle_rate: float) -> list[str]:
-    """Return the whole text, or its prefix, suffix and middle, cut at two random characters."""
+    """Return the whole text, or its prefix, middle and suffix, cut at two random characters."""
     text, digest = document.text, document.digest
-    if int.from_bytes(digest[:4]) >= fill_in_middle_rate * 2**32:
+    if int.from_bytes(digest[:4]) >= fill_in_middle_rate * 2**32 or not (
+        document.is_first_chunk and document.is_last_chunk
+    ):
         return [text]
     start, stop = sorted(int.from_bytes(digest[offset : offset + 8]) % (len(text) + 1) for offset in (4, 12))
-    return [text[:start], text[stop:], text[start:stop]]
+    return [text[:start], text[start:stop], text[stop:]]
+
+
+def _cut_pieces(text: str) -> Iterator[str]:
+    """Cut before a space between two words if possible, where most tokenizers start a new token anyway."""
+    start = 0
+    while start < len(text):
+        stop = start + MAX_PIECE_LENGTH
+        if stop < len(text) and (match := _WORD_BOUNDARY.search(text, start + MAX_PIECE_LENGTH // 2, stop)):
+            stop = match.start()
+        yield text[start:stop]
+        start = stop
+
+
+def _encode_splits(
+    tokenizer: Tokenizer, documents: Sequence[Document], splits: Sequence[list[str]], dtype: np.dtype[Any]
+) -> list[list[NDArray[Any]]]:
+    """Return the tokens of each text in `splits`. Only the first piece of a document gets an implicit space."""
+    pieces: dict[bool, list[str]] = {False: [], True: []}
+    flag_lists: list[list[bool]] = []  # By text and piece: whether it is a continuation.
+    for document, texts in zip(documents, splits, strict=True):
+        is_continuation = not document.is_first_chunk
+        for text in texts:
+            flag_lists.append([])
+            for piece in _cut_pieces(text):
+                pieces[is_continuation].append(piece)
+                flag_lists[-1].append(is_continuation)
+                is_continuation = True
+    encodings = {flag: iter(tokenizer.encode_texts(texts, flag)) for flag, texts in pieces.items() if texts}
+    empty = np.empty(0, dtype)
+    results = (
+        np.concatenate([empty, *(next(encodings[flag]) for flag in flags)], dtype=dtype, casting="unsafe")
+        for flags in flag_lists
+    )
+    return [[next(results) for _ in texts] for texts in splits]
+
+
+def _find_alteration(tokenizer: Tokenizer, document: Document, encodings: list[NDArray[Any]]) -> Alteration | None:
+    text, decoded = document.text, tokenizer.decode_tokens(np.concatenate(encodings), not document.is_first_chunk)
+    if decoded == text:
+        return None
+    index = len(os.path.commonprefix([text, decoded]))  # noqa: RUF071
+    excerpt = slice(max(0, index - _EXCERPT_LENGTH), index + _EXCERPT_LENGTH)
+    description = f"the tokenizer stores {text[excerpt]!r} as {decoded[excerpt]!r}"
+    return Alteration(document, description, Counter(text) - Counter(decoded))
 
 
 def encode_documents(tokenizer: Tokenizer, fill_in_middle_rate: float, documents: Sequence[Document]) -> EncodedBatch:
     dtype = np.dtype(f"<u{compute_token_width(tokenizer.vocabulary_size)}")
     splits = [_split_document(document, fill_in_middle_rate) for document in documents]
-    encodings = tokenizer.encode_texts([text for texts in splits for text in texts])
+    encoded_splits = _encode_splits(tokenizer, documents, splits, dtype)
     separator, *markers = np.array([tokenizer.definition.separator_token_id, *tokenizer.fill_in_middle_ids], dtype)[
         :, None
     ]
     parts: list[NDArray[Any]] = []
-    remaining_encodings, lengths, special_counts = iter(encodings), [], []
-    for texts in splits:
+    lengths, special_counts = [], []
+    for document, encodings in zip(documents, encoded_splits, strict=True):
         first_index = len(parts)
-        if len(texts) == 1:
-            parts += (next(remaining_encodings), separator)
+        if len(encodings) == 1:
+            parts += encodings
         else:
-            parts += (*(part for marker in markers for part in (marker, next(remaining_encodings))), separator)
+            prefix, middle, suffix = encodings
+            parts += (markers[0], prefix, markers[1], suffix, markers[2], middle)
+        parts += [separator] * document.is_last_chunk
         lengths.append(sum(map(len, parts[first_index:])))
-        special_counts.append(len(parts) - first_index - len(texts))
+        special_counts.append(len(parts) - first_index - len(encodings))
     tokens = np.concatenate(parts, dtype=dtype, casting="unsafe")
 
     is_reserved = np.zeros(tokenizer.vocabulary_size, np.bool_)
@@ -66,4 +134,6 @@ def encode_documents(tokenizer: Tokenizer, fill_in_middle_rate: float, documents
         if tokenizer.unknown_id is None or is_reserved[tokenizer.unknown_id]
         else int(np.count_nonzero(tokens == tokenizer.unknown_id))
     )
-    return EncodedBatch(tokens.tobytes(), unknown_count, dropped_documents)
+    kept_indices = np.flatnonzero(is_kept).tolist()
+    alterations = (_find_alteration(tokenizer, documents[index], encoded_splits[index]) for index in kept_indices)
+    return EncodedBatch(tokens.tobytes(), unknown_count, dropped_documents, list(filter(None, alterations)))

@@ -11,10 +11,10 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlsplit
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
-from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url
+from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url, remove_credentials
 
 HTTP_CONNECTION_COUNT = 16
 HTTP_TIMEOUT_SECONDS = 20.0
@@ -49,27 +49,38 @@ class HttpStore:
     def __init__(self, url: str) -> None:
         import urllib3  # Deferred: nodes without a mirror save its import time and memory.
 
+        from loom_mesh.learning.data.http_deadline import DeadlinePool
+
         self.location, self._headers = redact_url(url).rstrip("/"), create_authorization_headers(url)
-        self._pool = urllib3.PoolManager(maxsize=HTTP_CONNECTION_COUNT, timeout=HTTP_TIMEOUT_SECONDS, retries=False)
+        self._path = urlsplit(url).path.rstrip("/")
+        self._pool = DeadlinePool(remove_credentials(url), HTTP_CONNECTION_COUNT, HTTP_TIMEOUT_SECONDS)
         self._http_error, self._retry_policy = urllib3.exceptions.HTTPError, urllib3.Retry()
 
     def read_range(self, file_name: str, offset: int, length: int) -> FileRange:
-        url = f"{self.location}/{quote(file_name)}"
         try:
-            return self._request_range(url, offset, length)
+            return self._request_range(quote(file_name), offset, length)
         except (self._http_error, TimeoutError) as error:
-            raise ConnectionError(f"cannot read {url}: {error}") from error
+            raise DataUnavailableError(
+                f"cannot read {self.location}/{file_name}: {error}", is_temporary=True
+            ) from error
 
-    def _request_range(self, url: str, offset: int, length: int) -> FileRange:
-        headers = self._headers | {"Range": f"bytes={offset}-{offset + length - 1}"}
-        deadline = time.monotonic() + HTTP_TIMEOUT_SECONDS
-        with self._pool.request("GET", url, headers=headers, redirect=False, preload_content=False) as response:
+    def _request_range(self, path: str, offset: int, length: int) -> FileRange:
+        url, headers = f"{self.location}/{path}", self._headers | {"Range": f"bytes={offset}-{offset + length - 1}"}
+        deadline, content = time.monotonic() + HTTP_TIMEOUT_SECONDS, bytearray()
+
+        def is_overdue() -> bool:
+            return time.monotonic() > deadline + len(content) / MIN_HTTP_BYTES_PER_SECOND
+
+        with self._pool.send_request(f"{self._path}/{path}", headers, is_overdue) as response:
             if redirect_url := response.get_redirect_location():
                 raise OSError(f"{url} redirects to {redirect_url[:200]!r}; use the mirror's final URL as the location")
-            if response.status == 200:
-                raise OSError(f"{url} ignored the Range header; the mirror must support range requests")
             size_match = re.fullmatch(r"bytes \S+/([0-9]{1,18})", response.headers.get("Content-Range", ""))
-            if response.status not in (206, 416) or not size_match:
+            file_size = int(size_match[1]) if size_match else None
+            if response.status == 200:  # HTTP allows it for a range that covers the file.
+                file_size = response.length_remaining
+                if offset or not 0 < (file_size or 0) <= length:
+                    raise OSError(f"{url} ignored the Range header; the mirror must support range requests")
+            if response.status not in (200, 206, 416) or file_size is None:
                 error = DataUnavailableError(
                     f"{url} returned HTTP status {response.status}; expected 206 with a Content-Range",
                     is_temporary=response.status == 429 or response.status >= 500,
@@ -79,12 +90,9 @@ class HttpStore:
                         self._retry_policy.get_retry_after(response) or 0, MAX_RETRY_AFTER_SECONDS
                     )
                 raise error
-            content = bytearray()
-            while response.status == 206 and (chunk := response.read1(length - len(content), decode_content=False)):
+            while response.status != 416 and (chunk := response.read1(length - len(content), decode_content=False)):
                 content += chunk
-                if time.monotonic() > deadline + len(content) / MIN_HTTP_BYTES_PER_SECOND:
-                    raise TimeoutError(f"the mirror sends fewer than {MIN_HTTP_BYTES_PER_SECOND} bytes per second")
-            return FileRange(bytes(content), int(size_match[1]))
+            return FileRange(bytes(content), file_size)
 
 
 FileStore = DirectoryStore | HttpStore
@@ -93,8 +101,9 @@ FileStore = DirectoryStore | HttpStore
 class _Backoff:
     """Exponential backoff with jitter for one mirror. Concurrent requests that fail together count once."""
 
-    def __init__(self, has_fallback: bool) -> None:
-        self._lock, self._has_fallback = threading.Lock(), has_fallback
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self.demotion_end_time = -math.inf  # Until then, the other mirrors are tried first.
         self._delay_seconds, self._retry_time, self._message = 0.0, -math.inf, ""
         self._is_temporary = False
 
@@ -116,12 +125,9 @@ class _Backoff:
                 self._delay_seconds = min(max(2 * self._delay_seconds, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS)
             end_time, self._message = time.monotonic(), str(error)
             self._is_temporary = getattr(error, "is_temporary", False)
-            delay_seconds = max(
-                self._delay_seconds * random.uniform(0.5, 1),
-                getattr(error, "retry_after_seconds", 0.0),
-                # A mirror that times out may take only a tenth of the time that the next one could use.
-                min(9 * (end_time - start_time), MAX_RETRY_AFTER_SECONDS) if self._has_fallback else 0.0,
-            )
+            delay_seconds = max(self._delay_seconds * random.uniform(0.5, 1), getattr(error, "retry_after_seconds", 0))
+            # A mirror that times out may take only a tenth of the time that the next one could use.
+            self.demotion_end_time = end_time + min(9 * (end_time - start_time), MAX_RETRY_AFTER_SECONDS)
             self._retry_time = max(self._retry_time, end_time + delay_seconds)
 
 
@@ -132,9 +138,7 @@ class ReplicatedStore:
         self._stores: list[FileStore] = [
             HttpStore(item) if is_url(item) else DirectoryStore(item) for item in locations
         ]
-        self._backoffs = {
-            store: _Backoff(store is not self._stores[-1]) for store in self._stores if is_url(store.location)
-        }
+        self._backoffs = {store: _Backoff() for store in self._stores if is_url(store.location)}
         self.location = self._stores[0].location
 
     def read_verified(self, read_data: Callable[[FileStore], Result]) -> Result:
@@ -142,7 +146,8 @@ class ReplicatedStore:
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
         while True:
             errors = []
-            for store in self._stores:
+            demoted = {store for store, item in self._backoffs.items() if time.monotonic() < item.demotion_end_time}
+            for store in sorted(self._stores, key=demoted.__contains__):
                 try:
                     backoff = self._backoffs.get(store)
                     return backoff.attempt_read(functools.partial(read_data, store)) if backoff else read_data(store)

@@ -15,17 +15,25 @@ from tqdm import tqdm
 
 from loom_mesh.learning.data import shard_format
 from loom_mesh.learning.data.config import SOURCE_FILE_SUFFIXES, DataError
-from loom_mesh.learning.data.documents import JSON_SUFFIXES, PARQUET_SUFFIX, UnusableFileError, read_documents
+from loom_mesh.learning.data.documents import (
+    JSON_SUFFIXES,
+    PARQUET_SUFFIX,
+    ChunkReader,
+    NoCorpusError,
+    UnusableFileError,
+    read_documents,
+)
 from loom_mesh.learning.data.encoding import Document, EncodedBatch, encode_documents
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest
 from loom_mesh.learning.data.shard_writer import ShardWriter
-from loom_mesh.learning.data.source_files import find_files, has_suffix, normalize_content
+from loom_mesh.learning.data.source_files import find_files, has_suffix
 from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenizer, Tokenizer
 
 BATCH_BYTES = 2**22
 CONCURRENT_BATCH_COUNT = 4  # Reading, writing and a batch's longest document then leave no core idle.
 PENDING_ITEMS_PER_THREAD = 4
+MAX_LISTED_ALTERATION_COUNT = 100
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -41,6 +49,9 @@ class PreparationSummary:
     duplicate_document_count: int = 0
     empty_document_count: int = 0
     unknown_token_count: int = 0
+    altered_document_count: int = 0  # Their tokens do not decode to their text.
+    alteration_messages: list[str] = field(default_factory=list)
+    lost_characters: collections.Counter[str] = field(default_factory=collections.Counter)
     skipped_file_errors: list[str] = field(default_factory=list)
     skipped_record_errors: list[str] = field(default_factory=list)
     omitted_file_counts: collections.Counter[str] = field(default_factory=collections.Counter)  # By suffix or kind.
@@ -83,7 +94,8 @@ def prepare_shards(
     encode_batch = functools.partial(encode_documents, encoder, fill_in_middle_rate or 0.0)
 
     with create_output_directory(output_directory) as staging_directory:
-        documents = _deduplicate_documents(_read_files(paths, text_field, summary, show_progress), summary)
+        records = _read_files(paths, set(input_paths), text_field, summary, show_progress)
+        documents = _deduplicate_documents(records, summary)
         token_chunks = _collect_tokens(
             _map_ahead(encode_batch, _batch_documents(documents), CONCURRENT_BATCH_COUNT), summary
         )
@@ -135,43 +147,60 @@ def _list_input_files(
 
 
 def _read_files(
-    paths: Sequence[Path], text_field: str | None, summary: PreparationSummary, show_progress: bool
-) -> Iterator[tuple[str, Path, int]]:
-    file_sizes = [path.stat().st_size for path in paths]
+    paths: Sequence[Path],
+    named_paths: set[Path],
+    text_field: str | None,
+    summary: PreparationSummary,
+    show_progress: bool,
+) -> Iterator[tuple[ChunkReader, Path, int]]:
+    """Skip a file that is no corpus, unless it is in `named_paths`, or such files are most of the input."""
+    file_sizes, skipped_bytes = [path.stat().st_size for path in paths], 0
+    total_bytes = sum(file_sizes)
     with tqdm(
-        desc="tokenize", total=sum(file_sizes), unit="B", unit_scale=True, disable=None if show_progress else True
+        desc="tokenize", total=total_bytes, unit="B", unit_scale=True, disable=None if show_progress else True
     ) as progress:
         for path, file_size in zip(paths, file_sizes, strict=True):
             file_offset = 0
             try:
-                for record_number, (text, end_offset) in enumerate(read_documents(path, text_field), start=1):
-                    yield text or "", path, record_number
+                for record_number, (read_chunks, end_offset) in enumerate(read_documents(path, text_field), start=1):
+                    yield read_chunks, path, record_number
                     if end_offset > file_offset:
                         progress.update(end_offset - file_offset)
                         file_offset = end_offset
             except UnusableFileError as error:
+                if isinstance(error, NoCorpusError):
+                    skipped_bytes += 0 if has_suffix(path.name, [".json"]) else file_size
+                    if path in named_paths or 2 * skipped_bytes > total_bytes:
+                        raise DataError(f"{error}; if it is no corpus, leave it out with --suffixes") from error
                 summary.skipped_file_errors.append(str(error))
             progress.update(file_size - file_offset)
 
 
-def _deduplicate_documents(records: Iterable[tuple[str, Path, int]], summary: PreparationSummary) -> Iterator[Document]:
+def _deduplicate_documents(
+    records: Iterable[tuple[ChunkReader, Path, int]], summary: PreparationSummary
+) -> Iterator[Document]:
     digests = set()
-    for text, path, record_number in records:
+    for read_chunks, path, record_number in records:
+        hasher, chunk_count, is_empty = hashlib.sha256(), 0, True
         try:
-            content = text.encode()
+            for text in read_chunks():
+                hasher.update(content := text.encode())
+                chunk_count, is_empty = chunk_count + 1, is_empty and content.isspace()
         except UnicodeEncodeError:
             summary.skip_record(path, record_number, "the text is not valid UTF-8")
             continue
-        if "\r" in text or text.startswith("\ufeff"):
-            text = (content := normalize_content(content)).decode()
-        if not content or content.isspace():
+        except UnusableFileError as error:
+            summary.skipped_file_errors.append(str(error))
+            continue
+        if is_empty:
             summary.empty_document_count += 1
-        elif (digest := hashlib.sha256(content).digest())[:15] in digests:
+        elif (digest := hasher.digest())[:15] in digests:
             summary.duplicate_document_count += 1
         else:
             digests.add(digest[:15])
             summary.document_count += 1
-            yield Document(text, digest, path, record_number)
+            for index, chunk in enumerate([text] if chunk_count == 1 else read_chunks()):
+                yield Document(chunk, digest, path, record_number, index == 0, index == chunk_count - 1)
 
 
 def _batch_documents(documents: Iterable[Document]) -> Iterator[list[Document]]:
@@ -198,6 +227,7 @@ def _map_ahead(function: Callable[[Item], Result], items: Iterable[Item], thread
 
 
 def _collect_tokens(batches: Iterable[EncodedBatch], summary: PreparationSummary) -> Iterator[bytes]:
+    altered_digest = b""
     for batch in batches:
         summary.unknown_token_count += batch.unknown_token_count
         summary.document_count -= len(batch.dropped_documents)
@@ -205,4 +235,10 @@ def _collect_tokens(batches: Iterable[EncodedBatch], summary: PreparationSummary
             summary.skip_record(
                 document.path, document.record_number, "the text encodes to a special token, such as the separator"
             )
+        for document, description, lost_characters in batch.alterations:
+            summary.lost_characters.update(lost_characters)
+            summary.altered_document_count += document.digest != altered_digest
+            altered_digest = document.digest
+            if len(summary.alteration_messages) < MAX_LISTED_ALTERATION_COUNT:
+                summary.alteration_messages.append(f"{document.path}, record {document.record_number}: {description}")
         yield batch.token_bytes

@@ -33,7 +33,10 @@ class Tokenizer(Protocol):
     reserved_ids: Sequence[int]  # Special tokens, which no text may produce.
     unknown_id: int | None
 
-    def encode_texts(self, texts: Sequence[str]) -> list[NDArray[Any]]: ...
+    def encode_texts(self, texts: Sequence[str], is_continuation: bool) -> list[NDArray[Any]]:
+        """`is_continuation`: the texts do not start a document, so they get no implicit leading space."""
+
+    def decode_tokens(self, tokens: NDArray[Any], is_continuation: bool) -> str: ...
 
 
 def _describe_special_token(token: str, token_id: int) -> dict[str, Any]:
@@ -67,8 +70,11 @@ class ByteTokenizer:
     def __init__(self) -> None:
         self.definition = create_byte_tokenizer_definition()
 
-    def encode_texts(self, texts: Sequence[str]) -> list[NDArray[Any]]:
+    def encode_texts(self, texts: Sequence[str], is_continuation: bool) -> list[NDArray[Any]]:
         return [np.frombuffer(text.encode(), np.uint8) for text in texts]
+
+    def decode_tokens(self, tokens: NDArray[Any], is_continuation: bool) -> str:
+        return tokens.tobytes().decode()
 
 
 def read_tokenizer_file(name: str | Path) -> dict[str, Any]:
@@ -118,9 +124,11 @@ class HuggingFaceTokenizer:
                 model["vocab"][token_id][0] = f"\0reserved {token_id}"
             ordinary_tokens = [token for token in added_tokens if not token["special"]]
             if all(token["id"] < len(model["vocab"]) for token in ordinary_tokens):  # Later ids would shift.
-                self._tokenizer = self._load_document(
-                    document | {"added_tokens": ordinary_tokens, "post_processor": None}
-                )
+                document |= {"added_tokens": ordinary_tokens, "post_processor": None}
+                self._tokenizer = self._load_document(document)
+        steps = {name: _remove_prefix_space(document.get(name)) for name in ("normalizer", "pre_tokenizer", "decoder")}
+        has_prefix_space = any(step != document.get(name) for name, step in steps.items())
+        self._continuation = self._load_document(document | steps) if has_prefix_space else self._tokenizer
 
     def _load_document(self, document: dict[str, Any]) -> Any:
         try:
@@ -132,17 +140,40 @@ class HuggingFaceTokenizer:
         tokenizer.encode_special_tokens = True  # Source code may spell a special token; encode that as text.
         return tokenizer
 
-    def encode_batch(self, texts: Sequence[str]) -> Any:
+    def encode_batch(self, texts: Sequence[str], is_continuation: bool = False) -> Any:
         """Return the library's encodings. It runs on all cores."""
+        tokenizer = self._continuation if is_continuation else self._tokenizer
         if self._is_compiled:
-            return self._tokenizer.encode_batch(texts, add_special_tokens=False, encode_special_tokens=True)
-        return self._tokenizer.encode_batch_fast(texts, add_special_tokens=False)
+            return tokenizer.encode_batch(texts, add_special_tokens=False, encode_special_tokens=True)
+        return tokenizer.encode_batch_fast(texts, add_special_tokens=False)
 
-    def encode_texts(self, texts: Sequence[str]) -> list[NDArray[Any]]:
+    def encode_texts(self, texts: Sequence[str], is_continuation: bool) -> list[NDArray[Any]]:
         return [
             np.from_dlpack(item.ids_dlpack) if self._is_compiled else np.array(item.ids, np.uint32)
-            for item in self.encode_batch(texts)
+            for item in self.encode_batch(texts, is_continuation)
         ]
+
+    def decode_tokens(self, tokens: NDArray[Any], is_continuation: bool) -> str:
+        tokenizer = self._continuation if is_continuation else self._tokenizer
+        return str(tokenizer.decode(tokens.tolist(), skip_special_tokens=False))
+
+
+def _remove_prefix_space(step: Any) -> Any:
+    """Return a normalizer, pre-tokenizer or decoder that neither adds nor strips a space at the start of a text."""
+    match step:
+        case list():
+            return [item for item in map(_remove_prefix_space, step) if item is not None]
+        case {"type": "Sequence"}:
+            return {name: _remove_prefix_space(value) for name, value in step.items()}
+        case {"type": "Prepend"} | {"type": "Strip", "start": _}:
+            return None
+        case {"type": "Metaspace"}:
+            return {name: value for name, value in step.items() if name != "add_prefix_space"} | {
+                "prepend_scheme": "never"
+            }
+        case {"type": "ByteLevel"}:
+            return {**step, "add_prefix_space": False}
+    return step
 
 
 def _add_fill_in_middle_tokens(vocabulary: dict[str, int], added_tokens: list[dict[str, Any]]) -> list[int]:
