@@ -74,3 +74,11 @@ def test_every_weight_is_stored_once_without_reading_the_source_directory(tmp_pa
 def test_weights_of_another_model_are_refused(tmp_path):
     with pytest.raises(ValueError, match=r"'embedding' has shape=\(272, 32\); expected \(256, 128\)"):
         export_model(initialize_weights(MODEL, 0), ModelConfig(), DataConfig(), tmp_path)
+
+
+def test_byte_tokenizer_of_shards_names_the_fill_in_middle_tokens(tmp_path):
+    (tmp_path / "input.py").write_text("value = 1\n")
+    prepare_shards([tmp_path / "input.py"], tmp_path / "data", fill_in_middle_rate=1)
+    export_model(initialize_weights(MODEL, 0), MODEL, DataConfig("shards", str(tmp_path / "data")), tmp_path / "model")
+    tokenizer = pytest.importorskip("transformers").AutoTokenizer.from_pretrained(tmp_path / "model")
+    assert tokenizer("<fim_prefix>a<fim_suffix>ý<fim_middle>").input_ids == [253, 97, 254, *"ý".encode(), 255]

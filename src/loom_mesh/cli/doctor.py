@@ -33,7 +33,7 @@ from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_add
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
-from loom_mesh.learning.data.dataset import pin_data_config
+from loom_mesh.learning.data.dataset import list_locations, pin_data_config
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
@@ -112,9 +112,9 @@ class Doctor:
 
     def _check_data(self, genesis: Genesis) -> Finding:
         config = genesis.config.data
-        if config.source == "synthetic" or is_url(location := self._arguments.training_data or config.location):
+        if config.source == "synthetic" or is_url(location := list_locations(config, self._arguments.training_data)[0]):
             return Finding("ok", "there is no local copy to verify")
-        pin_data_config(msgspec.structs.replace(config, location=str(location)), show_progress=True)
+        pin_data_config(msgspec.structs.replace(config, location=location, mirrors=()), show_progress=True)
         return Finding("ok", f"all training data in {location} is intact")
 
     def _check_key(self) -> Finding:

@@ -5,6 +5,9 @@ from typing import NamedTuple
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan
 from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning.data.mirror_cache import SLOT_COUNT
+from loom_mesh.learning.data.shard_format import BLOCK_BYTES
+from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
 from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT
@@ -47,7 +50,10 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     delta_count = epoch_count - layout.find_retention_start(epoch_count) * max(0, 1 - REPLICA_COUNT / plan.node_count)
     overhead_factor = 1 if plan.delta_part_bytes > MAX_INLINE_BLOB_BYTES else _DISK_OVERHEAD_FACTOR
     delta_bytes = overhead_factor * delta_count * layout.delta_bytes
-    return _EVENT_LOG_BYTES + snapshot_bytes + int(_DISK_OVERHEAD_FACTOR * ledger_bytes + delta_bytes)
+    has_mirror = is_url(config.data.location) or bool(config.data.mirrors)
+    weights_bytes = 4 * config.model.parameter_count if config.initial_weights_hash else 0
+    cache_bytes = has_mirror * (SLOT_COUNT * BLOCK_BYTES + weights_bytes)
+    return _EVENT_LOG_BYTES + cache_bytes + snapshot_bytes + int(_DISK_OVERHEAD_FACTOR * ledger_bytes + delta_bytes)
 
 
 def select_worker_count(config: RunConfig, device: str, task_count: int) -> int:

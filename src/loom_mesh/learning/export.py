@@ -13,6 +13,7 @@ from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import load_tokenizer_definition
 from loom_mesh.learning.data.output_directory import create_output_directory
+from loom_mesh.learning.data.tokenizer import create_byte_tokenizer_definition, name_byte_markers
 from loom_mesh.learning.llama_config import create_llama_config
 from loom_mesh.learning.model_config import ModelConfig, split_llama_tensors
 
@@ -38,6 +39,8 @@ def export_model(
     }
     # Training adds no special token at the start of a document, so the exported tokenizer must not add one either.
     tokenizer_definition = json.loads(tokenizer.content) | {"post_processor": None}
+    if data.source == "shards" and tokenizer == create_byte_tokenizer_definition():
+        tokenizer_definition = name_byte_markers(tokenizer_definition)
     json_files = {
         "config.json": create_llama_config(model, tokenizer.separator_token_id),
         "tokenizer_config.json": tokenizer_config,

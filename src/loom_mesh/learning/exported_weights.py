@@ -1,6 +1,8 @@
 """Reads a run's initial weights: an export of an earlier run, or an imported Hugging Face Llama model."""
 
+import contextlib
 import tempfile
+import threading
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -9,9 +11,9 @@ import numpy as np
 import safetensors
 
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
+from loom_mesh.learning.data.config import DataConfig, DataError
 from loom_mesh.learning.data.dataset import list_locations
-from loom_mesh.learning.data.file_store import FileRange, ReplicatedStore
+from loom_mesh.learning.data.file_store import FileRange, ReplicatedStore, combine_errors
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file
 from loom_mesh.learning.model_config import ModelConfig, split_llama_tensors
@@ -21,48 +23,81 @@ _MAX_HEADER_BYTES = 4 << 20
 _FLOAT_TYPES = ("F32", "F16", "BF16")
 
 
+class WeightsSource:
+    """The weights file beside the training data, on disk or on a mirror. Threads may share it."""
+
+    def __init__(
+        self,
+        model: ModelConfig,
+        data: DataConfig,
+        initial_weights_hash: str,
+        data_location_override: str | None = None,
+        cache_directory: Path | None = None,
+    ) -> None:
+        """A download resumes and stays in `cache_directory`."""
+        self._model, self._hash, self._cache_directory = model, initial_weights_hash, cache_directory
+        self._stores = [ReplicatedStore([location]) for location in list_locations(data, data_location_override)]
+        self._lock = threading.Lock()
+
+    def load_weights(self) -> dict[str, FloatArray]:
+        """Read one tensor at a time."""
+        with self._lock, contextlib.ExitStack() as cleanup:
+            path = self._fetch_file(cleanup)
+            weights = {name: np.empty(shape, np.float32) for name, shape in self._model.weight_shapes.items()}
+            targets = split_llama_tensors(self._model, weights)
+            for name, tensor in read_llama_tensors(self._model, [path]):
+                np.add(tensor, 0.0, out=targets[name], dtype=np.float32)  # The addition removes negative zeros.
+        return weights
+
+    def _fetch_file(self, cleanup: contextlib.ExitStack) -> Path:
+        """Return the path of a verified copy."""
+        errors = []
+        for store in self._stores:
+            try:
+                if not is_url(store.location):
+                    return self._verify_file(store, Path(store.location, WEIGHTS_FILE_NAME))
+                directory = self._cache_directory or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+                return self._download_file(store, directory)
+            except (OSError, DataError) as error:
+                errors.append(error)
+        raise combine_errors(errors)
+
+    def _download_file(self, store: ReplicatedStore, directory: Path) -> Path:
+        """Only the whole file has a hash, so each mirror has a partial file of its own."""
+
+        def read_range(offset: int, length: int) -> FileRange:
+            return store.read_verified(lambda mirror: mirror.read_range(WEIGHTS_FILE_NAME, offset, length))
+
+        if (path := directory / self._hash).is_file() and hash_weights_file(path) == self._hash:
+            return path
+        file_size, max_bytes = read_range(0, 1).file_size, 4 * self._model.parameter_count + _MAX_HEADER_BYTES
+        if file_size > max_bytes:
+            raise DataError(f"{store.location}/{WEIGHTS_FILE_NAME} has {file_size=}; the model allows {max_bytes=}")
+        directory.mkdir(exist_ok=True)
+        with (partial_path := path.with_suffix(f".{self._stores.index(store)}")).open("ab") as target:
+            for offset in range(target.tell(), file_size, _RANGE_BYTES):
+                target.write(read_range(offset, _RANGE_BYTES).content)
+        try:
+            self._verify_file(store, partial_path).replace(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
+        for partial_path in directory.glob(f"{self._hash}.*"):
+            partial_path.unlink()
+        return path
+
+    def _verify_file(self, store: ReplicatedStore, path: Path) -> Path:
+        if (actual_hash := hash_weights_file(path)) != self._hash:
+            raise DataError(
+                f"{store.location}/{WEIGHTS_FILE_NAME} has SHA-256 {actual_hash}, but the run requires "
+                f"initial_weights_hash={self._hash!r}"
+            )
+        return path
+
+
 def load_exported_weights(
     model: ModelConfig, data: DataConfig, initial_weights_hash: str, data_location_override: str | None = None
 ) -> dict[str, FloatArray]:
-    """Read the weights file that lies beside the training data, on disk or on a mirror, one tensor at a time."""
-    max_bytes = 4 * model.parameter_count + _MAX_HEADER_BYTES
-    with tempfile.TemporaryDirectory() as directory:
-        errors = []
-        for location in list_locations(data, data_location_override):
-            try:
-                path = _fetch_file(ReplicatedStore([location]), Path(directory), max_bytes, initial_weights_hash)
-                break
-            except (OSError, DataError) as error:
-                errors.append(str(error))
-        else:
-            raise DataUnavailableError("; ".join(errors))
-        weights = {name: np.empty(shape, np.float32) for name, shape in model.weight_shapes.items()}
-        targets = split_llama_tensors(model, weights)
-        for name, tensor in read_llama_tensors(model, [path]):
-            np.add(tensor, 0.0, out=targets[name], dtype=np.float32)  # The addition removes negative zeros.
-    return weights
-
-
-def _fetch_file(store: ReplicatedStore, download_directory: Path, max_bytes: int, initial_weights_hash: str) -> Path:
-    """Return the path of a verified copy. A failed request repeats one range."""
-
-    def read_range(offset: int, length: int) -> FileRange:
-        return store.read_verified(lambda mirror: mirror.read_range(WEIGHTS_FILE_NAME, offset, length))
-
-    path = Path(store.location, WEIGHTS_FILE_NAME)
-    if is_url(store.location):
-        path, file_size = download_directory / WEIGHTS_FILE_NAME, read_range(0, 1).file_size
-        if file_size > max_bytes:
-            raise DataError(f"{store.location}/{WEIGHTS_FILE_NAME} has {file_size=}; the model allows {max_bytes=}")
-        with path.open("wb") as target:
-            for offset in range(0, file_size, _RANGE_BYTES):
-                target.write(read_range(offset, _RANGE_BYTES).content)
-    if (actual_hash := hash_weights_file(path)) != initial_weights_hash:
-        raise DataError(
-            f"{store.location}/{WEIGHTS_FILE_NAME} has SHA-256 {actual_hash}, but the run requires "
-            f"{initial_weights_hash=}"
-        )
-    return path
+    return WeightsSource(model, data, initial_weights_hash, data_location_override).load_weights()
 
 
 def read_llama_tensors(model: ModelConfig, paths: Iterable[Path]) -> Iterator[tuple[str, Any]]:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.network.messages import get_throttled_account
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.environment import Environment
@@ -47,7 +47,7 @@ class EffectRunner:
         """Return the event that follows. A job that cannot read its training data runs again later."""
         try:
             return functools.partial(effect.on_done, effect.job())
-        except DataUnavailableError as error:
+        except (DataError, DataUnavailableError) as error:
             retry = functools.partial(self.outbox.emit, effect)
             return functools.partial(self.outbox.call_later, error.retry_after_seconds, retry)
 

@@ -10,7 +10,7 @@ from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.data.sampling import Dataset
-from loom_mesh.learning.exported_weights import load_exported_weights
+from loom_mesh.learning.exported_weights import WeightsSource
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.learning.self_test import run_self_test
@@ -48,7 +48,9 @@ def create_learner(
         free_bytes = measure_free_bytes()
     load_weights = None
     if weights_hash := config.initial_weights_hash:
-        load_weights = functools.partial(load_exported_weights, config.model, config.data, weights_hash, data_location)
+        load_weights = WeightsSource(
+            config.model, config.data, weights_hash, data_location, cache_directory
+        ).load_weights
 
     @functools.lru_cache(maxsize=2)
     def open_task_data(data: DataConfig) -> Dataset:

@@ -18,7 +18,7 @@ from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner, Residual, TaskCancelledError, Update
 from loom_mesh.learning.window import RESIDUAL_WINDOW_EPOCHS, find_change_start, find_sketch_start
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
@@ -158,7 +158,7 @@ class Trainer:
                 self._old_tips.tip = None if task_id else base  # If the next task is late, its base costs one delta.
                 task = create_task(base.state, step.epoch, step.group, computation.cancellation.is_set)
                 return self._learner.compute_update(base.checkpoint, task, residual)
-            except (TaskCancelledError, ChainError, DataUnavailableError) as error:
+            except (TaskCancelledError, ChainError, DataError, DataUnavailableError) as error:
                 return error.with_traceback(None)
 
         self._outbox.submit_job(JobQueue.TRAINING, run_job, lambda result: self._handle_result(computation, result))
@@ -182,7 +182,7 @@ class Trainer:
             self._current = None
         if isinstance(result, ChainError):
             self._first_replayable_epoch = computation.step.epoch + 1
-        elif isinstance(result, DataUnavailableError):
+        elif isinstance(result, DataError | DataUnavailableError):
             self.data_error, self._is_retry_pending = str(result), True
             self._outbox.record_event("data_error", reason=self.data_error)
             self._timers.schedule("retry", result.retry_after_seconds, self._retry_task)

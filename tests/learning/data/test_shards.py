@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning import exported_weights
 from loom_mesh.learning.data import file_store
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
@@ -21,6 +22,7 @@ from loom_mesh.learning.data.prepare import prepare_shards
 from loom_mesh.learning.export import hash_weights_file, write_weights_file
 from loom_mesh.learning.model import initialize_weights
 from loom_mesh.learning.model_config import MODEL_PRESETS, split_llama_tensors
+from loom_mesh.node.learner_setup import create_learner
 
 SHARD_BYTES = 600_000  # More than one block of hashes, and not a multiple of the block size.
 TOKENS = np.append(np.random.default_rng(0).integers(32, 127, 1_300_000), 0).astype("u1")
@@ -365,3 +367,24 @@ def test_replaced_tokenizer_is_refused_before_a_run_exists(data_directory):
     (data_directory / "tokenizer.json").write_text("{}")
     with pytest.raises(DataUnavailableError, match="tokenizer_hash"):
         pin_data_config(DataConfig("shards", str(data_directory)))
+
+
+def test_node_downloads_the_initial_weights_once_and_obeys_retry_after(mirror, config, tmp_path, clock, monkeypatch):
+    model, path = MODEL_PRESETS["tiny"], mirror.data_directory / "model.safetensors"
+    write_weights_file(split_llama_tensors(model, initialize_weights(model, 0)), path)
+    data = msgspec.structs.replace(config, location=mirror.url)
+    run_config = RunConfig(model=model, data=data, initial_weights_hash=hash_weights_file(path))
+    monkeypatch.setattr(exported_weights, "_RANGE_BYTES", 8000)
+    learner = create_learner(run_config, device="numpy", cache_directory=tmp_path / "cache")
+    mirror.response_sizes.clear()
+    mirror.transform_response = lambda *response: (
+        (503, {"Retry-After": "60"}, b"") if len(mirror.response_sizes) == 5 else response
+    )
+    for _ in range(3):
+        with pytest.raises(DataUnavailableError) as failure:
+            learner.create_initial_checkpoint()
+        assert (failure.value.retry_after_seconds, failure.value.is_temporary) == (60, True)
+    clock.sleep(60)
+    for _ in range(2):
+        create_learner(run_config, device="numpy", cache_directory=tmp_path / "cache").create_initial_checkpoint()
+    assert sum(mirror.response_sizes) < path.stat().st_size + 10

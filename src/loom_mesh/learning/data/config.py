@@ -17,6 +17,8 @@ SOURCE_FILE_SUFFIXES = (
 class DataError(ValueError):
     """The training data is malformed, or differs from the data that the run was created with."""
 
+    retry_after_seconds = 5.0  # A node tries again, because its next task may read other data.
+
 
 class DataUnavailableError(OSError):
     """No location gave intact data. The same call may succeed after `retry_after_seconds`."""

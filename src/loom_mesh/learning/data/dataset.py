@@ -89,6 +89,18 @@ def pin_data_config(config: DataConfig, show_progress: bool = False) -> DataConf
     )
 
 
+def check_data_fits_model(config: DataConfig, vocabulary_size: int, sequence_length: int) -> None:
+    """Raise DataError unless both splits of every component hold a sequence. Otherwise tasks fail on every node."""
+    for index in range(len(config.mixture) or 1):
+        mixture = config.mixture[index : index + 1]
+        dataset = open_dataset(replace(config, mixture=mixture), vocabulary_size)
+        try:
+            dataset.sample_batch(b"", 1, sequence_length)
+            dataset.get_validation_batch(1, sequence_length)
+        except DataError as error:
+            raise DataError("".join(f"data.mixture {item.directory!r}: " for item in mixture) + str(error)) from None
+
+
 def load_tokenizer_definition(
     config: DataConfig, vocabulary_size: int, location_override: str | Path | None = None
 ) -> TokenizerDefinition:

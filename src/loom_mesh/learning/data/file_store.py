@@ -125,7 +125,8 @@ class _Backoff:
                 self._delay_seconds = min(max(2 * self._delay_seconds, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS)
             end_time, self._message = time.monotonic(), str(error)
             self._is_temporary = getattr(error, "is_temporary", False)
-            delay_seconds = max(self._delay_seconds * random.uniform(0.5, 1), getattr(error, "retry_after_seconds", 0))
+            requested_seconds = error.retry_after_seconds if isinstance(error, DataUnavailableError) else 0.0
+            delay_seconds = max(self._delay_seconds * random.uniform(0.5, 1), requested_seconds)
             # A mirror that times out may take only a tenth of the time that the next one could use.
             self.demotion_end_time = end_time + min(9 * (end_time - start_time), MAX_RETRY_AFTER_SECONDS)
             self._retry_time = max(self._retry_time, end_time + delay_seconds)
@@ -153,10 +154,17 @@ class ReplicatedStore:
                     return backoff.attempt_read(functools.partial(read_data, store)) if backoff else read_data(store)
                 except (OSError, DataError) as error:
                     errors.append(error)
-            delays = [error.retry_after_seconds for error in errors if isinstance(error, DataUnavailableError)]
-            if not delays or time.monotonic() + min(delays) > deadline:
-                is_temporary = any(getattr(error, "is_temporary", False) for error in errors)
-                raise DataUnavailableError(
-                    "; ".join(map(str, errors)), min(delays, default=MAX_BACKOFF_SECONDS), is_temporary
-                )
-            time.sleep(min(delays))
+            failure = combine_errors(errors)
+            if time.monotonic() + failure.retry_after_seconds > deadline:
+                raise failure
+            time.sleep(failure.retry_after_seconds)
+
+
+def combine_errors(errors: Sequence[Exception]) -> DataUnavailableError:
+    """Return the error of a read that failed at every location."""
+    mirror_errors = [error for error in errors if isinstance(error, DataUnavailableError)]
+    return DataUnavailableError(
+        "; ".join(map(str, errors)),
+        min((error.retry_after_seconds for error in mirror_errors), default=MAX_BACKOFF_SECONDS),
+        any(error.is_temporary for error in mirror_errors),
+    )

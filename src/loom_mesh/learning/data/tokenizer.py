@@ -77,6 +77,16 @@ class ByteTokenizer:
         return tokens.tobytes().decode()
 
 
+def name_byte_markers(document: dict[str, Any]) -> dict[str, Any]:
+    """Return the byte tokenizer `document` with the fill-in-the-middle tokens, which its stored form does not name."""
+    markers = dict(zip(FILL_IN_MIDDLE_TOKENS[0], ByteTokenizer.fill_in_middle_ids, strict=True))
+    vocabulary = {token: index for token, index in document["model"]["vocab"].items() if index not in markers.values()}
+    return document | {
+        "added_tokens": document["added_tokens"] + [_describe_special_token(*item) for item in markers.items()],
+        "model": document["model"] | {"vocab": vocabulary | markers},
+    }
+
+
 def read_tokenizer_file(name: str | Path) -> dict[str, Any]:
     """`name` is a tokenizer.json, a directory that contains one, or a model name on the Hugging Face Hub."""
     path = Path(name, "tokenizer.json") if Path(name).is_dir() else Path(name)
