@@ -1,6 +1,6 @@
 import pytest
 
-from loom_mesh.node.vote_store import VoteStore, create_initial_log
+from loom_mesh.node.vote_store import LOG_KEY, VoteStore, create_initial_log
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.testbed.simulator.config import Fault
@@ -8,12 +8,32 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-@pytest.mark.parametrize("has_initial_log", [True, False])
-def test_founders_train_in_the_first_epoch(has_initial_log, restart_with_empty_disk):
+def test_founders_train_in_the_first_epoch():
     simulation = Simulation(create_small_config(node_count=46))
-    for host in () if has_initial_log else simulation.hosts:
-        restart_with_empty_disk(simulation, host)
     assert simulation.run_to_epoch(1) and all(simulation.monitor.chain[1].state.recent[-1].commitments)
+
+
+@pytest.mark.parametrize("node_count", [1, 4])
+def test_founders_with_empty_disks_do_not_finalize_epoch_one_again(node_count, restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=node_count))
+    assert simulation.run_to_epoch(3)
+    for host in simulation.hosts:
+        restart_with_empty_disk(simulation, host)
+    simulation.advance_time(120)
+    for status in (host.process.core.get_status() for host in simulation.hosts):
+        assert (status.finalized_epoch, status.is_caught_up) == (0, False)
+        assert "--peer" in status.stall_reason and "--first-start" in status.stall_reason
+
+
+def test_founder_whose_log_is_ahead_of_its_ledger_is_not_caught_up():
+    simulation = Simulation(create_small_config(node_count=1))
+    assert simulation.run_to_epoch(5)
+    (host,), store = simulation.hosts, MemoryStore()
+    store.write_batch({LOG_KEY: host.disk.read_record(LOG_KEY)})
+    host.backup = store
+    simulation.restart_process(host, "old")
+    simulation.advance_time(60)
+    assert not host.process.core.get_status().is_caught_up
 
 
 @pytest.mark.parametrize(
@@ -36,7 +56,7 @@ def test_late_first_start_signs_only_with_the_initial_log():
 
     def may_sign_after_start():
         votes = VoteStore(Archive(rules, store), b"key", None, None)
-        votes.enable_signing(is_founding=False)
+        votes.enable_signing()
         return votes.may_sign(13)
 
     assert not may_sign_after_start()

@@ -115,3 +115,36 @@ def test_joiner_without_a_log_votes_after_a_restart_during_its_registration(rest
     simulation.start_process(joiner)
     assert wait_for_vote(simulation, joiner)
     assert simulation.monitor.records.violations == []
+
+
+def create_mesh_with_a_late_joiner():
+    simulation = Simulation(create_small_config({"snapshot_interval_epochs": 4}, node_count=3, checkpoint_bytes=4000))
+    assert simulation.run_to_epoch(40)
+    return simulation, simulation.admit_host()
+
+
+def test_joiner_keeps_its_vote_log_when_it_skips_to_its_ticket_again():
+    simulation, joiner = create_mesh_with_a_late_joiner()
+    assert simulation.run_to_epoch(100) and wait_for_vote(simulation, joiner)
+    simulation.stop_process(simulation.hosts[0])
+    joiner.backup.write_batch({LOG_KEY: joiner.disk.read_record(LOG_KEY)})
+    simulation.restart_process(joiner, "old")
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 4)
+    assert joiner.process.core.ledger.first_epoch
+
+
+def test_joiner_keeps_its_nonce_when_its_join_was_finalized_long_ago():
+    simulation, joiner = create_mesh_with_a_late_joiner()
+    membership = simulation.hosts[1].process.core.membership
+    assert simulation.run_until(
+        lambda: any(isinstance(item, Join) and item.nonce for body in membership._bodies.values() for item in body)
+    )
+    simulation.stop_process(joiner)
+    assert simulation.run_to_epoch(140)
+    simulation.stop_process(simulation.hosts[0])
+    simulation.start_process(joiner)
+    ledger = joiner.process.core.ledger
+    ledger._request_entries = lambda: None  # The state arrives before any entry.
+    simulation.advance_time(30)
+    del ledger._request_entries
+    assert simulation.run_to_epoch(145)

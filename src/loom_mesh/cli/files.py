@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 import msgspec.inspect
 
+from loom_mesh.filesystem.directories import create_directory
 from loom_mesh.storage.files import write_atomic_file
 
 Value = TypeVar("Value")
@@ -28,10 +29,10 @@ def read_json(path: Path, value_type: type[Value]) -> Value:
     return convert_document(document, value_type, path)
 
 
-def write_json(path: Path, value: object) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
+def write_json(path: Path, value: object, *, is_exclusive: bool = False) -> None:
+    create_directory(path.parent)
     try:
-        write_atomic_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+        write_atomic_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", is_exclusive=is_exclusive)
     except OSError as error:  # It names the temporary file, or none if the disk is full.
         raise OSError(error.errno, error.strerror, str(path)) from None
 

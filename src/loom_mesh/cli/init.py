@@ -53,7 +53,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     genesis = create_genesis(config, NodeKey(secret).public_key, members, secrets.token_bytes(SECRET_BYTES))
     if not key_path.exists():
         create_key_file(key_path, secret)
-    write_json(genesis_path, genesis)
+    write_json(genesis_path, genesis, is_exclusive=True)
     print_fields(
         [
             ("Run id", genesis.run_id.hex()),

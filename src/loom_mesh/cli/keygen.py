@@ -12,9 +12,9 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import declare_first_start, has_run_started
 from loom_mesh.node.identity import derive_default_name
 from loom_mesh.node.key_file import create_key_file, read_key_file
-from loom_mesh.node.vote_store import create_initial_log
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,13 +26,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="UDP address at which peers reach this node (default: peers discover it)",
     )
     parser.add_argument("--reuse-key", action="store_true", help="keep the existing key and rewrite the member file")
+    parser.add_argument(
+        "--first-start",
+        action="store_true",
+        help="with --reuse-key: state that this founder's key has never voted in its run. If it has, the run can fork",
+    )
     add_data_directory_option(parser)
 
 
 def create_identity(
     directory: DataDirectory, name: str | None, address: Address | None = None, reuses_key: bool = False
 ) -> Member:
-    if directory.genesis_path.exists() and not directory.key_path.exists():
+    if not directory.key_path.exists() and (directory.genesis_path.exists() or has_run_started(directory)):
         # A new identity would reset the vote log, which the old key needs if it is restored later.
         raise FileNotFoundError(
             f"{directory.path} holds a run, but {directory.key_path.name} is missing; restore the key from a backup, "
@@ -46,8 +51,8 @@ def create_identity(
             create_key_file(directory.key_path, secret)
         except FileExistsError as error:
             raise FileExistsError(f"{error}. Pass --reuse-key or another --data-directory") from None
-        with directory.hold_lock(), directory.open_store() as store:
-            create_initial_log(store)
+        with directory.hold_lock():
+            declare_first_start(directory)
     write_json(get_member_path(directory), member)
     return member
 
@@ -55,6 +60,9 @@ def create_identity(
 def run_command(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
     member = create_identity(directory, arguments.name, arguments.advertise, arguments.reuse_key)
+    if arguments.first_start:
+        with directory.hold_lock():
+            declare_first_start(directory)
     print_fields(
         [
             ("Name", member.identity.name),

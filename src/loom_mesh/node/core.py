@@ -119,13 +119,14 @@ class NodeCore:
             TicketExchange(self.outbox, environment.transport, local, settings.ticket),
             settings.ticket,
         )
+        checkpoint = (ticket.trusted_epoch, ticket.trusted_hash) if ticket else (0, self.local.run_id)
         self._sync = SyncService(
             self.outbox,
             environment.transport,
             local,
             self.archive,
             environment.learner,
-            trusted_checkpoint=(ticket.trusted_epoch, ticket.trusted_hash) if ticket else (0, self.local.run_id),
+            trusted_checkpoint=max(checkpoint, settings.known_checkpoint or checkpoint),
             has_weights=has_weights,
             keeps_history=settings.keeps_history,
             checkpoint_bytes=checkpoint_bytes,
@@ -164,7 +165,7 @@ class NodeCore:
         if self.ledger.tip_epoch >= 0:
             self._trainer.add_tip(self.local, self.tip)
             self._start_next_epoch()
-        self._poller.start(is_first_start=not self._votes.has_votes(), has_vote_log=self._votes.has_log())
+        self._poller.start(is_first_start=not self._votes.has_votes(), get_log_epoch=self._votes.get_log_epoch)
         self._handle_tick()
         self.apply_effects()
 
@@ -187,8 +188,9 @@ class NodeCore:
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
         idle_seconds = self.outbox.time() - self._finalization_time
+        is_current = self._poller.is_tip_current()
         status = self._reporter.build_status(
-            self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes
+            self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes, is_current
         )
         return replace(status, data_error=self._trainer.data_error, task_seconds=self._trainer.task_seconds)
 
@@ -220,7 +222,7 @@ class NodeCore:
             case EntryVerified(parent, entry):
                 self._votes.inspect_entry(parent, entry)
             case EntriesSkipped():
-                self._votes.discard_log()
+                self._votes.inspect_skip(self.ledger.state, self.ledger.first_epoch)
             case LedgerAdvanced():
                 self._handle_entries()
             case SnapshotLoaded(tip):
@@ -462,7 +464,7 @@ class NodeCore:
         return state.find_node_id(self.local.key.transport_key) in state.registry
 
     def _enable_signing(self) -> None:
-        self._votes.enable_signing(self._is_voter() and not self.ledger.certified_epoch)
+        self._votes.enable_signing()
         if (instance := self.consensus.instance) and self._votes.may_sign(instance.log.epoch):
             self.consensus.enable_signing()
 

@@ -39,6 +39,7 @@ class DataDirectory:
         self.genesis_path = path / (f"genesis-{retired_run_id[:8].hex()}.json" if retired_run_id else "genesis.json")
         self.key_path = path / "node.key"
         self.ticket_path = path / "ticket.json"  # Absent on a node that the genesis registers.
+        self.known_mesh_path = path / "known-mesh.json"
         self.steering_path = path / "steering.json"  # Written by `loom steer submit`.
         self.mirror_cache_path = path / "mirror-cache"
         self.event_log_path = path / "events.jsonl"

@@ -33,6 +33,7 @@ class NodeSettings:
     bootstrap_peers: tuple[Contact, ...] = ()
     is_outbound_only: bool = False  # The node never registers as public.
     keeps_history: bool = False
+    known_checkpoint: tuple[int, bytes] | None = None  # An epoch that this node has verified before, and its hash.
 
 
 @dataclass(frozen=True)

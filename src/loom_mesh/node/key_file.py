@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from loom_mesh.crypto.keys import SECRET_BYTES
+from loom_mesh.filesystem.directories import create_directory
 from loom_mesh.storage.files import write_atomic_file
 
 KEY_FILE_VERSION = 1
@@ -22,14 +23,15 @@ class _KeyFile(msgspec.Struct):
 
 def create_key_file(path: Path, secret: bytes | None = None) -> bytes:
     """Write `secret`, or a random one, with private permissions, and return it. An existing key is never replaced."""
-    if path.exists():
-        raise FileExistsError(f"key file {path} already exists; replacing it would lose its identity")
     secret = secrets.token_bytes(SECRET_BYTES) if secret is None else secret
     if len(secret) != SECRET_BYTES:
         raise ValueError(f"secret has {len(secret)} bytes; expected {SECRET_BYTES}")
-    path.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(path.parent)
     contents = _KeyFile(KEY_FILE_VERSION, secret.hex(), _compute_checksum(secret))
-    write_atomic_file(path, msgspec.json.encode(contents) + b"\n", mode=0o600)
+    try:
+        write_atomic_file(path, msgspec.json.encode(contents) + b"\n", mode=0o600, is_exclusive=True)
+    except FileExistsError:
+        raise FileExistsError(f"key file {path} already exists; replacing it would lose its identity") from None
     return secret
 
 

@@ -35,9 +35,11 @@ from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
 from loom_mesh.node.event_log import EventLog
+from loom_mesh.node.first_start import validate_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket, select_name
 from loom_mesh.node.jobs import ThreadJobRunner
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.known_mesh import KnownMeshWriter, add_known_peers, read_known_mesh
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.options import NodeOptions
@@ -91,6 +93,7 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
         while True:
             with directory.open_store() as store:
                 bind_store(store, rules.genesis)
+                validate_vote_log(directory, store)
                 try:
                     return _NodeProcess(options, components, directory, store).run_until_stopped(rules, key, ticket)
                 except (CorruptStoreError, ChainError) as error:
@@ -105,7 +108,8 @@ class _NodeProcess:
     def __init__(
         self, options: NodeOptions, components: NodeComponents, directory: DataDirectory, store: DiskStore
     ) -> None:
-        self._options = options
+        self._known_mesh = read_known_mesh(directory)
+        self._options = add_known_peers(options, self._known_mesh)
         self._components = components
         self._directory = directory
         self._store = store
@@ -117,6 +121,7 @@ class _NodeProcess:
         self._endpoint: Endpoint
         self._core: NodeCore
         self._steering: SteeringInputs
+        self._known_mesh_writer: KnownMeshWriter
 
     def run_until_stopped(self, rules: ChainRules, key: NodeKey, ticket: Ticket | None) -> StopReason:
         options, components = self._options, self._components
@@ -139,6 +144,7 @@ class _NodeProcess:
                 tuple(map(resolve_peer, options.bootstrap_peers)),
                 options.outbound_only,
                 keeps_history=options.keeps_history,
+                known_checkpoint=(known.epoch, known.block_hash) if (known := self._known_mesh) else None,
             )
             learner = components.learner or self._create_learner(rules)
             gc.freeze()  # Later collections skip the modules, the genesis and the learner.
@@ -160,6 +166,7 @@ class _NodeProcess:
             environment = Environment(rules, learner, self._store, clock, self._endpoint, jobs, self._record_event)
             self._core = components.create_core(settings, environment)
             self._steering = SteeringInputs(self._core, self._directory.steering_path)
+            self._known_mesh_writer = KnownMeshWriter(self._directory, environment, self._endpoint.address_book)
             runner.run(self._serve_peers(settings, environment, udp_socket))
             runner.close()  # This runs due callbacks once more, so it must precede the closing of what they use.
         if self._failure is not None:
@@ -242,6 +249,8 @@ class _NodeProcess:
     def _handle_finalization(self, epoch: int) -> None:
         asyncio.get_running_loop().call_soon(self._steering.handle_finalization)
         self._has_logged_storage_error = False
+        if epoch == self._core.ledger.state.epoch:
+            self._known_mesh_writer.record_state(self._core.tip.state)
         # A finished epoch's state machines form reference cycles that hold its checkpoint. The collector's thresholds
         # count objects, not bytes, so by itself it would keep several checkpoints alive.
         asyncio.get_running_loop().call_soon(gc.collect)

@@ -8,7 +8,7 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.network.interface import Transport
 from loom_mesh.node.credit_log import CreditLog
 from loom_mesh.node.environment import NodeSettings
-from loom_mesh.node.vote_store import VoteStore
+from loom_mesh.node.vote_store import FIRST_START_ADVICE, VoteStore
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.ledger import Ledger
@@ -49,7 +49,7 @@ class StatusReporter:
             self._sync_start = self._outbox.time(), tip_epoch
 
     def build_status(
-        self, consensus: Consensus | None, is_training: bool, idle_seconds: float, payload_bytes: int
+        self, consensus: Consensus | None, is_training: bool, idle_seconds: float, payload_bytes: int, is_current: bool
     ) -> NodeStatus:
         local, state, node_id = self.local, self.local.state, self.local.node_id
         view = consensus.view if consensus else 0
@@ -65,7 +65,7 @@ class StatusReporter:
             phase=phase,
             finalized_epoch=state.epoch,
             finalized_hash=state.block_hash.hex(),
-            is_caught_up=phase != "syncing",
+            is_caught_up=is_current,
             is_registered=node_id in state.registry,
             registry_size=len(state.registry),
             group=state.assignments[0].find_group(node_id),
@@ -120,8 +120,16 @@ class StatusReporter:
             return "this key is not in the registry and has no ticket, so the node only observes"
         if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
             return None
+        if not (self._ledger.certified_epoch or self._votes.has_log()) and local.node_id in local.state.registry:
+            return (
+                "this founder has no vote log, so it waits for a node that has the chain; if none answers, name one "
+                "with --peer KEY@HOST:PORT" + ("" if self._ledger.trusted_epoch else f". Or, {FIRST_START_ADVICE}")
+            )
         if self._transport.received_bytes == 0:
-            return "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked"
+            return (
+                "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked, "
+                "or name a running node with --peer KEY@HOST:PORT"
+            )
         if silent_seconds > SILENT_STALL_SHARE * idle_seconds:
             return "no peer has answered recently; check whether this node's network is down, and otherwise wait"
         return f"{self._explain_mesh_delay(phase, consensus)}. No action is needed; keep the node running"

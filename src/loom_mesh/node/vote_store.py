@@ -14,10 +14,14 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.interface import VOTE_LOG_KEY, Store
+from loom_mesh.storage.interface import RECOVERY_NONCE_KEY, VOTE_LOG_KEY, Store
 
 LOG_KEY = VOTE_LOG_KEY
-NONCE_KEY = "recovery_nonce"
+NONCE_KEY = RECOVERY_NONCE_KEY
+FIRST_START_ADVICE = (
+    "only if this founder's key has never voted in this run, stop the node and run "
+    "`loom keygen --reuse-key --first-start` once for its data directory"
+)
 
 
 def create_initial_log(store: Store) -> None:
@@ -67,6 +71,16 @@ class VoteStore:
         ):
             self.discard_log()
 
+    def inspect_skip(self, state: ChainState, last_skipped_epoch: int) -> None:
+        """Discard a log that may lack a vote of a skipped certificate, and a nonce that a skipped block has used."""
+        if self._log:
+            if self._log.epoch < last_skipped_epoch:
+                self.discard_log()
+        elif (node_id := state.find_node_id(self._transport_key)) is not None and (
+            state.accounts[node_id].nonce == self._recovery_nonce
+        ):
+            self.discard_log()
+
     def discard_log(self) -> None:
         self._has_caught_up, self._log, self._recovery_nonce = False, None, None
         self._writer.write_values({LOG_KEY: None, NONCE_KEY: None})
@@ -77,8 +91,9 @@ class VoteStore:
     def has_votes(self) -> bool:
         return self._log not in (None, VoteLog(1))
 
-    def enable_signing(self, is_founding: bool) -> None:
-        """Peers have confirmed the ledger. `is_founding`: it is empty, and the genesis registers this node."""
+    def get_log_epoch(self) -> int | None:
+        return self._log.epoch if self._log else None
+
+    def enable_signing(self) -> None:
+        """Peers have confirmed the ledger."""
         self._has_caught_up = True
-        if self._log is None and is_founding:
-            self.write_log(VoteLog(1))  # An empty disk in epoch 1 cannot be told from a first start.

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import Protocol
 
 VOTE_LOG_KEY = "vote_log"  # An older value of this record could make the node sign twice, so it has a second copy.
+RECOVERY_NONCE_KEY = "recovery_nonce"
 
 
 class StorageError(OSError):

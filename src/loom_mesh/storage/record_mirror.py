@@ -4,7 +4,8 @@ import os
 from hashlib import sha256
 from pathlib import Path
 
-from loom_mesh.storage.files import sync_directory, sync_file
+from loom_mesh.filesystem.directories import sync_directory
+from loom_mesh.storage.files import sync_file
 
 _DIGEST_BYTES = 32
 _LENGTH_BYTES = 4

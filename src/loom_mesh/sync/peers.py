@@ -1,7 +1,7 @@
 """Chooses the peers that a node polls and fetches from."""
 
 import random
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import TypeVar
 
 from loom_mesh.chain.state import ChainState
@@ -9,6 +9,8 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.overlay.broadcast import SOURCE_COUNT
 
 MAX_RESPONSIVE_PEERS = 32
+SILENT_POLL_COUNT = 3
+FALLBACK_PEER_COUNT = 2
 
 Key = TypeVar("Key")
 Value = TypeVar("Value")
@@ -26,10 +28,37 @@ class PeerSelector:
     def __init__(self, own_key: bytes, bootstrap_peers: Sequence[Peer], generator: random.Random) -> None:
         self._own_key, self._bootstrap_peers, self._random = own_key, bootstrap_peers, generator
         self._responsive: dict[bytes, Peer] = {}
+        self._unanswered_counts: dict[bytes, int] = {}  # By transport key, the polls since its latest confirmation.
+
+    def record_poll(self, peer: Peer) -> None:
+        count = self._unanswered_counts.get(peer.transport_key, 0) + 1
+        insert_bounded(self._unanswered_counts, peer.transport_key, count, 8 * MAX_RESPONSIVE_PEERS)
+
+    def record_confirmation(self, peer: Peer) -> None:
+        self._unanswered_counts.pop(peer.transport_key, None)
 
     def record_response(self, peer: Peer) -> None:
         """Remember a peer that answered a poll."""
         insert_bounded(self._responsive, peer.transport_key, peer, MAX_RESPONSIVE_PEERS)
+
+    def select_fallback_peers(self, state: ChainState, needed_count: int, confirmed_keys: Set[bytes]) -> list[Peer]:
+        """If fewer than `needed_count` relays confirm polls, return the most responsive peer and other nodes."""
+
+        def list_peers(node_ids: Sequence[int]) -> list[Peer]:
+            keys = (state.accounts[node_id].identity.transport_key for node_id in node_ids)
+            return [Peer(key) for key in keys if key != self._own_key]
+
+        def count_unanswered(peer: Peer) -> int:
+            return self._unanswered_counts.get(peer.transport_key, 0)
+
+        relays = list_peers(state.assignments[-1].relays[: 4 * MAX_RESPONSIVE_PEERS])
+        if sum(count_unanswered(peer) < SILENT_POLL_COUNT for peer in relays) >= needed_count:
+            return []
+        members = list_peers(self._random.sample(state.registry, min(len(state.registry), MAX_RESPONSIVE_PEERS)))
+        peers = [peer for peer in dict.fromkeys([*members, *self._bootstrap_peers]) if peer not in relays]
+        responsive = sorted([*relays, *peers], key=count_unanswered)[:1]
+        unconfirmed = sorted((peer for peer in peers if peer.transport_key not in confirmed_keys), key=count_unanswered)
+        return list(dict.fromkeys(responsive + unconfirmed[:FALLBACK_PEER_COUNT]))
 
     def select_peers(self, state: ChainState, is_state_current: bool, count: int) -> list[Peer]:
         """The relays of an old state may all have left, so a node that is behind also asks peers known otherwise."""

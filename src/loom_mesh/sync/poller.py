@@ -8,7 +8,7 @@ import math
 import random
 import statistics
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from loom_mesh.chain.bitmaps import has_member
@@ -22,12 +22,12 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import MIN_EPOCH_SHARE
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
-from loom_mesh.sync.peers import PeerSelector
+from loom_mesh.sync.peers import SILENT_POLL_COUNT, PeerSelector, insert_bounded
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
+from loom_mesh.sync.tip_evidence import MAX_WITNESS_COUNT, TipWitnesses, count_needed_witnesses, get_lifetime_seconds
 
 CONFIRMATION_COUNT = 3
-# Nodes that lose their disks together all claim epoch 0, so it takes a third of the registry to confirm it.
-# The same holds after a pause or a partition, when the three fastest replies may all be lies.
+# After a pause or a partition, the three fastest replies may all be lies, so it takes a third of the registry.
 MAX_CONFIRMATION_COUNT = 12
 FOUNDER_CONFIRMATION_COUNT = 5  # For a founder whose vote log shows that it has lost no disk.
 POLLS_PER_CONFIRMATION = 1.5  # Only the signers of the latest certificate have evidence of their own.
@@ -36,6 +36,7 @@ MAX_OPEN_POLLS = 32
 PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful reply releases as many more.
 ROUND_HOPS = 6
 MAX_ROUND_COUNT = 6  # Per epoch, for an observation. Those of the peers expire at the same time.
+FALLBACK_ROUND_COUNT = 6  # After so many rounds on one ledger, a single reply lets a node vote, though not train.
 # Per epoch duration.
 MAX_REPLIES_PER_PEER = 8
 MAX_UNKNOWN_PEER_REPLIES = 48
@@ -43,6 +44,7 @@ MAX_UNKNOWN_PEER_REPLIES = 48
 FOLLOWING_INTERVAL = 0.3
 OVERDUE_DELAY = 2
 PARTITION_DELAY = 2.5
+DOWNLOAD_TIMEOUT = 2
 
 
 @dataclass(frozen=True)
@@ -72,6 +74,10 @@ class Poller:
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
         self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
         self._claimants: deque[bytes] = deque(maxlen=CLAIM_COUNT)
+        self._claim_ledger_epochs: dict[bytes, int] = {}  # By claimant, the ledger's epoch at its latest reply.
+        self._witnesses = TipWitnesses()
+        self._ledger_progress = ledger.state.epoch, -math.inf  # The ledger's epoch, and since when it has had it.
+        self._unconfirmed_round_count = 0  # Since the ledger last advanced.
         self._prompted_poll = b"", 0  # The latest one that its receiver has caused.
         self._unprompted_reply_count = CLAIM_COUNT  # Since the latest reply to such a poll.
         self._estimates: dict[bytes, float] = {}  # The epoch durations of the latest distinct peers that replied.
@@ -80,17 +86,19 @@ class Poller:
         self._reply_counts: Counter[bytes] = Counter()
         self._commit_vote: tuple[Topic, float] | None = None
         self._refused_base_epoch: int | None = None
-        self._is_first_start = self._has_vote_log = False
+        self._is_first_start = False
+        self._get_log_epoch: Callable[[], int | None] = lambda: None
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self.neighbors: list[Peer] = []  # Their paths are open, so the first round spares the public nodes.
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
         self._finalization_time = outbox.time()
 
-    def start(self, is_first_start: bool, has_vote_log: bool) -> None:
-        """`is_first_start`: the store records no vote."""
-        self._is_first_start, self._has_vote_log = is_first_start, has_vote_log
+    def start(self, is_first_start: bool, get_log_epoch: Callable[[], int | None]) -> None:
+        """`is_first_start`: the store records no vote. `get_log_epoch` returns None while the node has no vote log."""
+        self._is_first_start, self._get_log_epoch = is_first_start, get_log_epoch
         self._handle_tick()
+        self._refresh_witnesses()
 
     def update_local_state(self, local: LocalState) -> None:
         self._local = local
@@ -115,6 +123,18 @@ class Poller:
             if not (self._round_count or self._was_partitioned):
                 self._timers.schedule("tick", 0, self._handle_tick)
         return self._is_current(base_epoch)
+
+    def is_tip_current(self) -> bool:
+        """Return whether unexpired evidence shows that the tip is the mesh's latest epoch, or just behind it."""
+        state, ledger = self._local.state, self._ledger
+        if state.is_finished:
+            return True
+        return (
+            ledger.is_caught_up
+            and ledger.tip_epoch >= max(0, ledger.certified_epoch - MAX_BASE_LAG_EPOCHS)
+            and self._local.node_id not in state.banned
+            and not self._count_missing_witnesses(self._outbox.time() - get_lifetime_seconds(self._local))
+        )
 
     def record_commit_vote(self, topic: Topic) -> None:
         self._commit_vote = topic, self._outbox.time()
@@ -141,7 +161,7 @@ class Poller:
         state, timing, counts = self._ledger.state, self._local.timing, self._reply_counts
         is_unknown, has_account = not is_admitted, state.find_node_id(peer.transport_key) is not None
         if (
-            self._ledger.reported_epoch > state.epoch + MAX_BASE_LAG_EPOCHS  # It would mislead the sender.
+            self._is_ledger_behind()  # A reply would mislead the sender.
             or counts[peer.transport_key] >= MAX_REPLIES_PER_PEER
             or (is_unknown and counts[b""] >= MAX_UNKNOWN_PEER_REPLIES)
         ):
@@ -159,11 +179,7 @@ class Poller:
         key, ledger = peer.transport_key, self._ledger
         if (send_time := self._send_times.pop((key, reply.nonce), None)) is None:
             return
-        if ledger.is_caught_up and len(self._estimates) == CLAIM_COUNT and key in self._claimants:
-            index = self._claimants.index(key)  # Other peers have answered before, so this one counts once.
-            del self._claims[index], self._claimants[index]
-        self._claims.append(reply.latest_epoch)
-        self._claimants.append(key)
+        is_unproven_repeat = self._record_claim(key, reply.latest_epoch)
         is_prompted = (key, reply.nonce) == self._prompted_poll
         self._unprompted_reply_count = 0 if is_prompted else self._unprompted_reply_count + 1
         self._record_estimate(key, reply.epoch_milliseconds / 1000)
@@ -172,10 +188,15 @@ class Poller:
             self._peers.record_response(peer)
         self._outbox.emit(EpochClaimed(key, reply.latest_epoch))
         self._confirmations.pop(key, None)
-        if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations:
+        is_member = ledger.state.find_node_id(key) in ledger.state.registry
+        is_confirming = ledger.state.epoch - 1 <= reply.latest_epoch <= ledger.certified_epoch
+        self._witnesses.record_reply(key, send_time, is_member and is_confirming)
+        if is_confirming:
+            self._peers.record_confirmation(peer)
+        if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations and not is_unproven_repeat:
             # Each claim of a longer chain cancels one confirmation, so that the majority's answer prevails.
             self._confirmations.popitem()
-        elif reply.latest_epoch <= ledger.certified_epoch and ledger.state.find_node_id(key) in ledger.state.registry:
+        elif reply.latest_epoch <= ledger.certified_epoch and is_member:
             age_seconds = math.inf if reply.age_milliseconds is None else reply.age_milliseconds / 1000
             if self._is_first_start and not ledger.certified_epoch:
                 # Checkpoint 0 has no age, since nodes start at different times. Epoch 1 may end at any moment.
@@ -184,6 +205,78 @@ class Poller:
             self._count_confirmations()
             if not ledger.is_caught_up or self._needs_observation():
                 self._continue_round(PROBE_COUNT if self._has_confirmed(key) else 1)
+        if is_confirming and self._may_end_catch_up_unconfirmed():
+            self._was_partitioned = bool(ledger.state.epoch)
+            self._end_catch_up()
+            self._outbox.emit(TipConfirmed(is_paused=True))
+
+    def _record_claim(self, transport_key: bytes, epoch: int) -> bool:
+        """Return whether the peer has claimed a longer chain before, and no entry has arrived since."""
+        ledger, claims = self._ledger, list(zip(self._claimants, self._claims, strict=True))
+        is_unproven_repeat = self._claim_ledger_epochs.pop(transport_key, None) == ledger.state.epoch
+        if epoch > ledger.certified_epoch:
+            insert_bounded(self._claim_ledger_epochs, transport_key, ledger.state.epoch, MAX_OPEN_POLLS)
+        is_contradicted = any(key != transport_key and claim <= ledger.certified_epoch for key, claim in claims)
+        has_other_peers = ledger.is_caught_up and len(self._estimates) == CLAIM_COUNT
+        while (has_other_peers or (is_unproven_repeat and is_contradicted)) and transport_key in self._claimants:
+            index = self._claimants.index(transport_key)  # This peer counts once.
+            del self._claims[index], self._claimants[index]
+        self._claims.append(epoch)
+        self._claimants.append(transport_key)
+        return is_unproven_repeat
+
+    def _track_ledger_progress(self) -> None:
+        if self._ledger_progress[0] != self._ledger.state.epoch:
+            self._ledger_progress, self._unconfirmed_round_count = (self._ledger.state.epoch, self._outbox.time()), 0
+
+    def _is_ledger_behind(self) -> bool:
+        """Claims count only while verified entries keep arriving, so false ones cannot silence this node."""
+        self._track_ledger_progress()
+        ledger, idle_seconds = self._ledger, self._outbox.time() - self._ledger_progress[1]
+        is_downloading = idle_seconds < DOWNLOAD_TIMEOUT * self._local.timing.epoch_seconds
+        latest_epoch = max(ledger.certified_epoch, ledger.reported_epoch if is_downloading else 0)
+        return latest_epoch > ledger.state.epoch + MAX_BASE_LAG_EPOCHS or not self._has_known_epochs()
+
+    def _may_end_catch_up_unconfirmed(self) -> bool:
+        """The vote log makes a vote on any ledger safe, so unreachable or lying peers must not prevent one."""
+        self._track_ledger_progress()
+        ledger = self._ledger
+        return (
+            not ledger.is_caught_up
+            and self._unconfirmed_round_count >= FALLBACK_ROUND_COUNT
+            and ledger.reported_epoch <= ledger.state.epoch
+            and self._has_known_epochs()
+        )
+
+    def _end_catch_up(self) -> None:
+        self._ledger.is_caught_up = True
+        self._outbox.record_event("caught_up", epoch=self._ledger.state.epoch)
+        self._timers.schedule("tick", 0, self._handle_tick)
+
+    def _count_missing_witnesses(self, min_time: float) -> int:
+        """Return how many more peers must confirm the tip, if only evidence since `min_time` counts."""
+        if self._local.state.epoch and self._recency.get_observation_time() >= min_time:
+            return 0
+        needed_count = count_needed_witnesses(self._local, self._get_log_epoch() is not None)
+        return max(0, needed_count - len(self._witnesses.list_keys(min_time)))
+
+    def _refresh_witnesses(self) -> None:
+        """Renew the evidence for the tip after half of its lifetime. Each round tries one new member."""
+        state, lifetime_seconds = self._local.state, get_lifetime_seconds(self._local)
+        self._timers.schedule("witnesses", lifetime_seconds / 4, self._refresh_witnesses)
+        min_time = self._outbox.time() - lifetime_seconds / 2
+        if (
+            self._ledger.is_caught_up
+            and not state.is_finished
+            and count_needed_witnesses(self._local, has_vote_log=True) <= MAX_WITNESS_COUNT
+            and (missing_count := self._count_missing_witnesses(min_time))
+        ):
+            known_keys, recent_keys = self._witnesses.list_keys(), self._witnesses.list_keys(min_time)
+            peers = [Peer(key) for key in known_keys if key not in recent_keys][:missing_count]
+            members = (self._local.get_peer(node_id) for node_id in state.registry if node_id != self._local.node_id)
+            others = [peer for peer in members if peer not in peers and peer.transport_key not in recent_keys]
+            for peer in peers + self._random.sample(others, min(1, len(others))):
+                self._send_poll(peer)
 
     def _record_observed_epoch(self, epoch: int) -> None:
         if self._is_current(epoch - 1) and not self._was_partitioned:
@@ -219,17 +312,25 @@ class Poller:
         if state.epoch and not self._is_partitioned():
             return CONFIRMATION_COUNT
         count = max(CONFIRMATION_COUNT, (len(state.registry) + 2) // 3)
-        if state.epoch:
-            return min(count, MAX_CONFIRMATION_COUNT)
-        return min(count, FOUNDER_CONFIRMATION_COUNT) if self._ledger.is_caught_up or self._has_vote_log else count
+        return min(count, MAX_CONFIRMATION_COUNT if state.epoch else FOUNDER_CONFIRMATION_COUNT)
+
+    def _has_known_epochs(self) -> bool:
+        """Return whether the ledger holds the trusted epoch, and the parent of the vote log's epoch.
+
+        Without a log, an empty ledger is what a lost disk leaves, so no peer can confirm it.
+        """
+        log_epoch, ledger = self._get_log_epoch(), self._ledger
+        return ledger.has_trusted_epoch() and ledger.state.epoch >= (1 if log_epoch is None else log_epoch - 1)
 
     def _count_needed_peers(self) -> tuple[int, int]:
         """Return how many peers must confirm the tip before this node votes, and before it trains."""
         state, count = self._ledger.state, self._get_confirmation_count()
         peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {self._local.node_id})
         needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
+        if self._get_log_epoch() is None:  # The mesh may have advanced with this node's lost votes.
+            needed = max(needed, 1)
         # One of two relays must suffice to vote, since the other may be down. To train, it could be the hostile one.
-        return needed, max(needed, min(peer_count, 2) if state.epoch and len(state.registry) > 3 else 0)
+        return needed, max(needed, min(max(peer_count, 1), 2) if state.epoch and len(state.registry) > 3 else 0)
 
     def _count_confirmations(self) -> None:
         ledger, state, (needed, trusted_count) = self._ledger, self._ledger.state, self._count_needed_peers()
@@ -238,21 +339,19 @@ class Poller:
         recent = [item for item in self._confirmations.items() if item[1].epoch >= min_epoch]
         recent.sort(key=lambda item: self._recency.estimate_time(state.epoch, item[1]), reverse=True)
         self._confirmations = dict(recent[:trusted_count])
-        if len(recent) < needed or not ledger.has_trusted_epoch():
+        if (len(recent) < needed and not state.is_finished) or not self._has_known_epochs():
             return
         if state.epoch and not ledger.is_caught_up and trusted_count >= CONFIRMATION_COUNT:
             self._was_partitioned = True  # After a start, three peers end the catch-up, but do not suffice to train.
         elif len(recent) >= trusted_count:
             # The oldest of these observations counts, so one honest peer among them suffices.
-            oldest = recent[trusted_count - 1][1] if needed else Observation(state.epoch, self._outbox.time())
+            oldest = recent[trusted_count - 1][1] if trusted_count else Observation(state.epoch, self._outbox.time())
             self._recency.add_observation(oldest)
             self._was_partitioned &= not self._is_current(state.epoch)
             self._record_observed_epoch(oldest.epoch)
         is_paused = not ledger.is_caught_up and bool(recent) and not self._is_current(state.epoch, recent[0][1])
         if not ledger.is_caught_up:
-            ledger.is_caught_up = True
-            self._outbox.record_event("caught_up", epoch=state.epoch)
-            self._timers.schedule("tick", 0, self._handle_tick)
+            self._end_catch_up()
         self._outbox.emit(TipConfirmed(is_paused))
 
     def _needs_observation(self) -> bool:
@@ -298,6 +397,12 @@ class Poller:
             neighbors = self._random.sample(self.neighbors, len(self.neighbors))
             peers = [*dict.fromkeys(neighbors + peers if count > 1 and not self._round_count else peers)]
         peers.sort(key=lambda peer: peer.transport_key in confirmed)
+        self._track_ledger_progress()
+        self._unconfirmed_round_count += 1
+        if self._unconfirmed_round_count > SILENT_POLL_COUNT:
+            needed_count = max(1, *self._count_needed_peers())
+            for peer in self._peers.select_fallback_peers(self._ledger.state, needed_count, confirmed):
+                self._send_poll(peer)
         self._unpolled_peers = peers[:count]
         self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)
         self._round_count += 1
@@ -321,6 +426,7 @@ class Poller:
 
     def _send_poll(self, peer: Peer) -> None:
         nonce = self._random.randrange(2**16)
+        self._peers.record_poll(peer)
         self._send_times[peer.transport_key, nonce] = self._outbox.time()
         if len(self._send_times) > MAX_OPEN_POLLS:
             del self._send_times[next(iter(self._send_times))]

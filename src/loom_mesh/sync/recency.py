@@ -42,6 +42,9 @@ class Recency:
         """Return the local time from which no task may start on `base_epoch`."""
         return self.estimate_time(base_epoch + MAX_BASE_LAG_EPOCHS + 1, observation)
 
+    def get_observation_time(self) -> float:
+        return self._observation.time
+
     def get_reported_time(self, epoch: int) -> float:
         """Return when `epoch` was finalized, as this node reports it to peers."""
         return max(self.estimate_time(epoch), self.estimate_time(epoch, self._own_observation))

@@ -1,0 +1,121 @@
+"""Only the directory in which a key was generated, or an explicit statement, makes a start the first one."""
+
+import shutil
+import time
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import transfer_vote_log, validate_vote_log
+from loom_mesh.node.key_file import create_key_file, read_key_file
+from loom_mesh.node.vote_store import LOG_KEY, create_initial_log
+from loom_mesh.storage import files
+from loom_mesh.storage.archive import decode_value
+from loom_mesh.storage.disk import DiskStore
+
+TIMESTAMP_RESOLUTION_SECONDS = 0.05
+
+
+def read_log_at_start(name):
+    directory = DataDirectory(Path(name))
+    with directory.open_store() as store:
+        validate_vote_log(directory, store)
+        return decode_value(store.read_record(LOG_KEY) or b"", VoteLog)
+
+
+def write_record(name, key, value):
+    with DataDirectory(Path(name)).open_store() as store:
+        store.write_batch({key: msgspec.msgpack.encode(value)})
+
+
+@pytest.fixture(params=["with_origin", "without_origin"])
+def generate_key(request, run_loom):
+    """Release 0.2.0 recorded no origin of the log."""
+
+    def generate(name):
+        if request.param == "with_origin":
+            assert run_loom("keygen --data-directory", name).exit_status == 0
+        else:
+            create_key_file(Path(name, "node.key"))
+            with DataDirectory(Path(name)).open_store() as store:
+                create_initial_log(store)
+        time.sleep(TIMESTAMP_RESOLUTION_SECONDS)
+
+    return generate
+
+
+def test_copy_from_before_the_first_start_has_no_log_and_a_renamed_directory_keeps_it(generate_key):
+    generate_key("ada")
+    shutil.copytree("ada", "backup")
+    Path("ada").rename("renamed")
+    for _ in range(2):
+        assert (read_log_at_start("renamed"), read_log_at_start("backup")) == (VoteLog(1), None)
+
+
+def test_key_restored_over_a_new_one_does_not_inherit_its_log(generate_key):
+    generate_key("ada")
+    generate_key("new")
+    shutil.copy2("ada/node.key", "new/node.key")
+    assert read_log_at_start("new") is None
+
+
+def test_votes_of_another_key_are_discarded(generate_key):
+    generate_key("ada")
+    generate_key("bob")
+    read_log_at_start("bob")
+    write_record("bob", LOG_KEY, VoteLog(7))
+    assert read_log_at_start("bob") == VoteLog(7)
+    shutil.copy2("ada/node.key", "bob/node.key")
+    assert read_log_at_start("bob") is None
+
+
+def test_reused_key_needs_an_explicit_first_start(generate_key, run_loom):
+    generate_key("ada")
+    shutil.rmtree("ada/store")
+    assert run_loom("keygen --reuse-key --data-directory ada").exit_status == 0
+    assert read_log_at_start("ada") is None
+    assert run_loom("keygen --reuse-key --first-start --data-directory ada").exit_status == 0
+    assert read_log_at_start("ada") == VoteLog(1)
+
+
+def test_explicit_first_start_resets_no_log_and_is_refused_beside_a_chain(run_loom):
+    run_loom("keygen --data-directory ada")
+    write_record("ada", LOG_KEY, VoteLog(1, prepared_view=0))
+    run_loom("keygen --reuse-key --first-start --data-directory ada")
+    assert read_log_at_start("ada") == VoteLog(1, prepared_view=0)
+    write_record("ada", LOG_KEY, None)
+    write_record("ada", "latest_epoch", 3)
+    result = run_loom("keygen --reuse-key --first-start --data-directory ada")
+    assert result.exit_status == 2 and "no first start" in result.stderr
+    assert read_log_at_start("ada") is None
+
+
+def test_migration_transfers_a_log_once_and_creates_none(generate_key):
+    def migrate(name):
+        directory = DataDirectory(Path(name))
+        with DiskStore(directory.get_successor_store_path(b"seed")) as store:
+            return transfer_vote_log(directory, store, b"run id")
+
+    generate_key("ada")
+    assert migrate("ada") and migrate("ada")
+    shutil.rmtree(DataDirectory(Path("ada")).get_successor_store_path(b"seed"))
+    assert not migrate("ada")
+    generate_key("bob")
+    shutil.rmtree("bob/store")
+    assert not migrate("bob")
+
+
+def test_key_that_appears_during_a_creation_is_not_replaced(tmp_path, monkeypatch):
+    path = tmp_path / "node.key"
+
+    def create_other_key(file):
+        monkeypatch.undo()
+        create_key_file(path, bytes(32))
+
+    monkeypatch.setattr(files, "sync_file", create_other_key)
+    with pytest.raises(FileExistsError, match="already exists"):
+        create_key_file(path)
+    assert read_key_file(path) == bytes(32)

@@ -1,0 +1,75 @@
+"""A node reports that it is caught up only while it has recent evidence, and no false claim keeps it from voting."""
+
+import msgspec
+import pytest
+
+from loom_mesh.network.messages import Poll, PollReply
+from loom_mesh.overlay.effects import SendMessage
+from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+MAX_LAG_EPOCHS = 8
+
+
+def is_caught_up(host):
+    return host.process.core.get_status().is_caught_up
+
+
+@pytest.mark.parametrize(("action", "nodes"), [("partition", (0,)), ("partition", (0, 1, 2)), ("full_disk", (0,))])
+def test_frozen_tip_is_not_reported_as_current(action, nodes):
+    simulation = Simulation(create_small_config(node_count=10))
+    host = simulation.hosts[0]
+    assert simulation.run_to_epoch(10) and is_caught_up(host)
+    simulation.faults.schedule_fault(Fault(simulation.scheduler.now, action, nodes, 150))
+    for _ in range(149):
+        simulation.advance_time(1)
+        lag_epochs = simulation.monitor.latest_state.epoch - host.process.core.tip.state.epoch
+        assert lag_epochs <= MAX_LAG_EPOCHS or not is_caught_up(host)
+    assert lag_epochs > MAX_LAG_EPOCHS
+    assert simulation.run_until(lambda: is_caught_up(host))
+
+
+@pytest.mark.parametrize(("node_count", "stopped_count"), [(1, 0), (3, 2), (7, 0), (7, 3)])
+def test_tip_stays_current_while_the_other_nodes_cannot_form_a_quorum(node_count, stopped_count):
+    simulation = Simulation(create_small_config(node_count=node_count))
+    assert simulation.run_to_epoch(10)
+    for host in simulation.hosts[:stopped_count]:
+        simulation.stop_process(host)
+    simulation.advance_time(60)
+    for _ in range(100):
+        simulation.advance_time(1)
+        assert all(map(is_caught_up, simulation.hosts[stopped_count:]))
+
+
+def test_unverified_claim_does_not_stop_a_node_from_answering_polls():
+    simulation = Simulation(create_small_config(node_count=7))
+    assert simulation.run_to_epoch(4)
+    for host in simulation.hosts:
+        simulation.stop_process(host)
+    simulation.start_process(simulation.hosts[0])
+    simulation.advance_time(0.1)
+    core = simulation.hosts[0].process.core
+    liar, peer = core.local.get_peer(1), core.local.get_peer(2)
+    for nonce in range(3):
+        core._poller._send_times[liar.transport_key, nonce] = core.outbox.time()
+        core.handle_message(liar, msgspec.msgpack.encode(PollReply(nonce, 10**6, None)))
+    core._poller.handle_poll(peer, Poll(5, 0), is_admitted=True)
+    messages = [effect.message for effect in core.outbox.take_effects() if isinstance(effect, SendMessage)]
+    assert [message.latest_epoch for message in messages] == [core.ledger.state.epoch]
+
+
+@pytest.mark.parametrize("symmetric_nat_fraction", [0, 1])
+@pytest.mark.parametrize("epoch", [0, 6])
+def test_quorum_finalizes_with_one_of_three_public_nodes(epoch, symmetric_nat_fraction):
+    simulation = Simulation(
+        create_small_config(node_count=10, outbound_only_fraction=0.7, symmetric_nat_fraction=symmetric_nat_fraction)
+    )
+    assert simulation.run_to_epoch(epoch)
+    absent_hosts = [host for host in simulation.hosts if not host.link.is_outbound_only][1:]
+    for host in simulation.hosts:
+        simulation.stop_process(host)
+        if host not in absent_hosts:
+            simulation.start_process(host)
+    assert simulation.run_to_epoch(epoch + 4)
+    assert simulation.run_until(lambda: any(simulation.monitor.latest_state.recent[-1].commitments))
