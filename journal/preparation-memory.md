@@ -1,0 +1,15 @@
+# Preparation exceeded its memory bound
+
+**Found by** an independent tester of the connectors.
+
+**Symptom.** One file of 20 MB took 2.6 GB, and a Parquet file of 1.6 GB took 2.2 GB.
+
+**Cause.** A document was read and encoded whole, and the Parquet reader buffered all row groups.
+
+**Fix.** Documents pass in chunks of 4M characters, and are encoded in pieces of 64K that end between words. A source file is
+read twice if it has several chunks, first for its hash. Parquet is read without pre-buffering. JSON records are limited
+to 64 MiB.
+
+**Cost.** A tokenizer whose tokens span words can give other ids at a cut. The text is the same.
+
+**Tests.** `test_large_source_file_is_one_document_in_bounded_memory` and `test_oversized_record_is_refused` in `tests/learning/data/test_prepare.py`.

@@ -1,0 +1,53 @@
+"""The commands' checks of prepared data."""
+
+from pathlib import Path
+
+import pytest
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import create_plan
+from loom_mesh.cli.resources import estimate_disk_bytes
+from loom_mesh.learning.data.config import DataConfig
+
+SHORT_MIXTURE = 'mixture = [{directory = "long", weight = 1000}, {directory = "short", weight = 1}]\n'
+
+
+@pytest.fixture(autouse=True)
+def prepare_data(run_loom):
+    for name, line_count in (("long", 1000), ("short", 1)):
+        Path(f"{name}.txt").write_text("value = 1\n" * line_count)
+        assert run_loom(f"data prepare {name}.txt --output-directory data/{name}").exit_status == 0
+    run_loom("keygen --data-directory ada --advertise 127.0.0.1:1")
+
+
+def initialize_run(run_loom, data_settings):
+    with open("run.toml", "a") as file:
+        file.write(f'[data]\nsource = "shards"\n{data_settings}')
+    return run_loom("init run.toml ada/member.json")
+
+
+def test_init_refuses_a_component_shorter_than_a_sequence(run_loom):
+    result = initialize_run(run_loom, f'location = "data"\n{SHORT_MIXTURE}')
+    assert (result.exit_status, "'short'" in result.stderr, "add data" in result.stderr) == (2, True, True)
+
+
+def test_steer_refuses_a_component_shorter_than_a_sequence(run_loom):
+    assert initialize_run(run_loom, 'location = "data/long"').exit_status == 0
+    Path("new.toml").write_text(f'[data]\nsource = "shards"\nlocation = "data"\n{SHORT_MIXTURE}')
+    result = run_loom("steer train --data new.toml --number 1")
+    assert (result.exit_status, "'short'" in result.stderr) == (2, True)
+
+
+def test_doctor_accepts_mirrors_in_place_of_the_operators_directory(run_loom):
+    assert initialize_run(run_loom, 'location = "data/long"\nmirrors = ["http://127.0.0.1:1"]').exit_status == 0
+    Path("data").rename("elsewhere")
+    assert "ok    data" in run_loom("doctor --device numpy --data-directory ada --genesis genesis.json").stdout
+
+
+def test_disk_estimate_includes_what_a_node_keeps_from_a_mirror():
+    local, mirrored = (
+        RunConfig(data=DataConfig("shards", "data", mirrors=mirrors), initial_weights_hash="0" * 64)
+        for mirrors in ((), ("http://127.0.0.1",))
+    )
+    local_bytes, mirrored_bytes = (estimate_disk_bytes(item, create_plan(item, 16), 100) for item in (local, mirrored))
+    assert mirrored_bytes - local_bytes >= 2**28 + 4 * local.model.parameter_count
