@@ -1,14 +1,17 @@
 """Reads a chain from an untrusted source, checking certificates and weights roots. Nothing is replayed here."""
 
+import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol, TypeAlias
 
+from loom_mesh.audit.delta_restorer import DeltaRestorer
 from loom_mesh.audit.light_client import LedgerSource, LightClient
 from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
 from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
+from loom_mesh.storage.archive import Archive
 
 # Receives a description and the epochs to process, and yields those epochs.
 ProgressTracker: TypeAlias = Callable[[str, range], Iterable[int]]
@@ -43,11 +46,12 @@ def load_verified_state(source: ChainSource, epoch: int) -> ChainState:
 
 
 def iterate_checkpoints(
-    source: ChainSource, learner: Learner, tip: Tip, last_epoch: int
+    source: ChainSource, learner: Learner, tip: Tip, last_epoch: int, restorer: DeltaRestorer | None = None
 ) -> Iterator[tuple[LedgerEntry, Tip]]:
     """Apply each certified delta after `tip`, and compare the result with the block's `weights_root`."""
     for entry, state in iterate_ledger(source, last_epoch, tip.state):
-        payloads = {digest: source.read_blob(state.epoch, digest) for digest in list_part_digests(entry.manifest)}
+        read_blob = (restorer or source).read_blob
+        payloads = {digest: read_blob(state.epoch, digest) for digest in list_part_digests(entry.manifest)}
         tip = adopt_weights(
             tip,
             lambda change: load_verified_tip(source, learner, change.source_epoch, lambda _, epochs: epochs).checkpoint,
@@ -60,15 +64,19 @@ def iterate_checkpoints(
         yield entry, tip
 
 
-def load_verified_tip(source: ChainSource, learner: Learner, epoch: int, track_progress: ProgressTracker) -> Tip:
-    """Return the tip of `epoch`."""
+def load_verified_tip(
+    source: ChainSource, learner: Learner, epoch: int, track_progress: ProgressTracker, may_restore: bool = True
+) -> Tip:
+    """Return the tip of `epoch`. With `may_restore`, the deltas that a directory lacks are recomputed."""
     snapshot = source.read_nearest_snapshot(learner, epoch)
     client = LightClient(source)
     block_hash = client.read_state(epoch).block_hash
     tip = Tip(client.read_state(snapshot.state.epoch), snapshot.checkpoint)
     epochs = track_progress("Applying deltas", range(tip.state.epoch, epoch))
-    for _, (_, next_tip) in zip(epochs, iterate_checkpoints(source, learner, tip, epoch), strict=True):
-        tip = next_tip
+    with contextlib.ExitStack() as resources:
+        restorer = DeltaRestorer(source, learner, resources) if may_restore and isinstance(source, Archive) else None
+        for _, (_, next_tip) in zip(epochs, iterate_checkpoints(source, learner, tip, epoch, restorer), strict=True):
+            tip = next_tip
     if tip.state.block_hash != block_hash:
         raise ChainError(epoch, f"the source has the hashes {tip.state.block_hash.hex()} and {block_hash.hex()}")
     return tip

@@ -14,12 +14,14 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 
 
-def restore_deltas(archive: Archive, learner: Learner, is_cancelled: Callable[[], bool]) -> Iterator[int]:
+def restore_deltas(
+    archive: Archive, learner: Learner, is_cancelled: Callable[[], bool], first_epoch: int = 1
+) -> Iterator[int]:
     """After each task or delta, yield the epoch up to which all deltas are stored. Raises ChainError at the end."""
     genesis, cursor, replayed_epoch = archive.rules.genesis, TipCursor(archive, learner), 0
-    cursor_epoch = 0
+    cursor_epoch = get_base_epoch(genesis, first_epoch)
     replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
-    for epoch in itertools.count(1):
+    for epoch in itertools.count(first_epoch):
         entry = archive.read_entry(epoch)
         if archive.list_missing_parts(entry):
             assignment = archive.read_state(epoch).recent[-1].assignment
@@ -44,6 +46,6 @@ def _store_delta(
         if (part := recompute_part(learner, assignment, item, updates)) is None:
             raise ChainError(entry.block.epoch, f"delta slice {index} does not replay to its digest")
         try:
-            archive.store.write_batch({}, [part])
+            archive.write_values({}, [part])
         except StorageError as error:
             raise ChainError(entry.block.epoch, f"the recomputed delta slice {index} was not stored: {error}") from None

@@ -12,6 +12,7 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan, create_plan, validate_group_count
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, Reachability
 from loom_mesh.chain.records import (
+    AdoptWeights,
     Authority,
     Digest,
     ExpiredAccount,
@@ -84,6 +85,7 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     # Genesis version 3 lacks the fields below.
     state: InheritedState | UnsetType = UNSET
     earlier_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Its own predecessors, the latest first.
+    adoption: AdoptWeights | UnsetType = UNSET  # If set, the weights are those of its epoch instead of `epoch`.
 
 
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):

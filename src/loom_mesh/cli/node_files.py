@@ -120,9 +120,15 @@ def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> R
     else:
         return None
     if stored_genesis and stored_genesis.run_id != files.genesis.run_id:
+        is_successor = stored_genesis.run_id in files.genesis.ancestor_run_ids
+        advice = (
+            "follow that successor with `loom migrate --genesis`" if is_successor else "use another --data-directory"
+        )
+        if files.genesis.run_id in stored_genesis.ancestor_run_ids:
+            advice = "that run was migrated, so omit the option"
         raise ValueError(
             f"{directory.path} holds run {stored_genesis.run_id.hex()}, but {arguments.ticket or arguments.genesis} "
-            f"is for run {files.genesis.run_id.hex()}; use another --data-directory"
+            f"is for run {files.genesis.run_id.hex()}; {advice}"
         )
     return files
 
@@ -131,9 +137,10 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
     """Raise ValueError unless the genesis or the ticket admits `key`."""
     genesis, ticket = files.genesis, files.ticket
     identity = Identity(key.public_key, key.transport_key, "")
-    messages = [build_admission_message(run.run_id, identity) for run in (genesis, genesis.predecessor) if run]
+    messages = [build_admission_message(run_id, identity) for run_id in (genesis.run_id, *genesis.ancestor_run_ids)]
+    has_account = find_genesis_member(genesis, key) or genesis.find_inherited_account(key.public_key)
     if ticket is None:
-        if find_genesis_member(genesis, key) is None:
+        if not has_account:
             raise ValueError("this node's key is not in the genesis; get a ticket from the operator and pass --ticket")
     elif ticket.run_id != genesis.run_id:
         raise ValueError(f"ticket.run_id={ticket.run_id.hex()} differs from the genesis hash {genesis.run_id.hex()}")
@@ -142,7 +149,7 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
             f"ticket.public_key={ticket.public_key[:8].hex()}... differs from this node's {key.public_key[:8].hex()}"
             "...; check --data-directory, or get a ticket for this node's member.json"
         )
-    elif not ticket.invitation and not any(
+    elif not (has_account or ticket.invitation) and not any(
         key.scheme.verify_signature([ticket.issuer or genesis.admission_key], message, ticket.admission)
         for message in messages
     ):

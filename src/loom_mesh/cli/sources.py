@@ -60,6 +60,8 @@ def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]
             run = Archive(ChainRules(read_json(directory.genesis_path, Genesis)), store)
         if run.read_latest_epoch() == 0 and store.is_corrupt:
             raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
+        if isinstance(run, Archive):
+            run.trusted_checkpoint = _find_skipped_checkpoint(run, None)
         yield run
 
 

@@ -41,6 +41,16 @@ def list_tensor_types(model: ModelConfig, pipeline_depth: int) -> dict[str, tupl
     return dict(sorted(tensors.items(), key=lambda item: -_NUMPY_TYPES[item[1][0]].itemsize))
 
 
+def resize_forecasts(checkpoint: Checkpoint, pipeline_depth: int) -> dict[str, NDArray[Any]]:
+    """Return the tensors of `checkpoint` for another `pipeline_depth`. The latest forecasts are kept."""
+    return {
+        name: tensor.take(range(len(tensor) - pipeline_depth, len(tensor)), axis=0, mode="clip")
+        if name.endswith("/forecasts")
+        else tensor
+        for name, tensor in checkpoint.tensors.items()
+    }
+
+
 class _ChunkReader:
     def __init__(self, chunks: Iterable[bytes], expected_byte_count: int) -> None:
         self._chunks = (memoryview(chunk) for chunk in chunks if chunk)
