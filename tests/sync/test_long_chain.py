@@ -14,8 +14,8 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-def start_mesh(epoch, node_count=4, checkpoint_bytes=30_000, **settings):
-    mesh = {"snapshot_interval_epochs": 2}
+def start_mesh(epoch, node_count=4, checkpoint_bytes=30_000, final_epoch=None, **settings):
+    mesh = {"snapshot_interval_epochs": 2, "final_epoch": final_epoch}
     simulation = Simulation(
         create_small_config(mesh, node_count=node_count, checkpoint_bytes=checkpoint_bytes, **settings)
     )

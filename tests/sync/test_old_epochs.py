@@ -109,7 +109,7 @@ def test_newcomers_without_the_ledger_register_only_while_a_quorum_holds_it(monk
     assert simulation.monitor.records.violations == []
 
 
-def test_initial_weights_of_a_successor_outlive_all_founders(monkeypatch):
+def start_successor(monkeypatch):
     original = start_mesh(0)
     learner = HashLearner(original.config.checkpoint_bytes)
     checkpoint = learner.create_initial_checkpoint()
@@ -120,6 +120,11 @@ def test_initial_weights_of_a_successor_outlive_all_founders(monkeypatch):
         host.process.core.archive.write_snapshot(learner, Tip(simulation.rules.create_initial_state(), checkpoint))
         simulation.restart_process(host, "intact")
     assert simulation.run_to_epoch(40)
+    return simulation, learner, predecessor
+
+
+def test_initial_weights_of_a_successor_outlive_all_founders(monkeypatch):
+    simulation, learner, predecessor = start_successor(monkeypatch)
     hosts = replace_founders(simulation)
     archives = [host.process.core.archive for host in hosts]
     assert not any(0 in archive.store.list_snapshots() for archive in archives)

@@ -59,6 +59,8 @@ class NodeStatus(Struct, frozen=True):
     data_error: str | None = None  # Why training data cannot be read at present.
     task_seconds: float = 0.0  # On this machine.
     epoch_seconds: float = 0.0
+    lacks_history: bool = False  # It has yet to fetch old epochs that it should hold.
+    leave_wait_reason: str | None = None  # Why a node that was told to stop is still running.
     # The `Monitor` adds these.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)
@@ -66,9 +68,13 @@ class NodeStatus(Struct, frozen=True):
 
 def describe_activity(status: NodeStatus) -> str:
     """Complete the sentence "This node is"."""
+    if status.leave_wait_reason:
+        return f"waiting to leave, because {status.leave_wait_reason}"
     match status.phase:
         case "banned":
             return "banned, so it can neither train nor vote; stop it and ask the run's operator"
+        case "finished" if status.lacks_history:
+            return "finished, but still lacks old epochs; keep the nodes that hold them running"
         case "finished":
             return "finished, and keeps serving the chain"
         case "registering":

@@ -52,6 +52,7 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     ConsensusMessage,
+    CustodyMessage,
     MembershipMessage,
     Poll,
     PollReply,
@@ -81,6 +82,7 @@ from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.admission import TicketExchange
+from loom_mesh.sync.handover import HandoverChanged
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, EntriesSkipped, EntryVerified, LedgerAdvanced
 from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS
 from loom_mesh.sync.poller import EpochClaimed, PeerEstimatesReceived, Poller, TipConfirmed
@@ -170,9 +172,9 @@ class NodeCore:
         self.apply_effects()
 
     def leave_mesh(self) -> None:
-        """The node keeps voting and training until `membership.has_left`."""
+        """The node keeps voting and training until `membership.has_left`. It departs after the handover."""
         self._auditor.stop()
-        self.membership.leave_mesh()
+        self._sync.start_handover()
         self.apply_effects()
 
     def find_transport_keys(self, key_prefix: bytes) -> list[bytes]:
@@ -192,7 +194,13 @@ class NodeCore:
         status = self._reporter.build_status(
             self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes, is_current
         )
-        return replace(status, data_error=self._trainer.data_error, task_seconds=self._trainer.task_seconds)
+        return replace(
+            status,
+            data_error=self._trainer.data_error,
+            task_seconds=self._trainer.task_seconds,
+            lacks_history=not self._sync.history.is_complete,
+            leave_wait_reason=self._sync.explain_handover_wait(),
+        )
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:
         self._route_message(peer, payload)
@@ -217,12 +225,18 @@ class NodeCore:
             case WriteValues(values, blobs, on_synced):
                 self._writer.write_values(values, blobs, on_synced)
             case EpochClaimed(transport_key, epoch):
+                self._tickets.handle_claim(Peer(transport_key), epoch, self.ledger.state)
                 self._sync.handle_claim(transport_key, epoch)
                 self._submit_catch_up_presence()
             case EntryVerified(parent, entry):
                 self._votes.inspect_entry(parent, entry)
             case EntriesSkipped():
                 self._votes.inspect_skip(self.ledger.state, self.ledger.first_epoch)
+            case HandoverChanged():
+                if reason := self._sync.explain_handover_wait():
+                    self.outbox.record_event("handover_waiting", reason=reason)
+                else:
+                    self.membership.leave_mesh()
             case LedgerAdvanced():
                 self._handle_entries()
             case SnapshotLoaded(tip):
@@ -353,6 +367,9 @@ class NodeCore:
                 self._tickets.handle_proof(peer, message)
             case _ if isinstance(message, SyncMessage):
                 self._sync.handle_message(peer.transport_key, message, self._tickets.is_admitted(peer.transport_key))
+            case _ if isinstance(message, CustodyMessage):
+                if self._tickets.is_admitted(peer.transport_key):
+                    self._sync.handle_custody_message(peer.transport_key, message)
             case _ if isinstance(message, MembershipMessage):
                 key = peer.transport_key
                 if self.ledger.state.find_node_id(key) is not None or self._tickets.is_holder(key):

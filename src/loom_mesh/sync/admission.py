@@ -4,6 +4,8 @@ import msgspec
 
 from loom_mesh.chain.admission import Ticket, build_admission_message, verify_admission
 from loom_mesh.chain.records import Identity, hash_public_key
+from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
+from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer, Transport
@@ -27,7 +29,8 @@ class TicketExchange:
         signature = key.sign_message(
             build_admission_message(local.run_id, Identity(key.public_key, key.transport_key, ""))
         )
-        transport.set_introduction(msgspec.msgpack.encode(TicketProof(key.public_key, *credential, signature)))
+        self._proof = TicketProof(key.public_key, *credential, signature)
+        transport.set_introduction(msgspec.msgpack.encode(self._proof))
         # Keys cost nothing, so anyone can use up the quota that unknown keys share.
         transport.set_over_quota_handler(self._handle_over_quota_message)
 
@@ -39,6 +42,16 @@ class TicketExchange:
 
     def is_admitted(self, transport_key: bytes) -> bool:
         return self.is_holder(transport_key) or self.local.state.find_node_id(transport_key) is not None
+
+    def handle_claim(self, peer: Peer, claimed_epoch: int, state: ChainState) -> None:
+        """Send the proof if the account that this node has in `state` can have expired by `claimed_epoch`.
+
+        `peer` has just answered a poll, so the transport would not introduce this node to it.
+        """
+        if (node_id := state.find_node_id(self.local.key.transport_key)) is not None:
+            absent_epochs = claimed_epoch - state.removal_epochs.get(node_id, state.epoch)
+            if absent_epochs >= 2 * self.local.config.era_epochs + EXPIRY_MARGIN_EPOCHS:
+                self._outbox.send_to_peer(peer, self._proof, TrafficAccount.RESYNC)
 
     def handle_proof(self, peer: Peer, proof: TicketProof) -> None:
         local, key, second = self.local, peer.transport_key, int(self._outbox.time())

@@ -1,24 +1,31 @@
-"""Deletes the deltas of old segments that are not assigned to this node, once their replicas have shown custody."""
+"""Deletes the deltas of old segments that are not assigned to this node, once their replicas have shown custody.
+
+A replica counts if it has hashed a random slice, reports every epoch that this node would delete, and is not leaving.
+"""
 
 import contextlib
 import functools
+import itertools
 import random
 from typing import NamedTuple
 
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyQuery
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.inventory import EpochSet, Inventory, build_epoch_mask, iterate_epoch_ranges
 from loom_mesh.sync.replicas import is_replica
 from loom_mesh.sync.streams import Stream
 
+EMPTY_DIGEST = hash_bytes(b"")
 MIN_CHALLENGE_COUNT = 6
 MAX_CHALLENGE_COUNT = 24
 CHALLENGES_PER_SEGMENT = 64  # Sets their rate. All nodes check the same replicas at about the same time.
@@ -37,14 +44,18 @@ def compute_custody_proof(archive: Archive, replica: bytes, key: ChunkKey) -> by
 
 
 class Custody:
-    def __init__(self, outbox: Outbox, local: LocalState, archive: Archive) -> None:
+    def __init__(self, outbox: Outbox, local: LocalState, archive: Archive, inventory: Inventory) -> None:
+        self._inventory = inventory
         self._outbox, self._archive, self._transport_key = outbox, archive, local.key.transport_key
         self._random = random.Random(local.key.transport_secret + local.state.block_hash)
         self._start = -archive.layout.segment_epochs  # Of the segment that is being checked.
         self._digests: list[bytes] = []  # Its stored slices.
+        self._epochs = EpochSet()  # Those that have such a slice.
+        self._provers: set[bytes] = set()
+        self._reporters: set[bytes] = set()
         self._unsent: list[_Challenge] = []
         self._unanswered: set[_Challenge] = set()
-        self._missing_proof_count = self._delay_ticks = 0
+        self._required_count = self._delay_ticks = 0
         self._is_preparing = False
 
     def handle_tick(self, state: ChainState, sources: list[bytes]) -> None:
@@ -52,26 +63,38 @@ class Custody:
         self._delay_ticks -= 1
         if self._delay_ticks > 0 or self._is_preparing:
             return
-        if self._digests and self._missing_proof_count <= 0 and not is_replica(state, self._transport_key, self._start):
-            job = functools.partial(self._delete_slices, self._digests)
-            self._outbox.submit_job(JobQueue.SNAPSHOT, job, lambda _: None)
+        has_custody = len(self._provers & self._reporters) >= self._required_count
+        if self._digests and has_custody and not is_replica(state, self._transport_key, self._start):
+            job, deleted = functools.partial(self._delete_slices, self._digests), EpochSet(deltas=self._epochs.deltas)
+            self._inventory.deleting |= deleted
             self._outbox.record_event("pruned", epoch=self._start + 1)
+            self._outbox.submit_job(JobQueue.SNAPSHOT, job, lambda _: self._inventory.end_deletion(deleted))
         elif self._unsent:
             self._unanswered.add(challenge := self._unsent.pop())
             self._delay_ticks = self._archive.layout.segment_epochs // CHALLENGES_PER_SEGMENT
             request = ChunkRequest(challenge.key, ChunkAction.SEND)
             self._outbox.send_to_peer(Peer(challenge.replica), request, TrafficAccount.SYNC)
+            query = CustodyQuery(False, *self._epochs.encode_ranges())
+            self._outbox.send_to_peer(Peer(challenge.replica), query, TrafficAccount.SYNC)
             return
         self._select_next_segment(state, sources)
 
     def handle_proof(self, replica: bytes, proof: Chunk) -> None:
         if (challenge := _Challenge(replica, proof.key, proof.data)) in self._unanswered:
             self._unanswered.remove(challenge)
-            self._missing_proof_count -= 1
+            self._provers.add(replica)
+
+    def handle_report(self, replica: bytes, held: EpochSet) -> None:
+        if self._digests and not self._epochs - held:
+            self._reporters.add(replica)
+
+    def handle_leaver(self, leaver: bytes, queried: EpochSet) -> None:
+        """A leaver may count this node as a holder of `queried`, so earlier reports on those epochs are void."""
+        self._reporters = set() if queried & self._epochs else self._reporters - {leaver}
 
     def _select_next_segment(self, state: ChainState, sources: list[bytes]) -> None:
         layout, self._digests, self._unsent = self._archive.layout, [], []
-        self._unanswered.clear()
+        self._unanswered, self._provers, self._reporters = set(), set(), set()
         if end_epoch := layout.find_retention_start(state.epoch):
             start = self._start = (self._start + layout.segment_epochs) % end_epoch
             if not is_replica(state, self._transport_key, start):
@@ -81,22 +104,27 @@ class Custody:
 
     def _create_challenges(
         self, state: ChainState, sources: list[bytes], start: int
-    ) -> tuple[list[bytes], list[_Challenge]]:
-        """Return the stored slices of the segment after `start`, and challenges for a sample of its replicas."""
+    ) -> tuple[list[bytes], EpochSet, list[_Challenge]]:
+        """Return stored slices of the segment after `start`, their epochs, and challenges for some of its replicas."""
         archive, challenges = self._archive, []
         entries = filter(None, map(archive.find_entry, range(start + 1, start + 1 + archive.layout.segment_epochs)))
-        digests = [digest for entry in entries for digest in list_part_digests(entry.manifest)]
-        digests = list(filter(archive.store.has_blob, digests))
+        parts = {entry.block.epoch: list_part_digests(entry.manifest) for entry in entries}
+        stored = {epoch: list(filter(archive.store.has_blob, items)) for epoch, items in parts.items()}
+        mask = sum(1 << epoch for epoch in parts if stored[epoch] or not parts[epoch])
+        ranges = list(itertools.islice(iterate_epoch_ranges(mask), MAX_EPOCH_RANGE_COUNT))  # One query names them.
+        mask = sum(map(build_epoch_mask, ranges))
+        # Epochs of other segments may have the same empty slice.
+        digests = [item for epoch in itertools.chain(*ranges) for item in stored[epoch] if item != EMPTY_DIGEST]
         replicas = [source for source in sources if digests and is_replica(state, source, start)]
         for replica in self._random.sample(replicas, min(MAX_CHALLENGE_COUNT, len(replicas))):
             key = ChunkKey(Stream.CUSTODY, self._random.getrandbits(31), self._random.choice(digests))
             if proof := compute_custody_proof(archive, replica, key):
                 challenges.append(_Challenge(replica, key, proof))
-        return digests, challenges
+        return digests, EpochSet(mask, mask), challenges
 
-    def _start_check(self, check: tuple[list[bytes], list[_Challenge]]) -> None:
-        self._is_preparing, (self._digests, self._unsent) = False, check
-        self._missing_proof_count = compute_quorum(max(MIN_CHALLENGE_COUNT, len(self._unsent)))
+    def _start_check(self, check: tuple[list[bytes], EpochSet, list[_Challenge]]) -> None:
+        self._is_preparing, (self._digests, self._epochs, self._unsent) = False, check
+        self._required_count = compute_quorum(max(MIN_CHALLENGE_COUNT, len(self._unsent)))
 
     def _delete_slices(self, digests: list[bytes]) -> None:
         with contextlib.suppress(StorageError):  # The next pass repeats it.

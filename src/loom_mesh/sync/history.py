@@ -1,20 +1,27 @@
 """Keeps old epochs fetchable after the nodes that voted on them have left, and replaces corrupt records.
 
-A node repairs one holding at a time: first for clients, then its share of the ledger, then whatever its scan finds.
+A node repairs one holding at a time: first for clients, then its share of the ledger, then whatever its scan finds,
+then further entries. What leavers hand over alternates with the last three.
 """
 
 import functools
+import random
 from collections import deque
 from collections.abc import Iterator, Mapping
 
 from loom_mesh.chain.records import Block
 from loom_mesh.chain.state import ChainState
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import CustodyQuery
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync import history_scan
-from loom_mesh.sync.downloads import Channel, EntryDownload
+from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel, EntryDownload
 from loom_mesh.sync.history_scan import Content, Holding, MissingBlobs, MissingData
+from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.peers import insert_bounded
 from loom_mesh.sync.replicas import sort_holders
 from loom_mesh.sync.state_sync import StateSync
 from loom_mesh.sync.streams import Stream
@@ -22,9 +29,13 @@ from loom_mesh.sync.streams import Stream
 SHARE_EPOCH_KEY = "ledger_share_epoch"
 PARALLEL_ENTRY_COUNT = 16
 PARALLEL_BLOB_COUNT = 4
+MAX_TIMED_OUT_BLOB_COUNT = 2 * PARALLEL_BLOB_COUNT  # Per holding and scan.
 MAX_REQUEST_COUNT = 16
 REPAIR_TIMEOUT_TICKS = 8  # Without progress for this long, the next holding is repaired.
 SHARE_TIMEOUT_COUNT = 8  # After so many timeouts in a row, the rest of the share is unobtainable and blocks no join.
+WITNESS_COUNT = 6  # While over a third of these peers hold a part of the share, its timeouts do not count.
+MAX_LEAVER_COUNT = 32
+HANDOVER_TIMEOUT_TICKS = 32  # Without a leaver's query for this long, the rest of its epochs are not fetched.
 RESCAN_REGISTRY_SHARE = 0.8  # A registry that shrinks to this assigns enough new segments to restart the scan.
 
 
@@ -35,11 +46,12 @@ class History:
         transport_key: bytes,
         archive: Archive,
         ledger: Ledger,
+        inventory: Inventory,
         channels: Mapping[Stream, Channel],
         keeps_history: bool,
     ) -> None:
         self._outbox, self._transport_key, self._archive, self._ledger = outbox, transport_key, archive, ledger
-        self._layout, self._keeps_history = archive.layout, keeps_history
+        self._layout, self._inventory, self._keeps_history = archive.layout, inventory, keeps_history
         self._channels = {stream: channels[stream] for stream in (Stream.OLD_LEDGER, Stream.HISTORY)}
         self._entries = EntryDownload(channels[Stream.OLD_LEDGER], archive.rules, self._store_entries)
         self._sources: list[bytes] = []
@@ -48,13 +60,29 @@ class History:
         self._scan: Iterator[Holding] = iter(())
         self._scan_state, self._scan_first_epoch, self._scan_tick_count = ledger.state, -1, 0
         self._share_epoch = archive.read_value(SHARE_EPOCH_KEY, int)  # The `first_epoch` of the last complete share.
+        self._stored_share_epoch = self._share_epoch
         self._scanned: deque[Holding] = deque()  # Taken from `_scan`, and not yet complete.
+        self._scan_end_tick: int | None = None  # The `_scan_tick_count` at which `_scan` was exhausted.
+        self._extra: deque[Holding] = deque()  # Entries beyond the share.
+        self._unobtainable: set[Holding] = set()  # Of the share. Each scan tries them again.
+        self._witnesses: dict[bytes, bool] = {}  # Whether each has reported the part of the share that timed out.
+        self._witnessed = EpochSet()
+        self._handover: deque[Holding] = deque()
+        self._offered = EpochSet()  # By leavers, since `_handover` was filled.
+        self._leavers: dict[bytes, int] = {}  # With the remaining ticks.
+        self._is_handover_turn = self._has_scan_failed = False
+        self._source_offset, self._random = 0, random.Random(transport_key)
+        self.responsive_peers: list[bytes] = []  # Without blocks, the registry does not show who is running.
+        self.is_complete = not ledger.first_epoch  # Nothing that this node must hold is known to be missing.
         self._queue: deque[Holding] | None = None  # Its first holding is being checked or repaired.
         self._idle_tick_count: int | None = None  # None unless a download is in progress.
         self._repair_epoch = self._share_timeout_count = 0
         self._peer_delay_ticks = 0  # Until a peer's request may interrupt a repair again.
         self._parent: ChainState | None = None  # Of the next entry that is downloaded.
         self._state_sync: StateSync | None = None
+        self._unrequested: deque[bytes] = deque()  # The next blobs of the download.
+        self._timed_out_digests: set[bytes] = set()  # Of the current holding.
+        self._requested_digests: set[bytes] = set()
 
     def lacks_ledger_share(self) -> bool:
         if self._scan_first_epoch != self._ledger.first_epoch:
@@ -66,6 +94,7 @@ class History:
         self._sources = sources
         self._scan_tick_count += 1
         self._peer_delay_ticks -= 1
+        self._leavers = {leaver: count - 1 for leaver, count in self._leavers.items() if count}
         has_shrunk = len(self._ledger.state.registry) < RESCAN_REGISTRY_SHARE * len(self._scan_state.registry)
         if has_shrunk or self._scan_first_epoch != self._ledger.first_epoch:
             self._start_scan()
@@ -84,7 +113,7 @@ class History:
         if not epochs or len(self._requests) == MAX_REQUEST_COUNT:
             return
         if epoch == 0:
-            holding = history_scan.INITIAL_WEIGHTS
+            holding = history_scan.INTACT_WEIGHTS
         elif needs_delta:
             holding = Holding(history_scan.split_stripes(layout, epochs)[0], Content.INTACT_DELTAS)
         else:
@@ -101,6 +130,19 @@ class History:
             self._peer_delay_ticks = 4 * REPAIR_TIMEOUT_TICKS
             self.request_epoch(epoch, needs_delta=False)
 
+    def request_handover(self, leaver: bytes, missing: EpochSet) -> None:
+        """`leaver` holds `missing`, and waits until this node does."""
+        if missing:
+            self._offered |= missing
+            insert_bounded(self._leavers, leaver, HANDOVER_TIMEOUT_TICKS, MAX_LEAVER_COUNT)
+
+    def handle_report(self, peer: bytes, held: EpochSet) -> None:
+        """Peers that hold the share may lack the bytes to serve it."""
+        if peer in self._witnesses and held & self._witnessed:
+            self._witnesses[peer] = True
+            if 3 * sum(self._witnesses.values()) > len(self._witnesses):
+                self._share_timeout_count = 0
+
     def cancel_repair(self) -> None:
         if self._idle_tick_count is None:
             return
@@ -109,13 +151,16 @@ class History:
         self._entries.request_entries(self._ledger.state, 0)
         for channel in self._channels.values():
             channel.cancel_fetches()
+        self._unrequested, self._requested_digests = deque(), set()
         self._queue = self._idle_tick_count = self._parent = self._state_sync = None
 
     def _start_scan(self) -> None:
         self.cancel_repair()
         state, key, first_epoch = self._ledger.state, self._transport_key, self._ledger.first_epoch
+        self.is_complete &= first_epoch in (0, self._scan_first_epoch)
         self._scan_state, self._scan_first_epoch = state, first_epoch
         self._scan_tick_count = self._share_timeout_count = 0
+        self._scan_end_tick, self._has_scan_failed = None, False
         self._share = deque(history_scan.list_ledger_share(self._archive, state, key, first_epoch))
         self._scanned, self._scan = deque(), self._iterate_holdings()
 
@@ -123,50 +168,115 @@ class History:
         """The generator reads the ledger only once the share is complete."""
         state, first_epoch = self._ledger.state, self._ledger.first_epoch
         yield from history_scan.iterate_holdings(
-            self._layout, state, self._transport_key, first_epoch, self._keeps_history
+            self._archive, state, self._transport_key, first_epoch, self._keeps_history
         )
 
+    def _select_queue(self) -> deque[Holding]:
+        if self._requests:
+            return self._requests
+        if not (self._leavers and self._handover):
+            holdings = history_scan.split_holdings(self._layout, self._offered) if self._leavers else []
+            self._handover, self._offered = deque(holdings), EpochSet()
+        if self._handover and self._is_handover_turn:
+            return self._handover
+        return self._select_own_queue() or self._handover
+
+    def _select_own_queue(self) -> deque[Holding]:
+        if self._share or self._scanned:
+            return self._share or self._scanned
+        holding = next(self._scan, None)
+        if holding is None or holding.content == Content.INTACT_DELTAS:
+            self.is_complete = not self._has_scan_failed
+        if holding:
+            self._scanned.append(holding)
+            return self._scanned
+        if self._scan_end_tick is None:
+            self._scan_end_tick, ledger = self._scan_tick_count, self._ledger
+            arguments = self._layout, ledger.state, self._transport_key, ledger.first_epoch
+            self._extra = self._extra or deque(history_scan.list_extra_entries(*arguments))
+        # The extra entries get as many ticks as the scan took.
+        if self._scan_tick_count < max(self._layout.state_interval_epochs, 2 * self._scan_end_tick * bool(self._extra)):
+            return self._extra
+        self._start_scan()
+        return self._share
+
     def _check_next_holding(self) -> None:
-        if self._queue is not None:
-            return
-        if not (self._requests or self._share or self._scanned):
-            if holding := next(self._scan, None):
-                self._scanned.append(holding)
-            elif self._scan_tick_count >= self._layout.state_interval_epochs:
-                self._start_scan()
-        if queue := self._requests or self._share or self._scanned:
+        if self._queue is None and (queue := self._select_queue()):
             self._queue = queue
             job = functools.partial(history_scan.find_missing_data, self._archive, self._ledger.state, queue[0])
             on_done = functools.partial(self._start_repair, queue)
             self._outbox.call_when_synced(lambda: self._outbox.submit_job(JobQueue.SNAPSHOT, job, on_done))
 
     def _skip_holding(self) -> None:
-        queue = self._queue
+        queue, has_other_blobs = self._queue, not self._timed_out_digests.issuperset(self._unrequested)
+        self._timed_out_digests |= self._requested_digests
+        has_other_blobs &= len(self._timed_out_digests) < MAX_TIMED_OUT_BLOB_COUNT
+        self._source_offset += MAX_SOURCE_COUNT // 2
         self.cancel_repair()
-        if queue is self._share and self._share_timeout_count < SHARE_TIMEOUT_COUNT:
-            self._share_timeout_count += self._ledger.state.epoch > self._repair_epoch  # Not during a partition.
-            queue.rotate(-1)
-        elif queue:
-            self._outbox.record_event("repair_failed", epoch=queue[0].epochs.start, content=queue[0].content.name)
-            self._remove_holding(queue)
+        if not queue or (has_other_blobs and queue is not self._share):
+            return
+        holding = queue[0]
+        if queue is self._share and holding not in self._unobtainable:
+            if self._share_timeout_count < SHARE_TIMEOUT_COUNT:
+                state = self._ledger.state  # A partition must not count.
+                self._share_timeout_count += state.epoch > self._repair_epoch or state.is_finished
+                self._query_witnesses(holding)
+                queue.rotate(-1)
+                self._is_handover_turn = True
+                return
+            self._unobtainable.add(holding)
+        if queue is self._share or queue is self._scanned:
+            self._has_scan_failed, self.is_complete = True, False
+        self._outbox.record_event("repair_failed", epoch=holding.epochs.start, content=holding.content.name)
+        self._remove_holding(queue)
+
+    def _query_witnesses(self, holding: Holding) -> None:
+        if holding.content != Content.PROOFS:
+            self._witnessed = EpochSet(entries=1 << holding.epochs[-1])
+            self._witnesses = dict.fromkeys(self._list_sources(holding.epochs.start)[:WITNESS_COUNT], False)
+            query = CustodyQuery(False, *self._witnessed.encode_ranges())
+            for peer in self._witnesses:
+                self._outbox.send_to_peer(Peer(peer), query, TrafficAccount.MEMBERSHIP)
+
+    def _list_sources(self, epoch: int) -> list[bytes]:
+        """A channel uses only the first sources, so each timeout rotates all but the most likely holders."""
+        state = self._ledger.state
+        holders = sort_holders(state, self._layout, epoch, self._sources)
+        others = deque(holders[MAX_SOURCE_COUNT // 2 :])
+        others.rotate(-self._source_offset)
+        return list(dict.fromkeys([*self._leavers, *self.responsive_peers, *holders[: MAX_SOURCE_COUNT // 2], *others]))
 
     def _remove_holding(self, queue: deque[Holding]) -> None:
         queue.popleft()
-        if queue is self._share and not queue and self._share_epoch != self._scan_first_epoch:
-            self._share_epoch = self._scan_first_epoch
-            self._outbox.write_values({SHARE_EPOCH_KEY: self._share_epoch})
+        self._is_handover_turn, self._timed_out_digests = queue is not self._handover, set()
+        if queue is self._share and not queue:
+            self._set_share_epoch(self._scan_first_epoch)
+
+    def _set_share_epoch(self, epoch: int | None) -> None:
+        """A share with an unobtainable part blocks no join, but is not stored as complete."""
+        self._share_epoch, stored_epoch = epoch, None if self._has_scan_failed else epoch
+        if stored_epoch != self._stored_share_epoch:
+            self._stored_share_epoch = stored_epoch
+            self._outbox.write_values({SHARE_EPOCH_KEY: stored_epoch})
 
     def _start_repair(self, queue: deque[Holding], missing: MissingData) -> None:
-        epochs, content = queue[0]
+        epochs, content = holding = queue[0]
         if missing is None:
             self._queue = None
+            self._unobtainable.discard(holding)
             self._remove_holding(queue)
-            if self._requests or content != Content.INTACT_DELTAS:  # The scan reads one stripe per tick.
+            # The scan reads one stripe per tick.
+            if self._requests or self._handover or content != Content.INTACT_DELTAS:
                 self._check_next_holding()
             return
+        stream = missing.stream if isinstance(missing, MissingBlobs) else Stream.OLD_LEDGER
+        self._inventory.forget_epochs(EpochSet.from_range(epochs))
+        self.is_complete &= queue is not self._share and queue is not self._scanned
+        if queue is self._share and holding not in self._unobtainable:
+            self._set_share_epoch(None)
         self._idle_tick_count, self._repair_epoch = 0, self._ledger.state.epoch
-        channel = self._channels[missing.stream if isinstance(missing, MissingBlobs) else Stream.OLD_LEDGER]
-        channel.set_sources(sort_holders(self._ledger.state, self._layout, epochs.start, self._sources))
+        channel = self._channels[stream]
+        channel.set_sources(self._list_sources(epochs.start))
         if isinstance(missing, MissingBlobs):
             self._fetch_blobs(channel, epochs.start, missing)
         elif isinstance(missing, Block):
@@ -186,18 +296,22 @@ class History:
         self._check_next_holding()
 
     def _fetch_blobs(self, channel: Channel, epoch: int, missing: MissingBlobs) -> None:
-        pending, unrequested = set(missing.digests), iter(dict.fromkeys(missing.digests))
+        digests = deque(dict.fromkeys(missing.digests))
+        if self._timed_out_digests:  # Each scan continues at other blobs, so that lost ones cannot hide the rest.
+            digests.rotate(self._random.randrange(len(digests)))
+        self._unrequested = deque(sorted(digests, key=self._timed_out_digests.__contains__))
 
         def fetch_next_blob() -> None:
-            if digest := next(unrequested, None):
+            if self._unrequested:
+                self._requested_digests.add(digest := self._unrequested.popleft())
                 channel.fetch_blob(epoch, digest, missing.max_bytes, functools.partial(store_blob, digest))
 
         def store_blob(digest: bytes, blob: bytes) -> None:
             self._outbox.write_values({}, [blob])
             self._record_progress()
-            pending.remove(digest)
+            self._requested_digests.remove(digest)
             fetch_next_blob()
-            if not pending:
+            if not self._requested_digests:
                 self._end_download()
 
         for _ in range(PARALLEL_BLOB_COUNT):

@@ -14,7 +14,8 @@ from loom_mesh.chain.records import Block, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.storage.archive import Archive, MissingBlobError
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
-from loom_mesh.sync.replicas import compute_rank, is_replica
+from loom_mesh.sync.inventory import EpochSet, build_epoch_mask, iterate_epoch_ranges
+from loom_mesh.sync.replicas import compute_rank, is_entry_holder, is_replica
 from loom_mesh.sync.state_sync import MAX_BLOCK_BYTES
 from loom_mesh.sync.streams import Stream
 
@@ -27,10 +28,11 @@ class Content(IntEnum):
     """From `ENTRIES` on, each includes the previous one."""
 
     INITIAL_WEIGHTS = 0  # Of a successor run.
-    ENTRIES = 1  # With the state before their segment.
-    PROOFS = 2
-    DELTAS = 3
-    INTACT_DELTAS = 4  # Their check reads every byte.
+    INTACT_WEIGHTS = 1  # The same, but their check reads every byte.
+    ENTRIES = 2  # With the state before their segment.
+    PROOFS = 3
+    DELTAS = 4
+    INTACT_DELTAS = 5  # Their check reads every byte.
 
 
 class Holding(NamedTuple):
@@ -48,6 +50,7 @@ class MissingBlobs(NamedTuple):
 MissingData: TypeAlias = MissingBlobs | Block | ChainState | None
 
 INITIAL_WEIGHTS = Holding(range(1), Content.INITIAL_WEIGHTS)
+INTACT_WEIGHTS = Holding(range(1), Content.INTACT_WEIGHTS)
 
 
 def list_ledger_share(archive: Archive, state: ChainState, transport_key: bytes, first_epoch: int) -> list[Holding]:
@@ -61,9 +64,12 @@ def list_ledger_share(archive: Archive, state: ChainState, transport_key: bytes,
 
 
 def iterate_holdings(
-    layout: StorageLayout, state: ChainState, transport_key: bytes, first_epoch: int, keeps_history: bool
+    archive: Archive, state: ChainState, transport_key: bytes, first_epoch: int, keeps_history: bool
 ) -> Iterator[Holding]:
     """Yield the deltas of a node's segments, and then everything that it must hold, for a check of every byte."""
+    layout, is_successor = archive.layout, archive.rules.genesis.predecessor is not None
+    if is_successor and (keeps_history or is_replica(state, transport_key, 0) or 0 in archive.store.list_snapshots()):
+        yield INTACT_WEIGHTS
     assigned: list[range] = []
     others: list[range] = []
     for epochs in layout.list_segments(state.epoch):
@@ -88,6 +94,30 @@ def iterate_holdings(
             yield Holding(epochs, Content.INTACT_DELTAS if epochs.start > retention_start else Content.ENTRIES)
 
 
+def list_extra_entries(
+    layout: StorageLayout, state: ChainState, transport_key: bytes, first_epoch: int
+) -> list[Holding]:
+    """Return the entries up to `first_epoch` that a node holds beyond its share."""
+    return [
+        Holding(epochs, Content.PROOFS)
+        for epochs in layout.list_segments(first_epoch)
+        if is_entry_holder(layout, transport_key, epochs.start - 1)
+        and not is_replica(state, transport_key, epochs.start - 1)
+    ]
+
+
+def split_holdings(layout: StorageLayout, missing: EpochSet) -> list[Holding]:
+    """Return holdings that cover `missing`, first those that cannot be recomputed."""
+    holdings = [INITIAL_WEIGHTS] * (missing.entries & 1)
+    for epochs in layout.list_segments((missing.entries | missing.deltas).bit_length()):
+        mask = build_epoch_mask(epochs)
+        if stop := (missing.entries & mask).bit_length():
+            holdings.append(Holding(range(epochs.start, stop), Content.PROOFS))
+        for delta_epochs in iterate_epoch_ranges(missing.deltas & mask):
+            holdings += [Holding(stripe, Content.DELTAS) for stripe in split_stripes(layout, delta_epochs)]
+    return sorted(holdings, key=lambda holding: holding.content)
+
+
 def split_stripes(layout: StorageLayout, epochs: range) -> list[range]:
     """A stripe is the unit in which deltas are checked and repaired."""
     length = max(2, min(MAX_STRIPE_EPOCHS, MAX_STRIPE_BYTES // layout.epoch_bytes))
@@ -97,9 +127,10 @@ def split_stripes(layout: StorageLayout, epochs: range) -> list[range]:
 def find_missing_data(archive: Archive, state: ChainState, holding: Holding) -> MissingData:
     """Return what must be downloaded next for `holding`, or None if it is complete."""
     (epochs, content), store = holding, archive.store
-    if content == Content.INITIAL_WEIGHTS:
-        missing = archive.iterate_missing_blobs(archive.read_weights_root(0))
-        digests = [] if 0 in store.list_snapshots() else list(itertools.islice(missing, MAX_WEIGHT_CHUNK_COUNT))
+    if content < Content.ENTRIES:
+        digests = [] if 0 in store.list_snapshots() else _list_missing_weight_blobs(archive, reads_leaves=False)
+        if content == Content.INTACT_WEIGHTS:
+            digests = digests or _list_missing_weight_blobs(archive, reads_leaves=True)
         return MissingBlobs(Stream.OLD_LEDGER, digests, archive.rules.genesis.plan.chunk_bytes) if digests else None
     start = archive.layout.find_segment_start(epochs.start)
     entries = list(filter(None, itertools.takewhile(bool, map(archive.find_entry, epochs))))
@@ -114,6 +145,13 @@ def find_missing_data(archive: Archive, state: ChainState, holding: Holding) -> 
         return MissingBlobs(Stream.OLD_LEDGER, [error.digest], MAX_BLOCK_BYTES)
     if content < Content.DELTAS:
         return None
-    is_stored = store.read_blob if content == Content.INTACT_DELTAS else store.has_blob
-    digests = [digest for entry in entries for digest in list_part_digests(entry.manifest) if not is_stored(digest)]
+    if content == Content.INTACT_DELTAS:
+        digests = [digest for entry in entries for digest in archive.list_missing_parts(entry)]
+    else:
+        digests = [item for entry in entries for item in list_part_digests(entry.manifest) if not store.has_blob(item)]
     return MissingBlobs(Stream.HISTORY, digests, archive.layout.part_bytes) if digests else None
+
+
+def _list_missing_weight_blobs(archive: Archive, reads_leaves: bool) -> list[bytes]:
+    missing = archive.iterate_missing_blobs(archive.read_weights_root(0), reads_leaves)
+    return list(itertools.islice(missing, MAX_WEIGHT_CHUNK_COUNT))

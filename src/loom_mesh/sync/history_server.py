@@ -17,6 +17,7 @@ from loom_mesh.sync.streams import Stream
 GUARANTEED_UPLINK_SHARES: dict[int, float] = {Stream.OLD_LEDGER: 0.25, Stream.HISTORY: 0.05}
 OFFERS_PER_WINDOW = 3
 MAX_DEFERRED_COUNT = 8
+MAX_REQUESTER_COUNT = 16
 WINDOW_EPOCHS = 1.5  # In a longer epoch, failed views need the rest of the budget.
 
 
@@ -32,6 +33,7 @@ class HistoryServer:
         self._sent_bytes: Counter[int] = Counter()  # By stream, in this window.
         self._received_bytes: Counter[int] = Counter()
         self._challengers: set[bytes] = set()
+        self.requesters: dict[bytes, None] = {}  # The latest peers that have asked for old epochs.
         self._uplink_bytes = self._end_time = 0.0
 
     def start_window(self, epoch_seconds: float) -> None:
@@ -57,6 +59,7 @@ class HistoryServer:
     def handle_request(self, peer: bytes, request: ChunkRequest) -> None:
         key, previous_bytes = request.key, self._server.sent_data_bytes
         if key.stream != Stream.CUSTODY:
+            insert_bounded(self.requesters, peer, None, MAX_REQUESTER_COUNT)
             self._server.handle_request(peer, request)
             sent_bytes = self._server.sent_data_bytes - previous_bytes
             self._sent_bytes[key.stream] += sent_bytes

@@ -4,6 +4,9 @@ from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.state import Account, ChainState
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
 
+MIN_HOLDER_COUNT = REPLICA_COUNT // 3 + 1  # A departure leaves this many, or a majority of a smaller mesh.
+ENTRY_HOLDER_SHARE = 0.6  # Of the registry, whatever its size.
+SEGMENTS_PER_ENTRY_DRAW = 16  # Consecutive segments need the download of only one state.
 _RANK_LIMIT = 2**32
 
 
@@ -15,6 +18,12 @@ def compute_rank(transport_key: bytes, epoch: int) -> float:
 def is_replica(state: ChainState, transport_key: bytes, segment_start: int) -> bool:
     """A segment has `REPLICA_COUNT` replicas on average. In a smaller registry, every node is one."""
     return compute_rank(transport_key, segment_start) * len(state.registry) < REPLICA_COUNT
+
+
+def is_entry_holder(layout: StorageLayout, transport_key: bytes, segment_start: int) -> bool:
+    """Entries are small, so over a third of the registry holds them even where that exceeds the replicas."""
+    draw_start = segment_start - segment_start % (SEGMENTS_PER_ENTRY_DRAW * layout.segment_epochs)
+    return compute_rank(transport_key, draw_start) < ENTRY_HOLDER_SHARE
 
 
 def sort_holders(state: ChainState, layout: StorageLayout, epoch: int, transport_keys: list[bytes]) -> list[bytes]:

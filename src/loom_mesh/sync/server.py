@@ -59,11 +59,12 @@ class SyncServer:
     def __init__(self, outbox: Outbox, transport: Transport, archive: Archive, state: ChainState) -> None:
         self._archive, self._transport, self._chunks, self._state = archive, transport, ChunkSource(archive), state
         create_server = functools.partial(ChunkServer[bytes], outbox, transport, TrafficAccount.SYNC, Peer)
-        create_server = functools.partial(create_server, lambda peer, key: self._chunks.read_chunk(key))
+        create_server = functools.partial(create_server, self._read_chunk)
         self._urgent_server = create_server(self._get_urgent_priority)
         self._urgent_server.estimate_size = self._estimate_affordable_size
         self._idle_server = create_server(lambda key: Priority.BACKGROUND)
         self._idle_server.estimate_size = self._estimate_admitted_size
+        self._unreadable_key: ChunkKey | None = None  # A large chunk is offered before it is read.
         self._downloads: dict[bytes, _Download] = {}
         self._urgent_bytes: Counter[bytes] = Counter()
         self._download_bytes: Counter[bytes] = Counter()
@@ -132,8 +133,14 @@ class SyncServer:
                 self._download_bytes[peer] += size
         elif key.stream == Stream.DELTA and key.index <= self._state.epoch - MAX_VOTER_LAG_EPOCHS:
             self._lagging_peers[peer] = IDLE_TIMEOUT_WINDOWS
+        self._unreadable_key = None
         self._answer_request(peer, request)
-        return True
+        return self._unreadable_key != key
+
+    def _read_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
+        if (data := self._chunks.read_chunk(key)) is None:
+            self._unreadable_key = key
+        return data
 
     def _adjust_slot_count(self, is_underused: bool) -> None:
         """Requesters that hold a slot and draw almost nothing must not block the others."""

@@ -6,19 +6,23 @@ from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Transport
-from loom_mesh.network.messages import ChunkMessage
+from loom_mesh.network.messages import ChunkMessage, CustodyMessage, CustodyQuery
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.custody import Custody
+from loom_mesh.sync.custody_server import CustodyServer
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.fetcher import BlobFetcher
+from loom_mesh.sync.handover import Handover
 from loom_mesh.sync.history import History
 from loom_mesh.sync.history_server import HistoryServer
+from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
+from loom_mesh.sync.snapshot_repair import SnapshotRepair
 from loom_mesh.sync.sources import SourceSelector
 from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
 from loom_mesh.sync.weights import WeightSync
@@ -60,9 +64,13 @@ class SyncService:
         self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
         snapshots = self._channels[Stream.SNAPSHOT]
         self.weights = WeightSync(outbox, archive, learner, self.ledger, self.fetcher, snapshots, checkpoint_bytes)
-        self.history = History(outbox, local.key.transport_key, archive, self.ledger, self._channels, keeps_history)
-        self._history_server = HistoryServer(outbox, transport, archive, local.key.transport_key)
-        self._custody = None if keeps_history else Custody(outbox, local, archive)
+        key, budget, inventory = local.key.transport_key, transport.budget, Inventory(outbox, archive)
+        self.history = History(outbox, key, archive, self.ledger, inventory, self._channels, keeps_history)
+        self._history_server = HistoryServer(outbox, transport, archive, key)
+        self._custody = None if keeps_history else Custody(outbox, local, archive, inventory)
+        self._custody_server = CustodyServer(outbox, budget, self.ledger, inventory, self.history)
+        self._handover = Handover(outbox, budget, local, archive, self.ledger, inventory, self._list_successors)
+        self._snapshot_repair = SnapshotRepair(outbox, archive, learner)
         self.server = SyncServer(outbox, transport, archive, local.state)
 
     def start(self) -> None:
@@ -71,10 +79,20 @@ class SyncService:
         self._handle_tick()
 
     def update_local_state(self, local: LocalState) -> None:
-        self._local = local
+        self._local = self._handover.local = local
+
+    def start_handover(self) -> None:
+        """This node is about to leave, so it deletes nothing more, and no peer may count it as a holder."""
+        self._custody, self._custody_server.is_leaving = None, True
+        self._handover.start()
+
+    def explain_handover_wait(self) -> str | None:
+        """Return why this node must not leave yet."""
+        return self._handover.wait_reason
 
     def handle_finalization(self, local: LocalState) -> None:
         self._local = local
+        self._handover.handle_finalization(local)
         self.ledger.tip_epoch = self.fetcher.tip_epoch = local.state.epoch
         self._update_budget()
         if local.state.epoch == self.ledger.state.epoch:
@@ -109,6 +127,35 @@ class SyncService:
             is_held = self.server.handle_request(sender, message)
             if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
                 self.history.request_entry_for_peer(key.index)  # The sender cannot know its replicas.
+            if not is_held and key.stream == Stream.SNAPSHOT and self._is_registry_frozen():
+                self._snapshot_repair.check_snapshot(key.index, self.ledger.tip_epoch, self._local.timing.epoch_seconds)
+
+    def handle_custody_message(self, sender: bytes, message: CustodyMessage) -> None:
+        """The sender has an account or a ticket."""
+        epochs = EpochSet.from_message(message, self.ledger.state.epoch)
+        self._handover.handle_message(sender, message)
+        if self._custody and message.is_leaving:
+            self._custody.handle_leaver(sender, epochs)
+        if isinstance(message, CustodyQuery):
+            self._custody_server.handle_query(sender, message)
+        elif not message.is_leaving:
+            self.history.handle_report(sender, epochs)
+            if self._custody:
+                self._custody.handle_report(sender, epochs)
+
+    def _is_registry_frozen(self) -> bool:
+        """In a finished or halted run, no block registers a newcomer or removes a stopped node."""
+        return self.ledger.state.is_finished or self._transport.budget.is_extended()
+
+    def _list_successors(self) -> list[bytes]:
+        requesters = self._history_server.requesters if self._is_registry_frozen() else ()
+        return list(dict.fromkeys([*self._sources.list_members(self.ledger.state), *requesters]))
+
+    def _may_repair(self) -> bool:
+        """Verified history needs no confirmed tip, which the last few nodes of a run could not give."""
+        ledger = self.ledger
+        is_latest = ledger.estimate_latest_epoch() <= ledger.state.epoch
+        return ledger.is_caught_up or (is_latest and self._is_registry_frozen())
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         return self._history_server.count_reserved_bytes(key) if key.stream in HISTORY_STREAMS else 0
@@ -133,12 +180,13 @@ class SyncService:
 
     def _continue_history(self) -> None:
         """Repair advances with the chain, or with the renewals of a pause."""
-        ledger, state = self.ledger, self.ledger.state
-        if state.epoch == self._history_epoch and not (state.is_finished or self._transport.budget.is_extended()):
+        state = self.ledger.state
+        if state.epoch == self._history_epoch and not self._is_registry_frozen():
             return
         self._history_epoch = state.epoch
         self._history_server.start_window(self._local.timing.epoch_seconds)
-        if ledger.is_caught_up:
+        if self._may_repair():
+            self.history.responsive_peers = list(self._sources.claimants) if self._is_registry_frozen() else []
             self.history.handle_tick(sources := self._sources.list_members(state))
             if self._custody:
                 self._custody.handle_tick(state, sources)
@@ -158,7 +206,7 @@ class SyncService:
 
     def _continue_ledger_download(self) -> None:
         self._update_sources()
-        if not self.ledger.is_caught_up:
+        if not self._may_repair():
             self.history.cancel_repair()
         self.ledger.continue_download(self.weights.predict_snapshot_epoch(), self._get_timeout_seconds())
         self._update_budget()

@@ -189,6 +189,7 @@ class Mesh:
     def announce_departure(self, host: Host) -> None:
         host.is_leaving = True
         if host.process:
+            self.monitor.custody.record_announcement(host, self.monitor.latest_state)
             host.process.clock.call_later(0, host.process.core.leave_mesh)
 
     def request_leave(self, host: Host) -> None:
@@ -206,6 +207,8 @@ class Mesh:
                 return
             process = host.process if self.config.shard_count == 1 else None
             if process.core.membership.has_left if process else self.monitor.shared_epoch >= last_epoch:
+                if process:
+                    self.monitor.record_departure(host)
                 self.stop_process(host)
             else:
                 clock.call_later(LEAVE_FLUSH_SECONDS, check_departure)

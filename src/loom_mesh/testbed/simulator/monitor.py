@@ -10,10 +10,12 @@ from loom_mesh.chain.registry import list_leaving_nodes
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.messages import Message
 from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.layout import StorageLayout
 from loom_mesh.testbed.adversaries.catalog import is_abstaining
 from loom_mesh.testbed.checker.pauses import PauseTimeline
 from loom_mesh.testbed.checker.progress import ProgressVerdict, judge_progress
 from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS, TrafficWindow, WindowTracker
+from loom_mesh.testbed.simulator.custody_checker import CustodyChecker
 from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.host import Host
 from loom_mesh.testbed.simulator.network import VirtualNetwork
@@ -63,6 +65,8 @@ class Monitor:
         self._reported_epochs: dict[Host, int] = {}
         self._votes = VoteChecker(hosts, self.add_violation)
         self._votes.add_state(self.latest_state)
+        layout = StorageLayout(rules.genesis.config, rules.genesis.plan)
+        self.custody = CustodyChecker(layout, hosts, self.add_violation)
 
     def add_violation(self, invariant: str, description: str) -> None:
         self.records.violations.append(Violation(invariant, self._scheduler.now, description))
@@ -80,6 +84,7 @@ class Monitor:
     def record_disk_loss(self, host: Host) -> None:
         self._reported_epochs.pop(host, None)
         self._hosts_with_lost_disks.add(host)
+        self.custody.hosts_with_lost_disks.add(host)
 
     def record_start(self, host: Host, epoch: int) -> None:
         now, has_lost_disk = self._scheduler.now, host in self._hosts_with_lost_disks
@@ -92,6 +97,11 @@ class Monitor:
     def record_remote_start(self, host: Host) -> None:
         """This shard cannot see another's host resync, so it counts the host as current, which earns no renewal."""
         self.pauses.record_start(self._scheduler.now, host.name, sys.maxsize, False, self._create_abstention_test(host))
+
+    def record_departure(self, host: Host) -> None:
+        """`host` is about to stop cleanly. No handover reaches a peer that is paused or cut off."""
+        if host.adversary is None and all(self.pauses.is_undisturbed(other.name) for other in self._hosts):
+            self.custody.check_departure(host)
 
     def record_stop(self, host: Host) -> None:
         self.pauses.record_stop(self._scheduler.now, host.name)
@@ -129,6 +139,8 @@ class Monitor:
                 now, host.name, fields["epoch"], fields["is_live"], host.link.read_counters(), fields["payload_bytes"]
             )
             self._check_traffic(host, window)
+        elif name == "pruned" and all(other.link.is_local for other in self._hosts):
+            self.custody.check_deletion(host, self.latest_state, fields["epoch"])
         elif name == "window_started":
             window = self._windows.record_early_start(now, host.name, fields["epoch"], host.link.read_counters())
             self._check_traffic(host, window)
@@ -143,6 +155,7 @@ class Monitor:
         elif known is None or time < known.time:
             self.chain[state.epoch] = FinalizedEpoch(time, entry, state)
             self._votes.add_state(state)
+            self.custody.add_entry(entry)
         if state.epoch > self.latest_state.epoch:
             self._check_evictions(self._rules.states[entry.block.parent_hash], entry, state)
             self.latest_state = state

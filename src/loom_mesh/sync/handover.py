@@ -1,0 +1,244 @@
+"""Delays a departure until enough of the remaining nodes hold the leaver's epochs.
+
+The leaver asks each segment's nodes in the order of their ranks, in which they become its replicas as the registry
+shrinks. They fetch what they lack. Each of them hands over in turn before it leaves, so a report stays valid.
+"""
+
+import functools
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
+from loom_mesh.network.budget import TrafficBudget
+from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyReport
+from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+from loom_mesh.storage.archive import Archive
+from loom_mesh.sync import replicas
+from loom_mesh.sync.custody_server import send_affordable_messages
+from loom_mesh.sync.inventory import EpochSet, Inventory, find_servable_epochs
+from loom_mesh.sync.ledger import MAX_LIVE_LAG_EPOCHS, Ledger
+from loom_mesh.sync.peers import insert_bounded
+
+EXTRA_QUERY_COUNT = 4  # Per segment, so that a few slow peers cause no delay.
+SUCCESSORS_PER_HOLDER = 3  # At most this many nodes are asked to fetch a segment, for each holder that it needs.
+MAX_KNOWN_LEAVER_COUNT = 1024
+RETRY_HOPS = 8
+SILENCE_HOPS = 32
+SILENCE_EPOCHS = 16  # For a peer that has reported before. A pause renews its traffic window within this time.
+STALL_EPOCHS, STALL_HOPS = 4, 64  # After their sum without a block, no eviction will remove a silent peer.
+QUERY_INTERVAL_EPOCHS = 2
+LEAVERS_PER_EPOCH = 8  # More leavers than this lengthen the interval, since all query the same nodes.
+MIN_ROUND_EPOCHS = 8  # If the chain grows this much during a round, another one covers the new epochs.
+VERIFICATION_INTERVAL_EPOCHS = 16
+
+
+class HandoverChanged(Effect):
+    """`Handover.wait_reason` has changed."""
+
+
+@dataclass
+class _Successor:
+    held: EpochSet = EpochSet()  # noqa: RUF009 (it is immutable)
+    has_answered: bool = False  # In this round.
+    has_ever_answered: bool = False
+    is_leaving: bool = False
+    unanswered_time: float = math.inf  # Of the first query since its latest report.
+    attempt_count: int = 0
+    next_query_time: float = -math.inf
+
+
+def _find_common_epochs(sets: Iterable[EpochSet], epochs: EpochSet, min_count: int) -> EpochSet:
+    """Return those of `epochs` that at least `min_count` of `sets` contain."""
+    levels = [epochs] + [EpochSet()] * min_count
+    for item in filter(None, sets):
+        for count in range(min_count, 0, -1):
+            levels[count] |= levels[count - 1] & item
+    return levels[min_count]
+
+
+class Handover:
+    def __init__(
+        self,
+        outbox: Outbox,
+        budget: TrafficBudget,
+        local: LocalState,
+        archive: Archive,
+        ledger: Ledger,
+        inventory: Inventory,
+        list_peers: Callable[[], list[bytes]],
+    ) -> None:
+        """`list_peers` returns the nodes that can take over, and to which this one can connect."""
+        self._outbox, self._budget, self._archive, self._ledger = outbox, budget, archive, ledger
+        self.local = local  # The owner keeps it current.
+        self._inventory, self._list_peers, self._timers = inventory, list_peers, Timers(outbox)
+        self._successors: defaultdict[bytes, _Successor] = defaultdict(_Successor)
+        self._earlier_leavers: dict[bytes, None] = {}  # They may have returned since.
+        self._ranks: dict[tuple[bytes, int], float] = {}
+        self._pending = EpochSet()  # Held by this node, and by too few others.
+        self._end_epoch, self._round_epochs = 0, MIN_ROUND_EPOCHS  # The rounds so far cover the epochs before it.
+        self._verification_count = 0
+        self._is_searching = self.is_started = False
+        self._finalization_time = outbox.time()
+        self.wait_reason: str | None = None
+
+    def handle_finalization(self, local: LocalState) -> None:
+        self.local, self._finalization_time = local, self._outbox.time()
+
+    def start(self) -> None:
+        if not self.is_started:
+            self.is_started, self.wait_reason = True, "it checks that the remaining nodes hold its finalized epochs"
+            self._start_round()
+
+    def handle_message(self, peer: bytes, message: CustodyMessage) -> None:
+        if self.wait_reason is None:
+            if message.is_leaving:
+                insert_bounded(self._earlier_leavers, peer, None, MAX_KNOWN_LEAVER_COUNT)
+            return
+        successor, timing = self._successors[peer], self.local.timing
+        successor.is_leaving = message.is_leaving
+        if isinstance(message, CustodyReport):
+            successor.held |= EpochSet.from_message(message, self._end_epoch)
+            successor.has_answered, successor.unanswered_time, successor.attempt_count = True, math.inf, 0
+            successor.has_ever_answered = True
+            leaver_count = sum(other.is_leaving for other in self._successors.values())
+            interval_epochs = max(QUERY_INTERVAL_EPOCHS, leaver_count / LEAVERS_PER_EPOCH)
+            successor.next_query_time = self._outbox.time() + interval_epochs * timing.epoch_seconds
+        self._timers.schedule("check", timing.hop_seconds / 2, self._check_custody)
+
+    def _get_end_epoch(self) -> int:
+        """The latest epochs are on a quorum of voters, while other peers may not have finalized them yet."""
+        state = self._ledger.state
+        return 1 + max(0, state.epoch - (0 if self._is_stalled() else MAX_LIVE_LAG_EPOCHS))
+
+    def _start_round(self) -> None:
+        first_epoch, self._end_epoch, self._is_searching = self._end_epoch, self._get_end_epoch(), True
+        epochs = EpochSet.from_range(range(first_epoch, self._end_epoch))
+        self._inventory.search_epochs(self._ledger.state, epochs, functools.partial(self._select_epochs, epochs), True)
+
+    def _select_epochs(self, epochs: EpochSet) -> None:
+        """A segment that this node has pruned needs no handover: its replicas have shown custody."""
+        state, key, held = self._ledger.state, self.local.key.transport_key, self._inventory.held & epochs
+        for start, segment in self._list_segments(held):
+            if segment.deltas or replicas.is_replica(state, key, start):
+                self._pending |= segment
+        self._pending |= held & EpochSet(entries=1)
+        for successor in self._successors.values():
+            successor.has_answered, successor.next_query_time = False, -math.inf
+        self._is_searching = False
+        self._check_custody()
+
+    def _list_segments(self, epochs: EpochSet) -> list[tuple[int, EpochSet]]:
+        """Return the start of each segment with its part of `epochs`. The first includes the initial weights."""
+        length = self._archive.layout.segment_epochs
+        return [
+            (start, part)
+            for start in range(0, self._end_epoch, length)
+            if (part := epochs & EpochSet.from_range(range(start + bool(start), start + length + 1)))
+        ]
+
+    def _check_custody(self) -> None:
+        if self._is_searching or self.wait_reason is None:
+            return
+        peers, timing = self._list_peers(), self.local.timing
+        candidates = list(filter(self._is_candidate, peers))
+        # A node behind a symmetric NAT can ask only the public nodes, which are a sample of the replicas.
+        reachable_share = min(1, len(peers) / max(1, len(self._ledger.state.registry) - 1))
+        holder_count = min(len(candidates), len(candidates) // 2 + 1)
+        holder_count = min(holder_count, math.ceil(reachable_share * replicas.MIN_HOLDER_COUNT))
+        self._pending -= _find_common_epochs(map(self._get_held_epochs, candidates), self._pending, holder_count)
+        if self._pending:
+            self._send_queries(candidates, holder_count)
+            self._timers.schedule("check", RETRY_HOPS * timing.hop_seconds, self._check_custody)
+            self._timers.schedule("verify", VERIFICATION_INTERVAL_EPOCHS * timing.epoch_seconds, self._verify_segment)
+            if sum(self._successors[peer].has_answered for peer in candidates) >= holder_count:
+                self._set_wait_reason("too few of the remaining nodes hold its finalized epochs, and they fetch them")
+        elif candidates and self._get_end_epoch() - self._end_epoch >= self._round_epochs:
+            self._round_epochs *= 2  # The rounds end even if each takes many epochs.
+            self._start_round()
+        else:
+            self._timers.close()
+            self._outbox.record_event("handed_over", epoch=self._end_epoch - 1, holder_count=holder_count)
+            self._set_wait_reason(None)
+
+    def _set_wait_reason(self, reason: str | None) -> None:
+        if reason != self.wait_reason:
+            self.wait_reason = reason
+            self._outbox.emit(HandoverChanged())
+
+    def _is_stalled(self) -> bool:
+        timing, idle_seconds = self.local.timing, self._outbox.time() - self._finalization_time
+        is_overdue = idle_seconds > STALL_EPOCHS * timing.epoch_seconds + STALL_HOPS * timing.hop_seconds
+        return is_overdue or self._ledger.state.is_finished
+
+    def _is_silent(self, peer: bytes) -> bool:
+        successor, timing = self._successors[peer], self.local.timing
+        timeout = (
+            SILENCE_HOPS * timing.hop_seconds + successor.has_ever_answered * SILENCE_EPOCHS * timing.epoch_seconds
+        )
+        return self._outbox.time() - successor.unanswered_time > timeout
+
+    def _is_candidate(self, peer: bytes) -> bool:
+        """Silence alone excludes no peer, since its traffic window may be full."""
+        if self._successors[peer].is_leaving or not self._is_silent(peer):
+            return not self._successors[peer].is_leaving
+        state = self._ledger.state
+        node_id = state.find_node_id(peer)
+        is_absent = node_id is None or state.missed_heartbeats.get(node_id, 0) >= EVICTION_MISS_COUNT
+        return not (is_absent or peer in self._earlier_leavers or self._is_stalled())
+
+    def _get_held_epochs(self, peer: bytes) -> EpochSet:
+        """A node of protocol 1 answers no query. Its profile says whether it holds its share of the ledger."""
+        state, held = self._ledger.state, self._successors[peer].held
+        if self._is_silent(peer) and (node_id := state.find_node_id(peer)) is not None:
+            profile = state.accounts[node_id].profile
+            if profile.protocol_version == 1 and not profile.lacks_history:
+                for start, segment in self._list_segments(self._pending):
+                    if replicas.is_replica(state, peer, start):
+                        held |= segment
+        return held
+
+    def _get_rank(self, start: int, peer: bytes) -> float:
+        if (peer, start) not in self._ranks:
+            self._ranks[peer, start] = replicas.compute_rank(peer, start)
+        return self._ranks[peer, start]
+
+    def _send_queries(self, candidates: list[bytes], holder_count: int) -> None:
+        now, timing = self._outbox.time(), self.local.timing
+        queried: defaultdict[bytes, EpochSet] = defaultdict(EpochSet)
+        for start, segment in self._list_segments(self._pending):
+            possible_count = responsive_count = -EXTRA_QUERY_COUNT
+            for peer in sorted(candidates, key=functools.partial(self._get_rank, start)):
+                if possible_count >= holder_count or responsive_count >= SUCCESSORS_PER_HOLDER * holder_count:
+                    break
+                successor = self._successors[peer]
+                if (lacking := segment - successor.held) and now >= successor.next_query_time:
+                    queried[peer] |= lacking
+                if not self._is_silent(peer):
+                    responsive_count += 1
+                    possible_count += not (lacking and successor.has_answered)
+        peers = sorted(queried, key=lambda peer: self._successors[peer].next_query_time)
+        queries: dict[bytes, CustodyMessage] = {
+            peer: CustodyQuery(True, *queried[peer].encode_ranges()) for peer in peers
+        }
+        for peer in send_affordable_messages(self._outbox, self._budget, queries):
+            successor = self._successors[peer]
+            delay = timing.compute_backoff_seconds(RETRY_HOPS * timing.hop_seconds, successor.attempt_count)
+            successor.unanswered_time, successor.next_query_time = min(successor.unanswered_time, now), now + delay
+            successor.attempt_count += 1
+
+    def _verify_segment(self) -> None:
+        """No peer can fetch what is corrupt here, so a long wait reads the pending segments in turn."""
+
+        def drop_corrupt_epochs(segment: EpochSet, intact: EpochSet) -> None:
+            self._pending -= segment - intact
+
+        if segments := self._list_segments(self._pending):
+            _, segment = segments[self._verification_count % len(segments)]
+            self._verification_count += 1
+            mask = segment.entries | segment.deltas
+            job = functools.partial(find_servable_epochs, self._archive, self._ledger.state, mask, reads_blobs=True)
+            self._outbox.submit_job(JobQueue.SNAPSHOT, job, functools.partial(drop_corrupt_epochs, segment))

@@ -1,0 +1,137 @@
+"""Which finalized data a node can serve, epoch by epoch."""
+
+import functools
+import itertools
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from loom_mesh.chain.records import list_part_digests
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyMessage, EpochRanges
+from loom_mesh.overlay.effects import JobQueue, Outbox
+from loom_mesh.storage.archive import Archive
+
+MAX_MISSING_COUNT = 1024  # A search for a peer ends at this many missing deltas, since repair waits for its queue.
+
+
+def build_epoch_mask(epochs: range) -> int:
+    return (1 << len(epochs)) - 1 << epochs.start if epochs else 0
+
+
+def iterate_epoch_ranges(mask: int) -> Iterator[range]:
+    while mask:
+        lowest_bit = mask & -mask
+        stop_bit = (mask + lowest_bit) & ~mask
+        yield range(lowest_bit.bit_length() - 1, stop_bit.bit_length() - 1)
+        mask &= mask + lowest_bit
+
+
+@dataclass(frozen=True)
+class EpochSet:
+    """Two masks in which bit `i` stands for epoch `i`. Entry 0 stands for a successor's initial weights."""
+
+    entries: int = 0
+    deltas: int = 0
+
+    @classmethod
+    def from_range(cls, epochs: range) -> "EpochSet":
+        return cls(mask := build_epoch_mask(epochs), mask)
+
+    @classmethod
+    def from_message(cls, message: CustodyMessage, last_epoch: int) -> "EpochSet":
+        def build_mask(ranges: EpochRanges) -> int:
+            masks = (build_epoch_mask(range(start, min(stop, last_epoch + 1))) for start, stop in ranges)
+            return functools.reduce(int.__or__, masks, 0)
+
+        return cls(build_mask(message.entries), build_mask(message.deltas))
+
+    def encode_ranges(self) -> tuple[EpochRanges, EpochRanges]:
+        """Return the earliest ranges of each mask, as many as fit into a message."""
+
+        def encode_mask(mask: int) -> EpochRanges:
+            ranges = itertools.islice(iterate_epoch_ranges(mask), MAX_EPOCH_RANGE_COUNT)
+            return tuple((epochs.start, epochs.stop) for epochs in ranges)
+
+        return encode_mask(self.entries), encode_mask(self.deltas)
+
+    def __and__(self, other: "EpochSet") -> "EpochSet":
+        return EpochSet(self.entries & other.entries, self.deltas & other.deltas)
+
+    def __or__(self, other: "EpochSet") -> "EpochSet":
+        return EpochSet(self.entries | other.entries, self.deltas | other.deltas)
+
+    def __sub__(self, other: "EpochSet") -> "EpochSet":
+        return EpochSet(self.entries & ~other.entries, self.deltas & ~other.deltas)
+
+    def __bool__(self) -> bool:
+        return bool(self.entries or self.deltas)
+
+
+def find_servable_epochs(
+    archive: Archive, state: ChainState, epoch_mask: int, max_missing_count: float = math.inf, reads_blobs: bool = False
+) -> EpochSet:
+    """Search the epochs of `epoch_mask`, until `max_missing_count` deltas are missing. `reads_blobs` finds damage.
+
+    A peer verifies an entry by the state before its segment, that state's proof and the entries in between. An epoch
+    therefore counts only together with those.
+    """
+    store, entries, deltas, missing_count = archive.store, 0, 0, 0
+
+    def has_slice(digest: bytes) -> bool:
+        return store.read_blob(digest) is not None if reads_blobs else store.has_blob(digest)
+
+    if epoch_mask & 1 and archive.rules.genesis.predecessor:
+        missing_blobs = archive.iterate_missing_blobs(archive.read_weights_root(0), reads_blobs)
+        entries |= (0 in store.list_snapshots() and not reads_blobs) or not any(missing_blobs)
+    for epochs in archive.layout.list_segments(state.epoch):
+        stop = (epoch_mask & build_epoch_mask(epochs)).bit_length()
+        if not stop or missing_count >= MAX_MISSING_COUNT or not _has_segment_state(archive, state, epochs.start - 1):
+            continue
+        for entry in filter(None, itertools.takewhile(bool, map(archive.find_entry, range(epochs.start, stop)))):
+            entries |= (bit := 1 << entry.block.epoch)
+            if epoch_mask & bit:
+                has_delta = all(map(has_slice, list_part_digests(entry.manifest)))
+                deltas, missing_count = deltas | bit * has_delta, missing_count + (not has_delta)
+    return EpochSet(entries, deltas)
+
+
+def _has_segment_state(archive: Archive, state: ChainState, start: int) -> bool:
+    try:
+        return not start or bool(archive.read_encoded_state(start) and archive.read_ancestor_block(state, start + 1))
+    except ChainError:
+        return False
+
+
+class Inventory:
+    """Caches what has been found on disk. Whoever finds data missing calls `forget_epochs`."""
+
+    def __init__(self, outbox: Outbox, archive: Archive) -> None:
+        self._outbox, self._archive = outbox, archive
+        self._found = EpochSet()
+        self.deleting = EpochSet()  # A queued job deletes these, and a search that precedes it still finds them.
+
+    @property
+    def held(self) -> EpochSet:
+        return self._found - self.deleting
+
+    def search_epochs(
+        self, state: ChainState, epochs: EpochSet, on_done: Callable[[], None], is_exhaustive: bool = False
+    ) -> None:
+        """Add to `held` those of `epochs` that are synced."""
+
+        def add_epochs(found: EpochSet) -> None:
+            self._found |= found
+            on_done()
+
+        unknown, limit = epochs - self.held, math.inf if is_exhaustive else MAX_MISSING_COUNT
+        job = functools.partial(find_servable_epochs, self._archive, state, unknown.entries | unknown.deltas, limit)
+        self._outbox.submit_job(JobQueue.SNAPSHOT, job, add_epochs)
+
+    def forget_epochs(self, epochs: EpochSet) -> None:
+        self._found -= epochs
+
+    def end_deletion(self, epochs: EpochSet) -> None:
+        self.forget_epochs(epochs)
+        self.deleting -= epochs

@@ -1,0 +1,57 @@
+"""Checks on the hosts' disks that no departure or deletion leaves an epoch with too few holders."""
+
+import itertools
+from collections.abc import Callable
+
+from loom_mesh.chain.records import LedgerEntry, list_part_digests
+from loom_mesh.chain.state import ChainState
+from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
+from loom_mesh.testbed.simulator.host import Host
+
+
+class CustodyChecker:
+    """A crashed host still counts as a holder, and so does one that has lost its disk: only crashes may lose data."""
+
+    def __init__(self, layout: StorageLayout, hosts: list[Host], add_violation: Callable[[str, str], None]) -> None:
+        self._layout, self._hosts, self._add_violation = layout, hosts, add_violation
+        self._digests: dict[int, set[bytes]] = {}  # Of each epoch's delta.
+        self._leavers: dict[Host, tuple[int, ChainState]] = {}  # With the start count and state at the announcement.
+        self.hosts_with_lost_disks: set[Host] = set()
+
+    def add_entry(self, entry: LedgerEntry) -> None:
+        self._digests[entry.block.epoch] = set(list_part_digests(entry.manifest))
+
+    def record_announcement(self, host: Host, state: ChainState) -> None:
+        if not self._is_leaver(host):
+            self._leavers[host] = host.start_count, state
+
+    def check_departure(self, host: Host) -> None:
+        _, state = self._leavers[host]
+        for epochs in self._layout.list_segments(state.epoch):
+            self._check_segment(f"the departure of host {host.index}", host, state, epochs, is_deleted=False)
+
+    def check_deletion(self, host: Host, state: ChainState, first_epoch: int) -> None:
+        epochs = range(first_epoch, first_epoch + self._layout.segment_epochs)
+        self._check_segment(f"a deletion by host {host.index}", host, state, epochs, is_deleted=True)
+
+    def _is_leaver(self, host: Host) -> bool:
+        return host in self._leavers and self._leavers[host][0] == host.start_count
+
+    def _check_segment(self, cause: str, host: Host, state: ChainState, epochs: range, is_deleted: bool) -> None:
+        others = [other for other in self._hosts if other is not host]
+        remaining_count = sum(
+            other.is_running
+            and not self._is_leaver(other)
+            and state.find_node_id(other.settings.key.transport_key) in state.registry
+            for other in others
+        )
+        # A host behind NAT may reach only a few public ones.
+        min_count = min((remaining_count + 2) // 3, 1 if host.link.is_outbound_only else REPLICA_COUNT // 3 + 1)
+        min_count -= len(self.hosts_with_lost_disks - {host})
+        disks = [other.disk for other in others if other.is_running or not self._is_leaver(other)]
+        for epoch in itertools.takewhile(lambda epoch: f"entry/{epoch}" in host.disk.records, epochs):
+            digests = self._digests[epoch] if self._digests[epoch] <= host.disk.blobs.keys() else set()
+            holder_count = sum(f"entry/{epoch}" in disk.records and digests <= disk.blobs.keys() for disk in disks)
+            if holder_count < min_count and (digests or not is_deleted):
+                self._add_violation("custody", f"after {cause}, epoch {epoch} has {holder_count=} of {min_count=}")
+                return

@@ -1,0 +1,126 @@
+"""No departure or deletion leaves an epoch with too few holders. A segment has 16 epochs here."""
+
+import math
+
+import pytest
+
+from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.records import list_part_digests
+from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyReport
+from loom_mesh.storage import layout
+from loom_mesh.sync import custody, history_scan, history_server, replicas
+from loom_mesh.sync.inventory import EpochSet
+from loom_mesh.sync.service import SyncService
+from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
+from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders, script_replicas, start_successor
+
+
+def admit_newcomers(monkeypatch, simulation, count=3):
+    """They are replicas of nothing, as most nodes of a large mesh."""
+    monkeypatch.setattr(replicas, "compute_rank", lambda transport_key, epoch: math.inf)
+    newcomers = [simulation.admit_host() for _ in range(count)]
+    assert all(wait_for_registration(simulation, host) for host in newcomers)
+    assert count_min_entry_holders(newcomers) == 0
+    return newcomers
+
+
+def stop_hosts(simulation, hosts, timeout_seconds=None):
+    for host in hosts:
+        simulation.request_leave(host)
+    return simulation.run_until(lambda: not any(host.is_running for host in hosts), timeout_seconds)
+
+
+def count_min_delta_holders(simulation, hosts, epochs=OLD_EPOCHS):
+    return min(sum(has_delta(simulation, host, epoch) for host in hosts) for epoch in epochs)
+
+
+def list_invariants(simulation):
+    return sorted({violation.invariant for violation in simulation.monitor.records.violations})
+
+
+def test_founders_that_leave_together_hand_every_epoch_to_a_majority_of_the_rest(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8, node_count=7)
+    newcomers = admit_newcomers(monkeypatch, simulation)
+    assert stop_hosts(simulation, simulation.hosts[:7])
+    assert count_min_entry_holders(newcomers) >= 2
+    assert count_min_delta_holders(simulation, newcomers) >= 2
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
+    assert simulation.monitor.records.violations == []
+
+
+def test_checker_fails_departures_without_a_handover(monkeypatch):
+    monkeypatch.setattr(SyncService, "_list_successors", lambda self: [])
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    admit_newcomers(monkeypatch, simulation)
+    assert stop_hosts(simulation, simulation.hosts[:4])
+    assert list_invariants(simulation) == ["custody"]
+
+
+def test_initial_weights_are_handed_over(monkeypatch):
+    simulation, _, predecessor = start_successor(monkeypatch)
+    assert simulation.run_to_epoch(OLD_EPOCHS[-1])
+    newcomers = admit_newcomers(monkeypatch, simulation)
+    assert stop_hosts(simulation, simulation.hosts[:4])
+    archives = [host.process.core.archive for host in newcomers]
+    assert sum(not any(archive.iterate_missing_blobs(predecessor.weights_root)) for archive in archives) >= 2
+
+
+def test_leaver_waits_while_nothing_can_be_fetched_and_serves_its_epochs_after_a_forced_stop(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    with monkeypatch.context() as patch:
+        newcomers, founders = admit_newcomers(patch, simulation, 4), simulation.hosts[:4]
+        patch.setattr(Plan, "history_peer_bytes", 0)
+        assert not stop_hosts(simulation, founders, timeout_seconds=80)
+        assert len(simulation.monitor.latest_state.registry) == 8
+        for count, founder in enumerate(founders):
+            assert "too few" in founder.process.core.get_status().leave_wait_reason
+            simulation.stop_process(founder)
+            assert simulation.run_until(lambda count=count: len(simulation.monitor.latest_state.registry) == 7 - count)
+    assert simulation.run_until(lambda: all(list_event_epochs(simulation, host, "repair_failed") for host in newcomers))
+    simulation.start_process(founders[0])
+    assert simulation.run_until(lambda: count_min_delta_holders(simulation, newcomers) >= 2)
+
+
+def test_leaver_does_not_wait_for_data_that_is_corrupt_on_every_holder(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    newcomers = admit_newcomers(monkeypatch, simulation)
+    corrupt = set(list_part_digests(simulation.monitor.chain[3].entry.manifest))
+    for host in simulation.hosts[:4]:
+        read_blob = host.disk.read_blob
+        host.disk.read_blob = lambda digest, read_blob=read_blob: None if digest in corrupt else read_blob(digest)
+    assert corrupt
+    assert stop_hosts(simulation, simulation.hosts[:4])
+    assert count_min_delta_holders(simulation, newcomers, set(OLD_EPOCHS) - {3}) >= 2
+
+
+@pytest.mark.parametrize("is_simultaneous", [True, False])
+def test_whole_mesh_can_stop(is_simultaneous):
+    simulation = start_mesh(20, node_count=6)
+    for hosts in [simulation.hosts] if is_simultaneous else [[host] for host in simulation.hosts]:
+        assert stop_hosts(simulation, hosts, timeout_seconds=120)
+    assert "custody" not in list_invariants(simulation)
+
+
+@pytest.mark.parametrize("needs_reports", [True, False])
+def test_segment_is_not_deleted_while_its_replicas_lack_one_of_its_epochs(monkeypatch, needs_reports):
+    monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0.004)
+    simulation = start_mesh(16, node_count=8)
+    script_replicas(monkeypatch, simulation, 6, 8)
+    monkeypatch.setattr(history_scan, "find_missing_data", lambda *arguments: None)
+    for module in (custody, history_server):  # Every challenge draws one of the slices that its replica holds.
+        monkeypatch.setattr(module, "compute_custody_proof", lambda archive, replica, key: key.digest)
+    if not needs_reports:
+        monkeypatch.setattr(custody.Custody, "handle_report", lambda self, replica, held: self._reporters.add(replica))
+    for host in simulation.hosts[:6]:
+        host.disk.delete_blobs(list_part_digests(simulation.monitor.chain[10].entry.manifest))
+    assert simulation.run_to_epoch(44)
+    assert count_min_delta_holders(simulation, simulation.hosts, [10]) == (2 if needs_reports else 0)
+    assert list_invariants(simulation) == ([] if needs_reports else ["custody"])
+
+
+def test_message_holds_the_earliest_ranges_and_no_epoch_beyond_the_ledger():
+    epochs = EpochSet(entries=0b1110011, deltas=sum(1 << epoch for epoch in range(1, 100, 2)))
+    report = CustodyReport(False, *epochs.encode_ranges())
+    assert report.entries == ((0, 2), (4, 7))
+    assert EpochSet.from_message(report, 100) == epochs & EpochSet.from_range(range(2 * MAX_EPOCH_RANGE_COUNT))
+    assert EpochSet.from_message(CustodyReport(False, ((2, 2**31 - 1), (2**31 - 1, 0)), ()), 3) == EpochSet(0b1100)

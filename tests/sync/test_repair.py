@@ -1,0 +1,167 @@
+"""Repair finishes whatever the size of the state, and whether or not the chain grows. A segment has 16 epochs here."""
+
+import dataclasses
+import math
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.records import Identity
+from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
+from loom_mesh.chain.state import STATE_CHUNK_BYTES, Account
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.sync import replicas
+from loom_mesh.sync.downloads import Channel
+from loom_mesh.sync.history import SHARE_EPOCH_KEY
+from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
+from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders, start_successor
+
+
+@pytest.fixture
+def large_state(monkeypatch):
+    """Add 4,000 accounts of departed volunteers, which make the state over twelve times the stand-in's cap."""
+    create_state, draw_bytes = ChainRules.create_initial_state, random.Random(0).randbytes
+    identities = (Identity(draw_bytes(96), draw_bytes(32), draw_bytes(16).hex()) for _ in range(4000))
+    accounts = [Account(identity, 0, nonce=draw_bytes(8), possession_proof=draw_bytes(80)) for identity in identities]
+
+    def create_large_state(rules):
+        state = create_state(rules)
+        return replace(state, accounts=(*state.accounts, *accounts), credits=state.credits + (0,) * len(accounts))
+
+    monkeypatch.setattr(ChainRules, "create_initial_state", create_large_state)
+
+
+def count_state_chunks(host):
+    return sum(key.startswith("state_chunk/") and len(value) > 1 for key, value in host.disk.records.items())
+
+
+def admit_archive_node(simulation):
+    host = simulation.admit_host()
+    simulation.stop_process(host)
+    host.settings = dataclasses.replace(host.settings, keeps_history=True)
+    simulation.start_process(host)
+    return host
+
+
+def finish_run(node_count):
+    simulation = start_mesh(1, node_count=node_count, final_epoch=60)
+    assert simulation.run_until(lambda: all(host.process.core.tip.state.is_finished for host in simulation.hosts))
+    return simulation
+
+
+def test_repair_downloads_a_state_of_4000_accounts_and_keeps_its_chunks_across_a_restart(monkeypatch, large_state):
+    simulation = start_mesh(52)
+    host, fetch_blob, received = simulation.hosts[0], Channel.fetch_blob, []
+
+    def record_blob(channel, epoch, digest, max_bytes, on_received):
+        fetch_blob(channel, epoch, digest, max_bytes, lambda blob: (received.append(digest), on_received(blob)))
+
+    monkeypatch.setattr(Channel, "fetch_blob", record_blob)
+    state_bytes = len(host.disk.records.pop("state/32"))
+    assert state_bytes > 12 * simulation.genesis.plan.traffic_cap_bytes
+    assert simulation.run_until(lambda: count_state_chunks(host) > 150)
+    simulation.restart_process(host, "intact")
+    assert simulation.run_until(lambda: "state/32" in host.disk.records and not count_state_chunks(host))
+    assert len(received) < 1.1 * state_bytes / STATE_CHUNK_BYTES
+    assert not list_event_epochs(simulation, host, "repair_failed")
+    assert simulation.monitor.records.violations == []
+
+
+def test_newcomer_skips_to_a_state_of_4000_accounts(large_state):
+    simulation = start_mesh(52)
+    for host in simulation.hosts:  # On a long chain, the entries would take longer than the state.
+        del host.disk.records["entry/2"]
+    joiner = simulation.admit_host()
+    assert wait_for_registration(simulation, joiner)
+    assert len(list_event_epochs(simulation, joiner, "skipped")) == 1
+
+
+def test_unobtainable_share_is_not_stored_as_complete_and_is_fetched_once_a_holder_returns():
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    entries = [host.disk.records.pop("entry/20") for host in simulation.hosts]
+    joiner = simulation.admit_host()
+    core = joiner.process.core
+    assert simulation.run_until(lambda: list_event_epochs(simulation, joiner, "repair_failed"))
+    assert simulation.run_until(lambda: not core._sync.history.lacks_ledger_share())
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
+    assert core.archive.read_value(SHARE_EPOCH_KEY, int) is None
+    assert core.get_status().lacks_history
+    simulation.hosts[0].disk.records["entry/20"] = entries[0]
+    assert simulation.run_until(lambda: not core.get_status().lacks_history)
+    assert core.archive.read_value(SHARE_EPOCH_KEY, int) == core.ledger.first_epoch
+    assert count_min_entry_holders([joiner]) == 1
+
+
+def test_share_is_not_given_up_while_peers_hold_it(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    monkeypatch.setattr(Plan, "history_peer_bytes", 0)
+    assert wait_for_registration(simulation, joiner := simulation.admit_host())
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 180)
+    assert simulation.monitor.latest_state.accounts[joiner.index].profile.lacks_history
+
+
+def test_entries_are_fetched_beyond_the_replicas(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    monkeypatch.setattr(replicas, "REPLICA_COUNT", 0)
+    monkeypatch.setattr(replicas, "compute_rank", lambda transport_key, epoch: 0.5)
+    joiner = simulation.admit_host()
+    assert simulation.run_until(lambda: count_min_entry_holders([joiner]))
+    assert list_event_epochs(simulation, joiner, "skipped")
+    assert not has_delta(simulation, joiner, 20)
+
+
+def test_damaged_initial_weights_are_fetched_again(monkeypatch):
+    simulation, _, predecessor = start_successor(monkeypatch)
+    disk = simulation.hosts[0].disk
+    digest = next(iter(disk.snapshots[0]))
+    del disk.snapshots[0][digest]
+    assert digest != predecessor.weights_root
+    assert disk.read_blob(digest) is None
+    assert simulation.run_until(lambda: disk.read_blob(digest), 300)
+
+
+def test_archive_node_fetches_the_initial_weights_although_it_is_no_replica(monkeypatch):
+    simulation, _, predecessor = start_successor(monkeypatch)
+    monkeypatch.setattr(replicas, "compute_rank", lambda transport_key, epoch: math.inf)
+    archive = admit_archive_node(simulation).process.core.archive
+    assert simulation.run_until(archive.read_first_epoch)
+    assert simulation.run_until(lambda: not any(archive.iterate_missing_blobs(predecessor.weights_root, True)), 300)
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_history_is_copied_from_the_last_node_of_a_finished_or_halted_run(is_finished):
+    simulation = finish_run(5) if is_finished else start_mesh(62, node_count=5)
+    for host in simulation.hosts[1:]:
+        simulation.stop_process(host)
+    copy = admit_archive_node(simulation)
+    assert simulation.run_until(lambda: list_event_epochs(simulation, copy, "skipped"))
+    assert simulation.run_until(lambda: "entry/20" in copy.disk.records)
+    assert copy.process.core.get_status().lacks_history
+    simulation.request_leave(simulation.hosts[0])
+    assert simulation.run_until(lambda: not simulation.hosts[0].is_running, 6000)
+    assert all(has_delta(simulation, copy, epoch) for epoch in range(1, 61))
+
+
+def test_damaged_snapshot_of_a_finished_run_is_recomputed_for_a_newcomer():
+    simulation = finish_run(1)
+    simulation.advance_time(10)
+    snapshots = simulation.hosts[0].disk.snapshots
+    del snapshots[max(snapshots)][next(iter(snapshots[max(snapshots)]))]
+    core = simulation.admit_host().process.core
+    assert simulation.run_until(lambda: core.tip.state.is_finished)
+
+
+def test_node_returns_after_it_slept_until_its_account_expired():
+    simulation = start_mesh(4, node_count=5)
+    sleeper, monitor = simulation.hosts[0], simulation.monitor
+    key = sleeper.settings.key.transport_key
+    simulation.set_paused(sleeper, True)
+    assert simulation.run_until(lambda: len(monitor.latest_state.registry) == 4)
+    assert simulation.run_to_epoch(monitor.latest_state.epoch + 16 + EXPIRY_MARGIN_EPOCHS)
+    assert wait_for_registration(simulation, simulation.admit_host())
+    assert monitor.latest_state.find_node_id(key) is None
+    simulation.set_paused(sleeper, False)
+    assert simulation.run_until(lambda: sleeper.process.core.ledger.state.find_node_id(key) is None, 100)
+    assert simulation.run_until(lambda: monitor.latest_state.find_node_id(key) is not None)
