@@ -13,6 +13,7 @@ from loom_mesh.chain.audit_cases import JURY_SIZE, list_false_accusers, record_v
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.credit import apply_receipt
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.pace import append_declaration
 from loom_mesh.chain.records import (
     Absence,
     AdoptWeights,
@@ -27,6 +28,7 @@ from loom_mesh.chain.records import (
     Join,
     Kind,
     Operation,
+    PaceDeclaration,
     Presence,
     Receipt,
     RemoveKey,
@@ -56,6 +58,7 @@ MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Verdict: JURY_SIZE,
     Forgery: 2,
     Steering: 1,
+    PaceDeclaration: 1,
 }
 
 
@@ -122,6 +125,10 @@ class StateEditor:
                 return self._apply_forgery(operation)
             case Steering():
                 return self._apply_steering(operation)
+            case PaceDeclaration():
+                if self._state.has_protocol_2:
+                    self._state = replace(self._state, pace_declarations=append_declaration(self._state, operation))
+                return self._state.has_protocol_2
 
     def _activate_change(self, change: Change) -> None:
         match change:

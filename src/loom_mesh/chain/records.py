@@ -14,6 +14,7 @@ from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.learning.data.config import DataConfig
 
 MAX_BITMAP_BYTES = 4096
+MAX_PACE_MILLISECONDS = 86_400_000
 RECOVERY_NONCE_BYTES = 8
 # Both are truncated digests of values that honest nodes fix, so only second preimages matter.
 COMMITMENT_BYTES = 8
@@ -295,8 +296,16 @@ class Steering(Record, frozen=True, tag=9):
     signatures: Annotated[tuple[tuple[Index, Signature], ...], Meta(max_length=MAX_STEERING_KEY_COUNT)] = ()  # By key.
 
 
+class PaceDeclaration(Record, frozen=True, tag=40):
+    """The estimate of a short epoch by the leader that selects the body; see `chain.pace`."""
+
+    milliseconds: Annotated[int, Meta(gt=0, le=MAX_PACE_MILLISECONDS)]
+
+
 QuorumOperation: TypeAlias = Presence | Departure | Attendance | Absence  # They keep a quorum of the registry running.
-Operation: TypeAlias = QuorumOperation | Join | Receipt | Equivocation | FalseResult | Verdict | Forgery | Steering
+Operation: TypeAlias = (
+    QuorumOperation | Join | Receipt | Equivocation | FalseResult | Verdict | Forgery | Steering | PaceDeclaration
+)
 Body: TypeAlias = tuple[Operation, ...]
 
 

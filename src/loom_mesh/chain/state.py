@@ -295,6 +295,7 @@ class ChainState(Record, frozen=True, dict=True):
     restore_points: tuple[tuple[int, bytes], ...] = ()  # The epochs that can be adopted, each with its weights root.
     is_finished: bool = False  # No further block follows.
     # Protocol 2 adds the fields below. Each keeps its default until `has_protocol_2`.
+    pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
 
     @property
     def has_protocol_2(self) -> bool:

@@ -2,13 +2,13 @@
 
 import functools
 import itertools
-import math
-from collections import Counter, deque
+from collections import Counter
 
 from loom_mesh.chain.records import Attendance, Certificate, Kind, Topic
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
 from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
+from loom_mesh.consensus.pacing import CommitPacer
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
@@ -27,10 +27,9 @@ from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.ranking import rank_nodes
 from loom_mesh.overlay.timers import Timers
-from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, PhaseSeconds
+from loom_mesh.overlay.timing import PhaseSeconds
 
 MAX_EARLY_EPOCH_COUNT = 2
-PACED_EPOCH_COUNT = 3
 MAX_EARLY_MESSAGES_PER_PEER = 16
 STATUS_RECEIVER_COUNT = 2
 OVERDUE_EPOCH_COUNT = 1.25
@@ -52,7 +51,7 @@ class ConsensusService:
         self._latest_certificate: Certificate | None = None
         self._reply_counts: Counter[tuple[int, object]] = Counter()
         self._aggregators = AggregatorChoice(outbox)
-        self._commit_times: deque[tuple[int, float, float]] = deque(maxlen=PACED_EPOCH_COUNT)  # Epoch, time and pace.
+        self._pacer = CommitPacer()
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
@@ -68,6 +67,7 @@ class ConsensusService:
 
     def close_epoch(self) -> None:
         """The epoch is finalized, although this node may not have applied it yet."""
+        self._record_finalization()
         if self.instance:
             self.instance.close()
             self._send_heartbeat(self.instance.log.epoch)
@@ -87,13 +87,7 @@ class ConsensusService:
         self.broadcast.handle_finalization(local, rank_nodes(local))
         self._aggregators.draw_relays(local)
         self.instance = Consensus(self._outbox, local, log, self.broadcast, self._aggregators, self._handle_certificate)
-        # Nodes that are cut off rely on a least epoch duration to keep P4, so a mesh speeds up only gradually.
-        times = [
-            time + (log.epoch - epoch) * seconds
-            for epoch, time, seconds in self._commit_times
-            if log.epoch - epoch <= PACED_EPOCH_COUNT
-        ]
-        self.instance.min_commit_time = max(times, default=-math.inf)
+        self.instance.min_commit_time = self._pacer.open_epoch(local)
         self.instance.is_late = self._timely_epoch < local.state.epoch
         self._ready_time = self._lock_time = None
         self._heartbeats[log.epoch] = self._aggregators.create_heartbeat_aggregation(local)
@@ -210,7 +204,8 @@ class ConsensusService:
         self._timers.cancel("status")
         if self.instance and self._lock_time is not None:
             vote_time = min(now, max(self._lock_time, self.instance.min_commit_time))
-            self._commit_times.append((topic.epoch, vote_time, MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds))
+            self._pacer.record_vote(self._local, topic.epoch, vote_time)
+        self._record_finalization()
         phase_seconds = None
         if self.instance and self._lock_time is not None and topic.index == 0:
             wait_seconds = 0 if self._ready_time is None else self._lock_time - self._ready_time
@@ -218,6 +213,10 @@ class ConsensusService:
             self._aggregators.record_commit_phase(self._local, phase_seconds.commit)
         self._outbox.emit(BlockCommitted(certificate, not self._is_replaying, phase_seconds))
         self._send_heartbeat(topic.epoch)
+
+    def _record_finalization(self) -> None:
+        if self.instance and self.instance.log.lock:
+            self._pacer.record_finalization(self.instance.log.epoch, self._outbox.time())
 
     # Heartbeats
 

@@ -17,6 +17,7 @@ from loom_mesh.chain.absence import find_cancelled_misses
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
 from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.pace import create_declarations
 from loom_mesh.chain.records import (
     Body,
     Departure,
@@ -154,7 +155,8 @@ class Membership:
         local = self._local
         bodies = [body for body_epoch, body in sorted(self._bodies.items()) if body_epoch < epoch]
         self._pool.shuffle_senders(self._random)
-        return self._pool.select_body(local.rules, local.rules.apply_bodies(local.state, bodies))
+        declarations = create_declarations(local.state, local.timing.min_epoch_seconds * local.timing.is_measured)
+        return self._pool.select_body(local.rules, local.rules.apply_bodies(local.state, bodies), declarations)
 
     def submit_operations(self, operations: Iterable[Operation]) -> None:
         """Submit heartbeats, verdicts, evidence or steering."""

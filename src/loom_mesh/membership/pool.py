@@ -21,6 +21,7 @@ from loom_mesh.chain.records import (
     Departure,
     Join,
     Operation,
+    PaceDeclaration,
     Presence,
     Receipt,
     Steering,
@@ -167,7 +168,7 @@ class OperationPool:
         """Among operations of equal priority, such as Joins, the earliest sender then has no advantage."""
         self._operations = dict(generator.sample(list(self._operations.items()), len(self._operations)))
 
-    def select_body(self, rules: ChainRules, state: ChainState) -> Body:
+    def select_body(self, rules: ChainRules, state: ChainState, declarations: Sequence[PaceDeclaration] = ()) -> Body:
         """Return the operations that apply to `state`, as far as they fit a body.
 
         A sender is ignored after its first invalid signature. A limit on all of them would let hostile nodes empty it.
@@ -194,9 +195,9 @@ class OperationPool:
             return check_operation(departure, functools.partial(verify_departure, verifier, state, departure))
 
         departures = (item for item in senders if isinstance(item, Departure))
-        others = (item for item in senders if not isinstance(item, Departure))
+        others = (item for item in senders if not isinstance(item, Departure | PaceDeclaration))
         candidates = [*merge_departures(rules, state, departures, check_departure), *others]
-        for operation in sort_by_priority(state, candidates):
+        for operation in (*declarations, *sort_by_priority(state, candidates)):
             # Each repetition of a Presence is valid after the previous one.
             key = get_subject(operation) if isinstance(operation, Presence) else operation
             size, apply = len(msgspec.msgpack.encode(operation)), functools.partial(editor.apply_operation, operation)

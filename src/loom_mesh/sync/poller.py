@@ -69,6 +69,7 @@ class Poller:
     def __init__(self, outbox: Outbox, local: LocalState, ledger: Ledger, bootstrap_peers: Sequence[Peer] = ()) -> None:
         self._outbox, self._local, self._ledger = outbox, local, ledger
         self._timers, self._recency = Timers(outbox), Recency(local.timing)
+        self._recency.record_state(local.state)
         self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
         self._peers = PeerSelector(local.key.transport_key, bootstrap_peers, self._random)
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
@@ -102,6 +103,7 @@ class Poller:
 
     def update_local_state(self, local: LocalState) -> None:
         self._local = local
+        self._recency.record_state(local.state)
         self._recency.update_timing(local.timing)
 
     def handle_finalization(self, local: LocalState) -> None:

@@ -2,16 +2,21 @@
 
 The arrival of a certificate proves nothing about its age. Two things do: a certificate that holds this node's own vote
 was formed after that vote, and a poll was answered after it was sent. From such an observation of one epoch, later
-epochs take at least `MIN_EPOCH_SHARE` of their usual time, because voters wait that long (`consensus.service`).
+epochs take at least `MIN_EPOCH_SHARE` of the chain's pace, because voters wait that long (`consensus.pacing`).
 """
 
 import math
 from typing import NamedTuple
 
+from loom_mesh.chain.pace import get_pace_seconds
+from loom_mesh.chain.state import ChainState
 from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, Timing
+from loom_mesh.sync.peers import insert_bounded
 
 MAX_BASE_LAG_EPOCHS = 2
 MIN_STREAK_EPOCHS = 2
+MAX_PACED_EPOCHS = 16  # An observation says nothing about later epochs.
+MAX_UNPACED_EPOCHS = 4  # The error of this node's own estimate adds up with each epoch.
 
 
 class Observation(NamedTuple):
@@ -26,6 +31,11 @@ class Recency:
         self._timing = timing
         self._observation = self._own_observation = Observation(0, -math.inf)
         self._streak_start_time = 0.0
+        self._paces: dict[int, float] = {}  # By epoch, the pace of its parent.
+
+    def record_state(self, state: ChainState) -> None:
+        """`state` is the tip. A chain without a pace leaves only this node's own estimate."""
+        insert_bounded(self._paces, state.epoch + 1, get_pace_seconds(state), MAX_PACED_EPOCHS)
 
     def update_timing(self, timing: Timing) -> None:
         """The first measured durations can show that no pause preceded this node's latest vote."""
@@ -36,11 +46,18 @@ class Recency:
     def estimate_time(self, epoch: int, observation: Observation | None = None) -> float:
         """Return the earliest local time at which the mesh can have finalized `epoch`."""
         known_epoch, time = observation or self._observation
-        return time + (epoch - known_epoch) * MIN_EPOCH_SHARE * self._timing.min_epoch_seconds
+        own_seconds, tip_pace = self._timing.min_epoch_seconds, next(reversed(self._paces.values()), 0.0)
+        if epoch < known_epoch:  # A peer that receives this time adds no more than is subtracted here.
+            return time - (known_epoch - epoch) * MIN_EPOCH_SHARE * (tip_pace or own_seconds)
+        paces = [self._paces.get(item, tip_pace) for item in range(known_epoch + 1, epoch + 1)[:MAX_PACED_EPOCHS]]
+        unpaced_seconds = min(paces.count(0.0), MAX_UNPACED_EPOCHS) * min(own_seconds, tip_pace or math.inf)
+        return time + MIN_EPOCH_SHARE * (unpaced_seconds + sum(min(own_seconds, pace) for pace in paces))
 
     def get_expiry_time(self, base_epoch: int, observation: Observation | None = None) -> float:
         """Return the local time from which no task may start on `base_epoch`."""
-        return self.estimate_time(base_epoch + MAX_BASE_LAG_EPOCHS + 1, observation)
+        observation, epoch = observation or self._observation, base_epoch + MAX_BASE_LAG_EPOCHS + 1
+        # A single epoch can be arbitrarily short.
+        return observation.time if epoch == observation.epoch + 1 else self.estimate_time(epoch, observation)
 
     def get_observation_time(self) -> float:
         return self._observation.time

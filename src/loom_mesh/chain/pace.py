@@ -1,0 +1,38 @@
+"""The pace: an epoch duration on which the chain agrees, as the median of its latest leaders' declarations.
+
+Voters let any two or more consecutive epochs take `MIN_EPOCH_SHARE` of their pace (`consensus.pacing`), and no node
+assumes a longer time when it confirms a base (`sync.recency`). A false declaration can thus cost time, but not P4.
+"""
+
+import statistics
+
+from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, PaceDeclaration
+from loom_mesh.chain.state import ChainState
+
+DECLARATION_COUNT = 7
+MIN_DECLARATION_COUNT = 3
+MAX_PACE_RATIO = 2  # Of a stored declaration to the pace before it, or the inverse.
+MAX_UNDECLARED_DEVIATION = 0.1
+
+
+def get_pace_seconds(state: ChainState) -> float:
+    """Return 0 while the chain has no pace."""
+    declarations = state.pace_declarations
+    return statistics.median_low(declarations) / 1000 if len(declarations) >= MIN_DECLARATION_COUNT else 0.0
+
+
+def append_declaration(state: ChainState, declaration: PaceDeclaration) -> tuple[int, ...]:
+    milliseconds = declaration.milliseconds
+    if pace := round(1000 * get_pace_seconds(state)):
+        milliseconds = min(max(milliseconds, pace // MAX_PACE_RATIO), pace * MAX_PACE_RATIO)
+    return (*state.pace_declarations, milliseconds)[-DECLARATION_COUNT:]
+
+
+def create_declarations(state: ChainState, measured_seconds: float) -> tuple[PaceDeclaration, ...]:
+    """Return a leader's declaration, unless it has measured nothing or the chain already agrees with it."""
+    milliseconds = min(round(1000 * measured_seconds), MAX_PACE_MILLISECONDS)
+    close_count = sum(
+        abs(declared - milliseconds) <= MAX_UNDECLARED_DEVIATION * milliseconds for declared in state.pace_declarations
+    )
+    is_due = state.has_protocol_2 and milliseconds and close_count < DECLARATION_COUNT
+    return (PaceDeclaration(milliseconds),) if is_due else ()

@@ -1,0 +1,42 @@
+"""The earliest time for a commit vote. Nodes that are cut off rely on it to keep P4 (`sync.recency`)."""
+
+import math
+from collections import deque
+
+from loom_mesh.chain.pace import get_pace_seconds
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timing import MIN_EPOCH_SHARE
+
+PACED_EPOCH_COUNT = 3  # Every longer span consists of spans of two and three epochs.
+PACE_VALIDITY_EPOCHS = 4  # A node applies the pace of its tip to this many later epochs.
+MAX_PACE_EPOCHS = 4  # In this node's usual epochs. It bounds the delay that colluding leaders can cause.
+
+
+class CommitPacer:
+    """Two quorums share an honest node, so it suffices that the nodes which may have voted for a block wait."""
+
+    def __init__(self) -> None:
+        self._vote_times: deque[tuple[int, float, float]] = deque(maxlen=PACED_EPOCH_COUNT)  # Epoch, time, own pace.
+        self._finalization_times: deque[tuple[int, float]] = deque(maxlen=PACED_EPOCH_COUNT)
+        self._paces: deque[float] = deque(maxlen=PACE_VALIDITY_EPOCHS + PACED_EPOCH_COUNT - 1)
+
+    def record_vote(self, local: LocalState, epoch: int, time: float) -> None:
+        """A chain without a pace depends on each voter's own estimate."""
+        self._vote_times.append((epoch, time, local.timing.min_epoch_seconds))
+
+    def record_finalization(self, epoch: int, time: float) -> None:
+        """This node held a lock in `epoch`, which was finalized by `time`. Only the first call counts."""
+        if not self._finalization_times or self._finalization_times[-1][0] < epoch:
+            self._finalization_times.append((epoch, time))
+
+    def open_epoch(self, local: LocalState) -> float:
+        """Return the earliest time for a commit vote in the epoch after `local.state`."""
+        self._paces.append(get_pace_seconds(local.state))
+        next_epoch, pace = local.state.epoch + 1, min(max(self._paces), MAX_PACE_EPOCHS * local.timing.epoch_seconds)
+        leases = [(epoch, time, pace) for epoch, time in self._finalization_times if epoch < local.state.epoch]
+        times = (
+            time + (next_epoch - epoch) * MIN_EPOCH_SHARE * seconds
+            for epoch, time, seconds in (*self._vote_times, *leases)
+            if next_epoch - epoch <= PACED_EPOCH_COUNT
+        )
+        return max(times, default=-math.inf)

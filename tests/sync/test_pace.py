@@ -1,0 +1,52 @@
+"""The chain's pace bounds a node's evidence for a base, whatever epoch duration the node itself estimates."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.pace import create_declarations, get_pace_seconds
+from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, PaceDeclaration, Upgrade
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def scale_estimate(host, factor):
+    estimator = host.process.core._estimator
+    timing = estimator.estimate_timing()
+    estimator.estimate_timing = lambda: dataclasses.replace(timing, min_epoch_seconds=factor * timing.min_epoch_seconds)
+    host.process.core._update_timing()
+
+
+@pytest.mark.parametrize(
+    ("epoch", "own_factor", "other_factor"),
+    [
+        (16, 10, 1),
+        (16, 1, 0.01),
+        pytest.param(3, 10, 1, marks=pytest.mark.xfail(strict=True, reason="P4: the first epochs have no pace")),
+    ],
+)
+def test_cut_off_node_confirms_no_base_that_is_three_epochs_behind(epoch, own_factor, other_factor):
+    simulation = Simulation(create_small_config(node_count=7, training_seconds=20))
+    host, *other_hosts = simulation.hosts
+    core = host.process.core
+    assert simulation.run_until(lambda: core.tip.state.epoch == epoch) and core._is_base_current(epoch)
+    core.handle_message = lambda peer, payload: None
+    scale_estimate(host, own_factor)
+    for other in other_hosts:
+        scale_estimate(other, other_factor)
+        other.job_duration_factor = other_factor
+    assert simulation.run_to_epoch(epoch + 3)
+    assert not core._is_base_current(epoch)
+
+
+def test_three_of_seven_declarations_do_not_move_the_pace_and_protocol_1_has_none():
+    rules = Simulation(create_small_config(node_count=4)).rules
+    initial_state, bodies = rules.create_initial_state(), [(PaceDeclaration(2000),)] * 7
+    state = rules.apply_bodies(initial_state, bodies)
+    for milliseconds, expected_seconds in ((1, 1), (MAX_PACE_MILLISECONDS, 4)):
+        false_body = (PaceDeclaration(milliseconds),) * 7
+        assert get_pace_seconds(rules.apply_bodies(state, [false_body] * 3)) == 2
+        assert get_pace_seconds(rules.apply_bodies(state, [false_body] * 4)) == expected_seconds
+    old_state = replace(initial_state, upgrade=Upgrade(1, "0"))
+    assert rules.apply_bodies(old_state, bodies).pace_declarations == create_declarations(old_state, 2) == ()
