@@ -4,6 +4,7 @@ from loom_mesh.chain.credit import iterate_credited_updates
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.overlay.aggregation import Aggregation
+from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -74,3 +75,26 @@ def test_slow_member_starts_no_task_that_the_next_finalization_would_make_stale(
                 lags |= {tip_epoch - event.fields["base_epoch"]} if event.name == "task_started" else set()
                 late_count += event.name == "task_finished" and not event.fields["in_time"]
     assert late_count and max(lags) == 1
+
+
+@pytest.mark.parametrize("has_old_snapshots", [True, False])
+def test_restart_late_in_an_era_applies_no_delta_of_earlier_eras(monkeypatch, has_old_snapshots):
+    mesh = {"era_epochs": 16, "snapshot_interval_epochs": 1}
+    simulation = Simulation(create_small_config(mesh, node_count=1, training_seconds=0.01))
+    assert simulation.run_to_epoch(60)
+    host, applied_epochs, advance_tip = simulation.hosts[0], [], Archive.advance_tip
+    era_start = simulation.monitor.latest_state.assignments[0].era.start_epoch
+    assert 8 < 60 - era_start < 14
+
+    def record_epoch(archive, learner, tip):
+        applied_epochs.append(tip.state.epoch)
+        return advance_tip(archive, learner, tip)
+
+    monkeypatch.setattr(Archive, "advance_tip", record_epoch)
+    for epoch in () if has_old_snapshots else host.disk.list_snapshots()[:-1]:
+        host.disk.delete_snapshot(epoch)
+    simulation.restart_process(host, "intact")
+    assert simulation.run_to_epoch(70)
+    assert min(applied_epochs) >= era_start - simulation.genesis.config.mesh.pipeline_depth
+    events = [event for event in simulation.monitor.records.events if event.name == "task_finished"]
+    assert sum(event.fields["epoch"] == era_start for event in events) == 1 + has_old_snapshots

@@ -81,7 +81,7 @@ class Trainer:
         self._outbox, self._local, self._learner, self._is_base_current = outbox, local, learner, is_base_current
         self._timers = Timers(outbox)
         self._tips: dict[int, Tip] = {}  # The bases of the open epochs, the proposed one included.
-        self._old_tips = TipCursor(archive, learner)
+        self._archive, self._old_tips = archive, TipCursor(archive, learner)
         self._first_replayable_epoch = 0  # A node that joined from a snapshot lacks the earlier bases.
         self._finished: _Step | None = None
         self._residual: Residual | None = None
@@ -161,8 +161,33 @@ class Trainer:
             except (TaskCancelledError, ChainError, DataError, DataUnavailableError) as error:
                 return error.with_traceback(None)
 
-        self._outbox.submit_job(JobQueue.TRAINING, run_job, lambda result: self._handle_result(computation, result))
-        self._schedule_tick(computation)
+        def submit_job(error: Exception | None) -> None:
+            if error:
+                self._handle_result(computation, error)
+                return
+            computation.start_time = self._outbox.time()
+            self._outbox.submit_job(JobQueue.TRAINING, run_job, lambda result: self._handle_result(computation, result))
+            self._schedule_tick(computation)
+
+        if tip or ((previous := self._old_tips.tip) and 0 <= base_epoch - previous.state.epoch <= 1):
+            submit_job(None)
+        else:  # The time for many deltas is no part of the task's duration.
+            self._outbox.submit_job(JobQueue.TRAINING, lambda: self._load_base(base_epoch, computation), submit_job)
+
+    def _load_base(self, base_epoch: int, computation: _Computation) -> Exception | None:
+        """Move `_old_tips` to `base_epoch`, unless that takes more deltas than a retained snapshot would need."""
+        archive = self._archive
+        snapshot_epochs = archive.layout.snapshot_phase_count * archive.layout.state_interval_epochs
+        try:
+            tip = archive.read_nearest_snapshot(self._learner, base_epoch)
+            if base_epoch - tip.state.epoch > self._local.config.era_epochs + snapshot_epochs:
+                return ChainError(base_epoch, f"the nearest snapshot is that of epoch {tip.state.epoch}")
+            while tip.state.epoch < base_epoch and not computation.cancellation.is_set():
+                tip = archive.advance_tip(self._learner, tip)
+        except ChainError as error:
+            return error.with_traceback(None)
+        self._old_tips.tip = tip
+        return TaskCancelledError() if computation.cancellation.is_set() else None
 
     def _handle_prefetch(self, _: None) -> None:
         self._is_prefetching = False

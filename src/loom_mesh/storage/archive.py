@@ -17,6 +17,7 @@ from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
 from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf
 from loom_mesh.learning.interface import Checkpoint, Learner
+from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.layout import StorageLayout
 
@@ -203,6 +204,9 @@ class Archive:
         depth = self.rules.genesis.config.mesh.pipeline_depth
         for base_epoch in sorted(case.residual_start_epoch - depth for case in tip.state.audits.pending)[:1]:
             retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])
+        assignment = tip.state.assignments[0]  # After a restart, the trainer replays its group's residual.
+        starts = [find_sketch_start(assignment.epoch, *item) for item in enumerate(assignment.residual_start_epochs)]
+        retained.update([epoch for epoch in stored if epoch <= min(starts) - depth][-1:])
         # The oldest retained snapshot may precede the latest adoption.
         adoptions = filter(None, (find_upcoming_adoption(tip.state), tip.state.controls.adoption))
         retained.update(change.source_epoch for change in adoptions)
