@@ -9,7 +9,7 @@ import pytest
 
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.first_start import transfer_vote_log, validate_vote_log
+from loom_mesh.node.first_start import transfer_vote_log, use_vote_log
 from loom_mesh.node.key_file import create_key_file, read_key_file
 from loom_mesh.node.vote_store import LOG_KEY, create_initial_log
 from loom_mesh.storage import files
@@ -21,8 +21,7 @@ TIMESTAMP_RESOLUTION_SECONDS = 0.05
 
 def read_log_at_start(name):
     directory = DataDirectory(Path(name))
-    with directory.open_store() as store:
-        validate_vote_log(directory, store)
+    with directory.open_store() as store, use_vote_log(directory, store):
         return decode_value(store.read_record(LOG_KEY) or b"", VoteLog)
 
 
@@ -53,6 +52,48 @@ def test_copy_from_before_the_first_start_has_no_log_and_a_renamed_directory_kee
     Path("ada").rename("renamed")
     for _ in range(2):
         assert (read_log_at_start("renamed"), read_log_at_start("backup")) == (VoteLog(1), None)
+
+
+def vote_in_epoch(name, epoch, on_running=lambda: None):
+    directory = DataDirectory(Path(name))
+    with directory.open_store() as store, use_vote_log(directory, store):
+        on_running()
+        store.write_batch({LOG_KEY: msgspec.msgpack.encode(VoteLog(epoch))})
+    time.sleep(TIMESTAMP_RESOLUTION_SECONDS)
+
+
+@pytest.mark.parametrize("path", ["ada", "ada/store"])
+@pytest.mark.parametrize("is_in_place", [False, True])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_restored_store_has_no_vote_log(run_loom, path, is_in_place, is_running):
+    run_loom("keygen --data-directory ada")
+    vote_in_epoch("ada", 5)
+    if not is_running:
+        shutil.copytree(path, "backup")
+    vote_in_epoch("ada", 6, lambda: is_running and shutil.copytree(path, "backup"))
+    if not is_in_place:
+        shutil.rmtree(path)
+    shutil.copytree("backup", path, dirs_exist_ok=True)
+    assert read_log_at_start("ada") is None
+
+
+def test_log_survives_a_move_of_the_stopped_store(run_loom):
+    run_loom("keygen --data-directory ada")
+    vote_in_epoch("ada", 5)
+    shutil.copytree("ada/store", "large-disk")
+    shutil.rmtree("ada/store")
+    Path("ada/store").symlink_to(Path("large-disk").absolute())
+    assert read_log_at_start("ada") == VoteLog(5)
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_moved_directory_keeps_its_log_after_an_explicit_statement(run_loom, has_started):
+    run_loom("keygen --data-directory ada")
+    vote_in_epoch("ada", 5)
+    shutil.copytree("ada", "moved")
+    assert not has_started or read_log_at_start("moved") is None
+    assert run_loom("keygen --reuse-key --moved --data-directory moved").exit_status == 0
+    assert read_log_at_start("moved") == VoteLog(5)
 
 
 def test_key_restored_over_a_new_one_does_not_inherit_its_log(generate_key):

@@ -12,7 +12,7 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.first_start import declare_first_start, has_run_started
+from loom_mesh.node.first_start import declare_first_start, declare_move, has_run_started
 from loom_mesh.node.identity import derive_default_name
 from loom_mesh.node.key_file import create_key_file, read_key_file
 
@@ -30,6 +30,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--first-start",
         action="store_true",
         help="with --reuse-key: state that this founder's key has never voted in its run. If it has, the run can fork",
+    )
+    parser.add_argument(
+        "--moved",
+        action="store_true",
+        help="with --reuse-key: state that this key has not run since its store was copied. Else the run can fork",
     )
     add_data_directory_option(parser)
 
@@ -60,6 +65,9 @@ def create_identity(
 def run_command(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
     member = create_identity(directory, arguments.name, arguments.advertise, arguments.reuse_key)
+    if arguments.moved:
+        with directory.hold_lock():
+            declare_move(directory)
     if arguments.first_start:
         with directory.hold_lock():
             declare_first_start(directory)

@@ -1,36 +1,42 @@
-"""Decides whether a store may hold the initial vote log, which states that its key has never voted in the run.
+"""Decides whether the vote log in a store may be used, and when a store gets the initial one.
 
-A quorum of founders with initial logs finalizes epoch 1, whatever the mesh has finalized before. So that log is valid
-only for the key and in the file for which it was created: a copy may be the backup of a node that has voted since.
+A quorum of nodes with outdated logs finalizes a second chain. So a log is valid only for its key, and not in a copy of
+the store, which may be the backup of a node that has voted since. Each use of a store leaves a new marker file in it.
+A clean stop leaves another beside it, which proves that a moved store has not been used at its old location.
 """
 
 import contextlib
 import logging
+import secrets
+from collections.abc import Iterator
 
 import msgspec
 
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.filesystem.directories import sync_directory
+from loom_mesh.filesystem.file_identity import read_file_identity
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.known_mesh import read_known_mesh
+from loom_mesh.node.vote_store import COPIED_LOG_KEY, MOVE_ADVICE, create_initial_log
 from loom_mesh.node.vote_store import FIRST_START_ADVICE as FIRST_START_ADVICE
-from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.archive import decode_value
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.storage.files import write_atomic_file
-from loom_mesh.storage.interface import RECOVERY_NONCE_KEY, VOTE_LOG_KEY, StorageError
-from loom_mesh.storage.record_mirror import read_mirror
+from loom_mesh.storage.interface import RECOVERY_NONCE_KEY, VOTE_LOG_KEY
+from loom_mesh.storage.record_mirror import read_mirror, write_mirror
 
 logger = logging.getLogger(__name__)
 
-_ORIGIN_KEY = "vote_log_origin"
+_ORIGIN_FILE_NAME = "vote_log_origin"  # Outside the database, which a damaged write-ahead log rolls back.
 _INITIAL_LOG, _DISCARDED_LOG = msgspec.msgpack.encode(VoteLog(1)), msgspec.msgpack.encode(None)
 
 
 class _LogOrigin(msgspec.Struct, frozen=True):
     public_key: bytes
-    ctime_nanoseconds: int  # Of the log's file, while it holds the initial log. No copy of a file keeps its ctime.
+    marker_name: str
+    marker_identities: tuple[int | None, ...]  # In the store, and after a clean stop in the data directory.
 
 
 def declare_first_start(directory: DataDirectory) -> None:
@@ -44,20 +50,42 @@ def declare_first_start(directory: DataDirectory) -> None:
                 "start the node, which catches up and registers again"
             )
         create_initial_log(store)
-        _write_origin(directory, store)
+        _write_origin(directory, store, is_stopped=True)
 
 
-def validate_vote_log(directory: DataDirectory, store: DiskStore) -> None:
-    """Discard the log of another key, and an initial log that was copied."""
-    if _has_own_log(directory, store):
-        with contextlib.suppress(StorageError):  # The next start tries again.
-            _write_origin(directory, store)
-        return
-    has_log, origin = store.read_record(VOTE_LOG_KEY) not in (None, _DISCARDED_LOG), _read_origin(store)
-    if has_log or (origin and origin.public_key != _read_public_key(directory)):
-        logger.warning("the vote log in %s is a copy or belongs to another key; discarding it", store.directory)
-        store.write_batch(dict.fromkeys((VOTE_LOG_KEY, RECOVERY_NONCE_KEY), _DISCARDED_LOG))
-        _write_origin(directory, store)
+def declare_move(directory: DataDirectory) -> None:
+    """Accept the log of a copied store. The caller holds the lock, and knows that the key has not run since."""
+    with directory.open_store() as store, use_vote_log(directory, store):
+        if store.read_record(VOTE_LOG_KEY) not in (None, _DISCARDED_LOG):
+            return
+        if (log := store.read_record(COPIED_LOG_KEY)) is None or log == _DISCARDED_LOG:
+            raise ValueError(f"{store.directory} holds no copy of this key's vote log")
+        store.write_batch({VOTE_LOG_KEY: log, COPIED_LOG_KEY: _DISCARDED_LOG, RECOVERY_NONCE_KEY: _DISCARDED_LOG})
+
+
+@contextlib.contextmanager
+def use_vote_log(directory: DataDirectory, store: DiskStore) -> Iterator[None]:
+    """Enclose a node's run. A log or nonce of another key is discarded first, and a copied log is set aside."""
+    log, origin = store.read_record(VOTE_LOG_KEY) or _DISCARDED_LOG, _read_origin(store)
+    if not _is_original(directory, store):
+        records = dict.fromkeys((VOTE_LOG_KEY, RECOVERY_NONCE_KEY), _DISCARDED_LOG)
+        if origin and origin.public_key != _read_public_key(directory):
+            logger.warning("the vote log in %s belongs to another key; discarding it", store.directory)
+            records[COPIED_LOG_KEY] = _DISCARDED_LOG
+        elif log != _DISCARDED_LOG:
+            logger.warning(
+                "%s is a copy, so the node registers again before it votes. %s", store.directory, MOVE_ADVICE
+            )
+            records[COPIED_LOG_KEY] = log
+        store.write_batch(records)
+    if origin:
+        (directory.path / origin.marker_name).unlink(missing_ok=True)
+        sync_directory(directory.path)
+    with contextlib.suppress(OSError):  # On a full disk, the previous marker in the store stays valid.
+        _write_origin(directory, store, is_stopped=False)
+    yield
+    with contextlib.suppress(OSError):
+        _write_origin(directory, store, is_stopped=True)
 
 
 def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, successor_run_id: bytes) -> bool:
@@ -72,7 +100,7 @@ def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, success
     was_transferred = marker_path.exists() or directory.store_path == successor_store.directory
     if successor_store.read_record(VOTE_LOG_KEY) is None and not was_transferred and _holds_own_log(source):
         create_initial_log(successor_store)
-        _write_origin(directory, successor_store)
+        _write_origin(directory, successor_store, is_stopped=True)
     if marker_path.parent.is_dir():
         write_atomic_file(marker_path, b"")
     return _has_own_log(directory, successor_store)
@@ -97,17 +125,20 @@ def _holds_own_log(directory: DataDirectory) -> bool:
 
 
 def _has_own_log(directory: DataDirectory, store: DiskStore) -> bool:
-    log, origin, path = store.read_record(VOTE_LOG_KEY), _read_origin(store), store.directory / VOTE_LOG_KEY
-    if log in (None, _DISCARDED_LOG) or (origin and origin.public_key != _read_public_key(directory)):
-        return False
-    if log != _INITIAL_LOG:
+    return store.read_record(VOTE_LOG_KEY) not in (None, _DISCARDED_LOG) and _is_original(directory, store)
+
+
+def _is_original(directory: DataDirectory, store: DiskStore) -> bool:
+    if origin := _read_origin(store):
+        return origin.public_key == _read_public_key(directory) and any(
+            read_file_identity(parent / origin.marker_name) == identity
+            for parent, identity in zip((store.directory, directory.path), origin.marker_identities, strict=False)
+        )
+    if store.read_record(VOTE_LOG_KEY) != _INITIAL_LOG:
         return True
-    if not path.exists():
-        return False
-    if origin:
-        return path.stat().st_ctime_ns == origin.ctime_nanoseconds
-    # Without a recorded origin, the log must have been written after the key, and neither may have been touched since.
-    return directory.key_path.stat().st_ctime_ns <= path.stat().st_ctime_ns <= path.stat().st_mtime_ns
+    # Without a recorded origin, an initial log must have been written after the key, and not have been touched since.
+    path = store.directory / VOTE_LOG_KEY
+    return path.exists() and directory.key_path.stat().st_ctime_ns <= path.stat().st_ctime_ns <= path.stat().st_mtime_ns
 
 
 def _read_public_key(directory: DataDirectory) -> bytes:
@@ -115,10 +146,16 @@ def _read_public_key(directory: DataDirectory) -> bytes:
 
 
 def _read_origin(store: DiskStore) -> _LogOrigin | None:
-    return decode_value(store.read_record(_ORIGIN_KEY) or b"", _LogOrigin)
+    return decode_value(read_mirror(store.directory / _ORIGIN_FILE_NAME) or b"", _LogOrigin)
 
 
-def _write_origin(directory: DataDirectory, store: DiskStore) -> None:
-    path = store.directory / VOTE_LOG_KEY
-    origin = _LogOrigin(_read_public_key(directory), path.stat().st_ctime_ns if path.exists() else 0)
-    store.write_batch({_ORIGIN_KEY: msgspec.msgpack.encode(origin)})
+def _write_origin(directory: DataDirectory, store: DiskStore, is_stopped: bool) -> None:
+    previous, name = _read_origin(store), f".marker-{secrets.token_hex(8)}"
+    paths = [store.directory / name, directory.path / name][: 1 + is_stopped]
+    for path in paths:
+        write_atomic_file(path, b"")
+    origin = _LogOrigin(_read_public_key(directory), name, tuple(map(read_file_identity, paths)))
+    write_mirror(store.directory / _ORIGIN_FILE_NAME, msgspec.msgpack.encode(origin))
+    if previous:
+        for parent in (store.directory, directory.path):
+            (parent / previous.marker_name).unlink(missing_ok=True)

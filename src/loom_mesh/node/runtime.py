@@ -35,7 +35,7 @@ from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
 from loom_mesh.node.event_log import EventLog
-from loom_mesh.node.first_start import validate_vote_log
+from loom_mesh.node.first_start import use_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket, select_name
 from loom_mesh.node.jobs import ThreadJobRunner
 from loom_mesh.node.key_file import read_key_file
@@ -93,9 +93,9 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
         while True:
             with directory.open_store() as store:
                 bind_store(store, rules.genesis)
-                validate_vote_log(directory, store)
                 try:
-                    return _NodeProcess(options, components, directory, store).run_until_stopped(rules, key, ticket)
+                    with use_vote_log(directory, store):
+                        return _NodeProcess(options, components, directory, store).run_until_stopped(rules, key, ticket)
                 except (CorruptStoreError, ChainError) as error:
                     if not store.is_corrupt:
                         raise

@@ -8,7 +8,7 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.network.interface import Transport
 from loom_mesh.node.credit_log import CreditLog
 from loom_mesh.node.environment import NodeSettings
-from loom_mesh.node.vote_store import FIRST_START_ADVICE, VoteStore
+from loom_mesh.node.vote_store import FIRST_START_ADVICE, MOVE_ADVICE, VoteStore
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.ledger import Ledger
@@ -120,6 +120,8 @@ class StatusReporter:
             return "this key is not in the registry and has no ticket, so the node only observes"
         if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
             return None
+        if self._votes.has_copied_log:
+            return f"the store is a copy, so this node abstains until other nodes register it again. {MOVE_ADVICE}"
         if not (self._ledger.certified_epoch or self._votes.has_log()) and local.node_id in local.state.registry:
             return (
                 "this founder has no vote log, so it waits for a node that has the chain; if none answers, name one "

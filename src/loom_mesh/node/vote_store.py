@@ -18,6 +18,11 @@ from loom_mesh.storage.interface import RECOVERY_NONCE_KEY, VOTE_LOG_KEY, Store
 
 LOG_KEY = VOTE_LOG_KEY
 NONCE_KEY = RECOVERY_NONCE_KEY
+COPIED_LOG_KEY = "copied_vote_log"
+MOVE_ADVICE = (
+    "Only if its key has not run since that copy was made, you can stop the node and run "
+    "`loom keygen --reuse-key --moved` once instead"
+)
 FIRST_START_ADVICE = (
     "only if this founder's key has never voted in this run, stop the node and run "
     "`loom keygen --reuse-key --first-start` once for its data directory"
@@ -38,6 +43,7 @@ class VoteStore:
         self._log = archive.read_value(LOG_KEY, VoteLog)
         self._recovery_nonce = None if self._log else archive.read_value(NONCE_KEY, bytes)
         self._has_caught_up = False
+        self.has_copied_log = not self._log and archive.read_value(COPIED_LOG_KEY, VoteLog) is not None
 
     def get_log(self, epoch: int) -> VoteLog:
         log = self._log or VoteLog(epoch)
@@ -49,8 +55,10 @@ class VoteStore:
     def write_log(self, log: VoteLog) -> None:
         """Nothing that `log` records may be sent before the writer has synced it."""
         if log != self._log:
-            self._writer.write_values({LOG_KEY: log} if self._log else {LOG_KEY: log, NONCE_KEY: None})
-            self._log, self._recovery_nonce = log, None
+            self._writer.write_values(
+                {LOG_KEY: log} if self._log else {LOG_KEY: log, NONCE_KEY: None, COPIED_LOG_KEY: None}
+            )
+            self._log, self._recovery_nonce, self.has_copied_log = log, None, False
 
     def get_recovery_nonce(self) -> bytes | None:
         """Return the nonce that a block must hold before this node signs, or None if it has a log."""
