@@ -8,11 +8,13 @@ from loom_mesh.chain.records import (
     Authority,
     ChangeTraining,
     RemoveKey,
+    RevokeInvitation,
     Steering,
     Upgrade,
     hash_public_key,
 )
 from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change
 from loom_mesh.learning.hyperparameters import compute_rate_share
 
 
@@ -157,3 +159,45 @@ def test_run_does_not_finish_before_its_adoption(create_chain, ready_epoch):
         assert not chain.append_block(*operations, is_empty=True).is_finished
     chain.append_block(*(chain.create_presence(node_id, prepared_epoch=4) for node_id in range(16)), is_empty=True)
     assert change in [assignment.adoption for assignment in finish_run(chain, {})]
+
+
+@pytest.mark.parametrize(
+    ("earlier", "change", "epoch", "reason"),
+    [
+        ([], ChangeTraining(sequence_count=3), 20, None),
+        ([], ChangeTraining(sequence_count=3), 21, "all tasks up to final_epoch=20"),
+        ([], ChangeTraining(final_epoch=40), 21, None),
+        ([], ChangeTraining(final_epoch=40), 22, "training ends with epoch 20"),
+        ([], RemoveKey(bytes(16)), 20, None),
+        ([], RemoveKey(bytes(16)), 21, "training ends with epoch 20"),
+        ([(ChangeTraining(is_paused=True), 10)], ChangeTraining(is_paused=False), 90, None),
+        ([(ChangeTraining(is_paused=True), 10), (ChangeTraining(is_paused=False), 15)], RemoveKey(bytes(16)), 25, None),
+        ([(ChangeTraining(is_paused=True), 10), (ChangeTraining(is_paused=False), 15)], RemoveKey(bytes(16)), 26, "25"),
+        ([(Authority(bytes(96), (bytes(96),), 1), 10)], RemoveKey(bytes(16)), 11, "retires its steering keys"),
+        ([(RevokeInvitation(bytes(8), 99), 0)], RevokeInvitation(bytes(8), 99), 0, "already used or revoked"),
+        ([], Upgrade(2, "0.3.0"), 0, "not above the active 2"),
+    ],
+)
+def test_change_is_futile_if_it_cannot_take_effect(create_chain, earlier, change, epoch, reason):
+    chain = create_chain(final_epoch=20)
+    for arguments in earlier:
+        chain.append_block(create_steering(chain, *arguments), is_empty=True)
+    explanation = explain_futile_change(chain.state, steering := create_steering(chain, change, epoch))
+    assert reason in explanation if reason else explanation is None
+    chain.append_block(steering, is_empty=True)
+    finish_run(chain, {})
+    assert reason or not chain.state.pending_steering
+    assert "finished" in explain_futile_change(chain.state, create_steering(chain, change))
+
+
+def test_pause_is_futile_in_a_run_of_protocol_1_that_has_an_end(create_chain):
+    chain = create_chain(final_epoch=20)
+    state = replace(chain.state, upgrade=Upgrade(1, "0"))
+    assert "steer upgrade" in explain_futile_change(state, create_steering(chain, ChangeTraining(is_paused=True)))
+
+
+def test_change_fails_if_its_block_also_holds_an_earlier_one(chain):
+    parent = chain.state
+    body = tuple(create_steering(chain, ChangeTraining(sequence_count=count)) for count in (3, 4))
+    first, second = (explain_failed_change(parent, body, chain.append_block(*body), item) for item in body)
+    assert first is None and "another change took number=1" in second

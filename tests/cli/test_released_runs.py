@@ -25,6 +25,7 @@ from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.sources import open_any_source
+from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.migration.records import Attendance, LedgerEntry
@@ -34,6 +35,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.storage.interface import VOTE_LOG_KEY
 
 ALL_RUNS = pytest.mark.parametrize("directory", ["direct_exchange", "gossip_rounds", "one_group"], indirect=True)
 
@@ -125,7 +127,7 @@ def test_successor_keeps_weights_keys_and_credit_and_the_old_run_stays_whole(dir
 def test_migration_that_crashes_at_any_sync_loses_nothing_and_can_be_repeated(
     directory, expected, run_loom, monkeypatch
 ):
-    run_ids = set()
+    genesis_ids = set()
     for crash_index in itertools.count():
         copy, sync_indices = (
             DataDirectory(shutil.copytree(directory.path, Path(f"node{crash_index}"))),
@@ -144,9 +146,10 @@ def test_migration_that_crashes_at_any_sync_loses_nothing_and_can_be_repeated(
             break
         assert export_weight_hash(run_loom, crashed) == expected["weight_hashes"][-1]
         assert run_loom("migrate --device numpy", crashed.path).exit_status == 0
-        run_id = read_genesis(crashed).run_id.hex()
-        run_ids.add((run_id, export_weight_hash(run_loom, crashed, f"--run-id {run_id}")))
-    assert crash_index >= 6 and len(run_ids) == 1
+        genesis = read_genesis(crashed)  # Each copy has its own seed, and nothing else may differ.
+        weight_hash = export_weight_hash(run_loom, crashed, f"--run-id {genesis.run_id.hex()}")
+        genesis_ids.add((msgspec.structs.replace(genesis, seed=b"").run_id, weight_hash))
+    assert crash_index >= 6 and len(genesis_ids) == 1
 
 
 def test_node_that_stopped_earlier_can_replace_its_own_successor(directory, run_loom):
@@ -166,6 +169,8 @@ def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_we
     directories[1].open_store().close()
     for index, directory in enumerate(directories):
         key = NodeKey(create_key_file(directory.key_path, hash_values("stored chain", index)))
+        with directory.open_store() as store:
+            store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(7))})
         with contextlib.closing(UdpSocket(("127.0.0.1", 0))) as udp_socket:
             write_json(Path(f"{index}.json"), create_member(key, f"node{index}", udp_socket.local_address))
     result = run_loom("migrate --config run.toml --device numpy", directories[0].path, "--members", "0.json", "1.json")

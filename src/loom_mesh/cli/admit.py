@@ -2,6 +2,7 @@
 
 import argparse
 
+from loom_mesh.api.client import RemoteArchive
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.ledger import load_verified_state
@@ -109,5 +110,16 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
 
 
 def read_latest_state(location: str, run_id: str | None) -> ChainState:
+    """Refuse a run that the source has migrated. Only the operator can tell whether that successor is genuine."""
+    if run_id:
+        genesis = RemoteArchive(location).rules.genesis if is_url(location) else None
+        directory = DataDirectory(parse_path(location))
+        if not genesis and directory.path.is_dir() and directory.read_genesis_header().predecessor:
+            genesis = read_json(directory.genesis_path, Genesis)
+        if genesis and run_id.lower() in map(bytes.hex, genesis.ancestor_run_ids):
+            raise ValueError(
+                f"run {run_id} was migrated to run {genesis.run_id.hex()}; replace the {GENESIS_FILE_NAME} beside "
+                f"{ADMISSION_KEY_FILE_NAME} with that of a migrated data directory, and create any change again"
+            )
     with open_source(location, run_id) as source:
         return load_verified_state(source, source.read_latest_epoch())

@@ -11,11 +11,10 @@ from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.plan import describe_task
+from loom_mesh.cli.run_checks import check_distinct_addresses, pin_usable_data
 from loom_mesh.cli.run_file import read_run_config
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
-from loom_mesh.learning.data.dataset import open_dataset, pin_data_config
 from loom_mesh.learning.exported_weights import load_exported_weights
-from loom_mesh.network.udp import format_address
 from loom_mesh.node.key_file import create_key_file, read_key_file
 
 GENESIS_FILE_NAME = "genesis.json"
@@ -42,12 +41,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise FileExistsError(f"{genesis_path} already exists; {advice}")
     config = read_run_config(arguments.config, member_count=len(arguments.members))
     members = [read_json(path, Member) for path in arguments.members]
-    _check_distinct_addresses(members)
-    config = msgspec.structs.replace(config, data=pin_data_config(config.data, show_progress=True))
-    # Data that does not fit the model must fail here, not on every node.
-    open_dataset(config.data, config.model.vocabulary_size).sample_batch(b"", 1, config.model.sequence_length)
+    check_distinct_addresses(members)
+    pinned_data = pin_usable_data(config.data, config.model)
     if config.initial_weights_hash:
         load_exported_weights(config.model, config.data, config.initial_weights_hash)
+    config = msgspec.structs.replace(config, data=pinned_data)
 
     secret = read_key_file(key_path) if key_path.exists() else secrets.token_bytes(SECRET_BYTES)
     genesis = create_genesis(config, NodeKey(secret).public_key, members, secrets.token_bytes(SECRET_BYTES))
@@ -64,11 +62,3 @@ def run_command(arguments: argparse.Namespace) -> int:
         ]
     )
     return 0
-
-
-def _check_distinct_addresses(members: list[Member]) -> None:
-    owners = {member.address: member.identity for member in members}
-    for member in members:
-        if member.address and (owner := owners[member.address]) != member.identity:
-            address = format_address(member.address)
-            raise ValueError(f"members {member.identity.name!r} and {owner.name!r} both have {address=}")

@@ -2,33 +2,35 @@
 or after its quorum is lost for good. The old run stays in the directory for `loom verify` and `loom export`."""
 
 import argparse
-import dataclasses
+import contextlib
+import secrets
+from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from loom_mesh.audit.ledger import load_verified_state, load_verified_tip
 from loom_mesh.chain.checkpoints import Tip, compute_weights_root
-from loom_mesh.chain.genesis import Genesis, Member, create_genesis
+from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json, write_json
-from loom_mesh.cli.formatting import create_progress_bar, print_fields
+from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.options import add_training_options, parse_path
-from loom_mesh.cli.run_file import read_run_config
-from loom_mesh.cli.sources import get_run_id, open_stored_run
+from loom_mesh.cli.sources import open_stored_run
+from loom_mesh.cli.steering_changes import describe_change, describe_steering
+from loom_mesh.cli.successor_genesis import derive_genesis, load_first_checkpoint
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.learning.data.dataset import pin_data_config
+from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
-from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
-from loom_mesh.migration.successor import inherit_current_run, inherit_released_run
+from loom_mesh.migration import records
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.identity import bind_store, read_ticket
+from loom_mesh.node.first_start import FIRST_START_ADVICE, has_run_started, transfer_vote_log
+from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket
+from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
-from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.disk import DiskStore
+from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.storage.files import write_atomic_file
-from loom_mesh.storage.interface import VOTE_LOG_KEY
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -51,99 +53,133 @@ def run_command(arguments: argparse.Namespace) -> int:
     if not directory.genesis_path.is_file():
         raise ValueError(f"{directory.path} holds no run: {directory.genesis_path.name} is missing")
     with directory.hold_lock():
-        if (source := _select_source(directory, successor, arguments)) is None:
+        if successor and successor.run_id != _read_run_id(directory):
+            _follow_successor(directory, successor, arguments)
+        elif arguments.config or arguments.members or _is_released(directory):
+            _create_successor(directory, arguments)
+        else:
             print(f"{directory.path} needs no migration; after a lost quorum, name the new founders with --members")
-            return 0
-        with open_stored_run(source) as run:
-            is_derived = successor is None
-            successor = successor or _derive_genesis(run, arguments)
-            if not (predecessor := successor.predecessor) or predecessor.run_id != get_run_id(run):
-                raise ValueError(f"{arguments.genesis} is no successor of the stored run {get_run_id(run).hex()}")
-            last_epoch = run.read_latest_epoch()
-            learner, checkpoint = create_learner(successor.config, arguments.training_data, arguments.device), None
-            try:
-                checkpoint = _load_checkpoint(run, predecessor.epoch, learner, arguments)
-            except ChainError:
-                if is_derived:
-                    raise
-        if checkpoint is not None:
-            root = compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes)
-            if not is_derived and root != predecessor.weights_root:
-                raise ChainError(predecessor.epoch, f"{arguments.genesis} starts from other weights than this epoch's")
-            successor = replace(successor, predecessor=replace(predecessor, weights_root=root))
-        _switch_run(source, successor, predecessor.run_id, learner, checkpoint)
-    later_epochs = f"; epochs up to {last_epoch} stay in the old run only" if last_epoch > predecessor.epoch else ""
-    print_fields(
-        [
-            ("Run id", successor.run_id.hex()),
-            ("Continues", f"run {predecessor.run_id.hex()} at epoch {predecessor.epoch}{later_epochs}"),
-            ("Weights", "the node will download them from its peers" if checkpoint is None else "stored"),
-            ("Members", f"{len(successor.members)} founders; {len(predecessor.accounts)} accounts keep their credit"),
-            ("Other nodes", f"loom migrate DATA_DIRECTORY --genesis FILE, with a copy of {directory.genesis_path}"),
-        ]
-    )
     return 0
 
 
-def _select_source(
-    directory: DataDirectory, successor: Genesis | None, arguments: argparse.Namespace
-) -> DataDirectory | None:
-    """Return the run to continue. A successor that has finalized nothing can still be replaced."""
-    with open_stored_run(directory) as run:
-        if isinstance(run, ReleasedRun):
-            return directory
-        if successor.run_id == get_run_id(run) if successor else not (arguments.config or arguments.members):
-            return None
-        if not run.read_latest_epoch() and (predecessor := directory.find_predecessor()):
-            return predecessor
-        return directory if successor or arguments.members else None
+def _is_released(directory: DataDirectory) -> bool:
+    return directory.read_genesis_header().version == records.RELEASED_VERSION
 
 
-def _derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace) -> Genesis:
-    """Equal inputs give equal results. `predecessor.weights_root` is a placeholder."""
-    epoch = run.read_latest_epoch()
-    if isinstance(run, ReleasedRun):
-        inheritance = inherit_released_run(run.genesis, run.load_ledger(epoch))
-    else:
-        inheritance = inherit_current_run(run.rules.genesis, load_verified_state(run, epoch))
-    config, admission_key, members, predecessor = inheritance
-    members = [read_json(path, Member) for path in arguments.members] if arguments.members else members
-    if arguments.members:  # Fewer founders may not fill the old groups.
-        config = replace(config, mesh=replace(config.mesh, group_count=None))
-    if arguments.config:
-        config = read_run_config(arguments.config, member_count=len(members))
-        if config.model != inheritance.config.model:
-            raise ValueError(f"{arguments.config} has {config.model}, but the weights have {inheritance.config.model}")
-        config = replace(config, data=pin_data_config(config.data, show_progress=True))
-    seed = hash_values("successor", predecessor.block_hash, config, members)
-    return create_genesis(config, admission_key, members, seed, predecessor=predecessor)
+def _read_run_id(directory: DataDirectory) -> bytes:
+    path = directory.genesis_path
+    return (read_json(path, records.Genesis) if _is_released(directory) else read_json(path, Genesis)).run_id
 
 
-def _load_checkpoint(
-    run: Archive | ReleasedRun, epoch: int, learner: SketchLearner, arguments: argparse.Namespace
-) -> Checkpoint:
-    """Return the checkpoint of `epoch` as checkpoint 0 of `learner`."""
-    if isinstance(run, ReleasedRun):
-        weights = ReleasedReplayer(run, arguments.training_data, arguments.device).load_weights(epoch)
-        return learner.create_checkpoint(weights, 0)
-    old_learner = create_learner(run.rules.genesis.config, arguments.training_data, arguments.device)
-    return dataclasses.replace(load_verified_tip(run, old_learner, epoch, create_progress_bar).checkpoint, epoch=0)
+def _list_continuable_runs(directory: DataDirectory) -> list[DataDirectory]:
+    """Return the current run, and its predecessors as long as a run can be replaced because it finalized nothing."""
+    runs = [directory]
+    while not has_run_started(runs[-1]) and (predecessor := runs[-1].find_predecessor()):
+        runs.append(predecessor)
+    return runs
+
+
+def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -> None:
+    source, header = _list_continuable_runs(directory)[:2][-1], directory.read_genesis_header()
+    if header.predecessor and header.predecessor.run_id != _read_run_id(source):
+        source = directory
+    with open_stored_run(source) as run:
+        successor = derive_genesis(run, arguments)
+        predecessor = successor.predecessor
+        assert predecessor is not None
+        replaced = None if source is directory else read_genesis(directory)
+        has_epochs = has_run_started(source) or (replaced and replaced.predecessor and replaced.predecessor.epoch)
+        if has_epochs and not predecessor.epoch:
+            raise ValueError(f"{directory.path} lacks the finalized epochs of its run; migrate another node first")
+        learner = create_learner(successor.config, arguments.training_data, arguments.device)
+        try:
+            checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
+        except ChainError as error:
+            if not (adoption := predecessor.adoption):
+                raise
+            predecessor = replace(predecessor, adoption=UNSET)
+            checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
+            print(f"Withdrawn: {describe_change(adoption)}, whose weights this node lacks ({error})")
+    root = compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes)
+    successor = replace(successor, seed=header.seed, predecessor=replace(predecessor, weights_root=root))
+    if successor != replaced:
+        successor = replace(successor, seed=_create_seed(directory, successor))
+    _switch_run(source, successor, learner, checkpoint, predecessor.epoch)
+
+
+def _get_nonce_path(directory: DataDirectory) -> Path:
+    return directory.path / "migration.nonce"
+
+
+def _create_seed(directory: DataDirectory, successor: Genesis) -> bytes:
+    """Each migration gets its own run id, or a rehearsal on copies would sign a second chain under the same one.
+
+    The nonce is stored, so that the repetition of an interrupted migration continues in the same store.
+    """
+    if not (path := _get_nonce_path(directory)).exists():
+        write_atomic_file(path, secrets.token_bytes(SECRET_BYTES))
+    return hash_values("successor", path.read_bytes(), bytes(path.resolve()), successor.run_id)
+
+
+def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: argparse.Namespace) -> None:
+    """The node may have missed successors, or lost its store."""
+    runs = {_read_run_id(run): run for run in _list_continuable_runs(directory)}
+    source = next(filter(None, map(runs.get, successor.ancestor_run_ids)), None)
+    is_retired = not _is_released(directory) and successor.run_id in read_genesis(directory).ancestor_run_ids
+    if is_retired or source is None or (predecessor := successor.predecessor) is None:
+        raise ValueError(f"{arguments.genesis} is no successor of the stored run {_read_run_id(directory).hex()}")
+    learner = create_learner(successor.config, arguments.training_data, arguments.device)
+    checkpoint, last_epoch = None, 0
+    if predecessor.run_id in runs:
+        with contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError), open_stored_run(source) as run:
+            last_epoch = run.read_latest_epoch()
+            checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
+    if checkpoint and compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes) != predecessor.weights_root:
+        raise ChainError(predecessor.epoch, f"{arguments.genesis} starts from other weights than this epoch's")
+    _switch_run(source, successor, learner, checkpoint, last_epoch)
 
 
 def _switch_run(
-    source: DataDirectory, successor: Genesis, old_run_id: bytes, learner: SketchLearner, checkpoint: Checkpoint | None
+    source: DataDirectory, successor: Genesis, learner: SketchLearner, checkpoint: Checkpoint | None, last_epoch: int
 ) -> None:
     """Replacing the genesis commits the migration, and retires the node from the old run."""
     directory = DataDirectory(source.path)
-    write_atomic_file(DataDirectory(source.path, old_run_id).genesis_path, source.genesis_path.read_bytes())
+    retired_path = DataDirectory(directory.path, _read_run_id(directory)).genesis_path
+    write_atomic_file(retired_path, directory.genesis_path.read_bytes())
     with DiskStore(directory.get_successor_store_path(successor.seed)) as store:
         bind_store(store, successor)
-        if store.read_record(VOTE_LOG_KEY) is None:
-            create_initial_log(store)
         if checkpoint is not None:
-            rules = ChainRules(successor)
-            Archive(rules, store).write_snapshot(learner, Tip(rules.create_initial_state(), checkpoint))
+            archive = Archive(ChainRules(successor), store)
+            archive.write_snapshot(learner, Tip(archive.rules.create_initial_state(), checkpoint))
+            archive.read_snapshot(learner, 0)  # A node must be able to start from what is stored.
+        has_vote_log = transfer_vote_log(source, store, successor.run_id)
     if ticket := read_ticket(directory):
         run_id = successor.run_id
         write_json(directory.ticket_path, replace(ticket, run_id=run_id, trusted_epoch=0, trusted_hash=run_id))
+    directory.steering_path.unlink(missing_ok=True)  # Its signatures are bound to the old run.
     write_json(directory.genesis_path, successor)
+    _get_nonce_path(directory).unlink(missing_ok=True)
+    fields = _describe_successor(successor, directory.genesis_path, checkpoint is not None, last_epoch)
+    key = NodeKey(read_key_file(directory.key_path)) if directory.key_path.exists() else None
+    if key and find_genesis_member(successor, key) and not has_vote_log:
+        fields.append(("Vote log", f"missing; {FIRST_START_ADVICE}"))
+    print_fields(fields)
+
+
+def _describe_successor(successor: Genesis, path: Path, has_weights: bool, last_epoch: int) -> list[tuple[str, str]]:
+    predecessor, state = successor.predecessor, successor.inherited_state
+    assert predecessor is not None
+    later_epochs = f"; epochs up to {last_epoch} stay in the old run only" if last_epoch > predecessor.epoch else ""
+    adoption = f"; adopted from epoch {predecessor.adoption.source_epoch}" if predecessor.adoption else ""
+    end = "; the run stays finished unless --config extends it" if state.is_finished else ""
+    return [
+        ("Run id", successor.run_id.hex()),
+        ("Continues", f"run {predecessor.run_id.hex()} at epoch {predecessor.epoch}{later_epochs}"),
+        ("Weights", ("stored" if has_weights else "the node will download them from its peers") + adoption),
+        ("Members", f"{len(successor.members)} founders; {len(predecessor.accounts)} accounts keep their credit"),
+        ("Trained epochs", f"{state.trained_epoch_count}{end}"),
+        ("Settings", describe_change(state.controls[-1])),
+        *map(describe_steering, state.pending_steering),
+        ("Other nodes", f"loom migrate DATA_DIRECTORY --genesis FILE, with a copy of {path}"),
+        ("Operator", f"replace the genesis.json beside admission.key with a copy of {path}"),
+    ]

@@ -2,25 +2,38 @@
 
 import argparse
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from loom_mesh.audit.ledger import iterate_ledger, load_verified_state
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import AdoptWeights, Digest, PublicKey, Signature, Steering, Upgrade
+from loom_mesh.chain.records import (
+    AdoptWeights,
+    Digest,
+    PublicKey,
+    RemoveKey,
+    Signature,
+    Steering,
+    Upgrade,
+    hash_public_key,
+)
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.steering import build_steering_message, count_ready_nodes, explain_refusal
+from loom_mesh.chain.steering import build_steering_message, count_ready_nodes, explain_refusal, is_due
+from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change, explain_futile_schedule
 from loom_mesh.cli.admit import add_run_directory_option, read_latest_state
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.options import add_data_directory_option, add_source_options, parse_count, parse_index, parse_path
 from loom_mesh.cli.sources import open_source
-from loom_mesh.cli.steering_changes import add_change_parsers, describe_change
+from loom_mesh.cli.steering_changes import add_change_parsers, describe_change, describe_steering
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
+from loom_mesh.migration.successor import list_all_accounts
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file, read_key_file
 
@@ -59,9 +72,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     submit.add_argument("--timeout", type=parse_count, default=1800, metavar="SECONDS", help="default: 1800")
     add_data_directory_option(submit)
     show = add_command("show", "print the current settings, keys and scheduled changes")
-    show.set_defaults(
-        run_subcommand=lambda arguments: _print_state(read_latest_state(arguments.source, arguments.run_id))
-    )
+    show.set_defaults(run_subcommand=_show_state)
     add_source_options(show)
     keygen = add_command("keygen", "create a steering or admission key if FILE is missing, and print its public key")
     keygen.set_defaults(run_subcommand=_print_public_key)
@@ -75,6 +86,11 @@ def _add_key_option(parser: argparse.ArgumentParser, summary: str, is_required: 
 def run_command(arguments: argparse.Namespace) -> int:
     arguments.run_subcommand(arguments)
     return 0
+
+
+def _show_state(arguments: argparse.Namespace) -> None:
+    with open_source(arguments.source, arguments.run_id) as source:
+        _print_state(load_verified_state(source, source.read_latest_epoch()))
 
 
 def _print_public_key(arguments: argparse.Namespace) -> None:
@@ -100,7 +116,7 @@ def _add_signatures(path: Path, file: SteeringFile, key_paths: list[Path]) -> No
     message, keys = build_steering_message(file.run_id, file.steering), map(NodeKey, map(read_key_file, key_paths))
     signatures = dict(file.signatures) | {key.public_key: key.sign_message(message) for key in keys}
     write_json(path, replace(file, signatures=tuple(signatures.items())))
-    fields = [("Run id", file.run_id.hex()), _describe_steering(file.steering), ("Signatures", str(len(signatures)))]
+    fields = [("Run id", file.run_id.hex()), describe_steering(file.steering), ("Signatures", str(len(signatures)))]
     print_fields([*fields, ("File", f"{path} (pass it to `loom steer sign` or `loom steer submit`)")])
 
 
@@ -112,39 +128,60 @@ def _submit_file(arguments: argparse.Namespace) -> None:
     steering = replace(file.steering, signatures=tuple(indexed[: state.authority.threshold]))
     if reason := explain_refusal(file.run_id, BLS, state, steering):
         raise ValueError(f"the chain would refuse {arguments.file}: {reason}")
+    if reason := explain_futile_change(state, steering):
+        raise ValueError(f"{arguments.file} was not submitted: {reason}")
+    _wait_for_number(directory, steering, file.run_id, arguments.timeout)
+    with open_source(*location) as source:
+        for entry, next_state in iterate_ledger(source, source.read_latest_epoch(), state):
+            parent, body, state = state, entry.body, next_state
+            if state.steering_count >= steering.number:
+                break
+    if reason := explain_failed_change(parent, body, state, steering):
+        raise ValueError(f"{arguments.file} does not have its effect: {reason}")
+    _print_state(state, _describe_side_effects(parent, state, steering))
+
+
+def _wait_for_number(directory: DataDirectory, steering: Steering, run_id: bytes, timeout_seconds: int) -> None:
+    """Let the node submit `steering` until a block has used its number."""
     write_json(directory.steering_path, steering)
-    deadline, epoch = time.monotonic() + arguments.timeout, state.epoch
-    included: list[Steering] = []
-    while not included:
+    deadline = time.monotonic() + timeout_seconds
+    while (state := read_latest_state(str(directory.path), run_id.hex())).steering_count < steering.number:
+        if state.is_finished:
+            raise ValueError(f"the run finished at epoch {state.epoch}, before a block held the change")
         if time.monotonic() > deadline:
             advice = f"the node keeps submitting it until {directory.steering_path} is deleted"
-            raise TimeoutError(f"no block holds the change after {arguments.timeout} seconds; {advice}")
+            raise TimeoutError(f"no block holds the change after {timeout_seconds} seconds; {advice}")
         time.sleep(POLL_INTERVAL_SECONDS)
-        if (state := read_latest_state(*location)).steering_count >= steering.number:
-            with open_source(*location) as source:
-                bodies = [source.read_entry(index + 1).body for index in range(epoch, state.epoch)]
-            included = [operation for body in bodies for operation in body if isinstance(operation, Steering)]
     directory.steering_path.unlink(missing_ok=True)
-    if file.steering not in (replace(operation, signatures=()) for operation in included):
-        raise ValueError(f"another change took number={steering.number}; create this one again")
-    _print_state(state)
 
 
-def _describe_steering(steering: Steering) -> tuple[str, str]:
-    timing = f"from epoch {steering.epoch}" if steering.epoch else "as soon as possible"
-    return f"Change {steering.number}", f"{describe_change(steering.change)}, {timing}"
-
-
-def _print_state(state: ChainState) -> None:
+def _describe_side_effects(parent: ChainState, state: ChainState, steering: Steering) -> list[tuple[str, str]]:
     fields = [
+        (f"Withdrawn change {item.number}", describe_change(item.change))
+        for item in parent.pending_steering
+        if item not in state.pending_steering and not is_due(parent, item)
+    ]
+    if isinstance(change := steering.change, RemoveKey):
+        names = {item.key_hash: "an unregistered account" for item in list_all_accounts(parent)}
+        names |= {hash_public_key(item.identity.public_key): repr(item.identity.name) for item in state.accounts}
+        fields.append(("Removes", names.get(change.key_hash, "a key without an account, which then cannot join")))
+    return fields
+
+
+def _print_state(state: ChainState, first_fields: Sequence[tuple[str, str]] = ()) -> None:
+    fields = [
+        *first_fields,
         ("Finalized epoch", str(state.epoch)),
+        ("Trained epochs", str(state.trained_epoch_count)),
         ("Next number", str(state.steering_count + 1)),
         (f"Epoch {state.assignments[-1].epoch}", describe_change(state.controls)),
         ("Keys", describe_change(state.authority)),
         ("Protocol version", str(state.upgrade.protocol_version)),
     ]
     for steering in state.pending_steering:
-        fields.append(_describe_steering(steering))
+        fields.append(describe_steering(steering))
+        if reason := explain_futile_schedule(state).get(steering.number):
+            fields.append(("Problem", reason))
         if isinstance(steering.change, Upgrade | AdoptWeights):
             fields.append(("Ready nodes", "{} of {} needed".format(*count_ready_nodes(state, steering.change))))
     print_fields(fields)

@@ -17,6 +17,7 @@ from loom_mesh.chain.records import (
     Record,
     RemoveKey,
     RevokeInvitation,
+    Steering,
     Upgrade,
     hash_public_key,
 )
@@ -25,11 +26,11 @@ from loom_mesh.cli.admit import read_latest_state
 from loom_mesh.cli.files import convert_document, parse_toml, read_json
 from loom_mesh.cli.invitations import parse_line
 from loom_mesh.cli.options import parse_count, parse_index, parse_path
+from loom_mesh.cli.run_checks import check_same_tokenizer, pin_usable_data
 from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.crypto.signatures import decode_public_key
 from loom_mesh.learning.data.config import DataConfig
-from loom_mesh.learning.data.dataset import load_tokenizer_definition, open_dataset, pin_data_config
-from loom_mesh.learning.data.urls import is_url, redact_url
+from loom_mesh.learning.data.urls import create_public_url, is_url
 
 SUBMISSION_EPOCHS = 128  # A restore point must outlast the signing and submission of its adoption.
 
@@ -58,7 +59,12 @@ def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser
     train.add_argument(
         "--data", type=parse_path, dest="data_path", metavar="FILE", help="a TOML file with a [data] table"
     )
-    train.add_argument("--final-epoch", type=parse_index, metavar="EPOCH", help="also ends the rate's decay; 0: no end")
+    train.add_argument(
+        "--final-epoch",
+        type=parse_index,
+        metavar="EPOCH",
+        help="counts epochs with tasks; also ends the rate's decay; 0: no end",
+    )
     add_parser(
         "pause", "stop training; the mesh keeps finalizing empty blocks", lambda *_: ChangeTraining(is_paused=True)
     )
@@ -71,7 +77,9 @@ def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser
         "--url", default="", help="a public node's API, from which nodes without the old deltas download"
     )
     remove = add_parser("remove", "ban a node, or revoke the ticket of a key; earned credit stays", _remove_key)
-    remove.add_argument("node", metavar="KEY", help="a public key as /v1/credits lists it, or a member file")
+    remove.add_argument(
+        "node", type=_parse_key_or_path, metavar="KEY", help="a public key as /v1/credits lists it, or a member file"
+    )
     revoke = add_parser("revoke", "revoke an unused invitation", _revoke_invitation)
     revoke.add_argument("invitation", metavar="LINE")
     rotate = add_parser("rotate", "replace the admission key and the steering keys", _rotate_keys)
@@ -101,6 +109,10 @@ def parse_public_key(text: str) -> bytes:
     return bytes.fromhex(text)
 
 
+def _parse_key_or_path(text: str) -> bytes | Path:
+    return parse_public_key(text) if re.fullmatch("[0-9a-fA-F]{32,}", text) else parse_path(text)
+
+
 def describe_change(change: Record) -> str:
     def format_value(value: object) -> str:
         if isinstance(value, tuple):
@@ -113,6 +125,11 @@ def describe_change(change: Record) -> str:
         f"{name}={format_value(value)}" for name, value in msgspec.structs.asdict(change).items() if value is not None
     )
     return f"{type(change).__name__}({', '.join(fields)})"
+
+
+def describe_steering(steering: Steering) -> tuple[str, str]:
+    timing = f"from epoch {steering.epoch}" if steering.epoch else "as soon as possible"
+    return f"Change {steering.number}", f"{describe_change(steering.change)}, {timing}"
 
 
 def _convert_arguments(arguments: argparse.Namespace, change_type: type[Value]) -> Value:
@@ -129,14 +146,11 @@ def _convert_arguments(arguments: argparse.Namespace, change_type: type[Value]) 
 
 def _read_data_config(path: Path, genesis: Genesis) -> DataConfig:
     """Verify the new data, and check that the run's model can train on it."""
-    model, table = genesis.config.model, parse_toml(path).get("data")
-    if table is None:
+    if (table := parse_toml(path).get("data")) is None:
         raise ValueError(f"{path} has no [data] table")
-    data = pin_data_config(convert_document(table, DataConfig, path), show_progress=True)
-    open_dataset(data, model.vocabulary_size).sample_batch(b"", 1, model.sequence_length)
-    new, old = (load_tokenizer_definition(item, model.vocabulary_size) for item in (data, genesis.config.data))
-    if new != old:
-        raise ValueError(f"the data in {path} has another tokenizer than the run")
+    stated_data = convert_document(table, DataConfig, path)
+    data = pin_usable_data(stated_data, genesis.config.model)
+    check_same_tokenizer(stated_data, genesis.config)
     if (size := len(msgspec.msgpack.encode(data))) > (limit := genesis.plan.body_bytes // 2):
         raise ValueError(f"the [data] table in {path} takes {size} bytes, but a block has room for {limit}")
     return data
@@ -152,7 +166,7 @@ def _change_training(arguments: argparse.Namespace, genesis: Genesis) -> ChangeT
 def _adopt_weights(arguments: argparse.Namespace, genesis: Genesis) -> AdoptWeights:
     if not arguments.source:
         raise ValueError("`loom steer adopt` needs --source, from which it reads the restore points")
-    if arguments.url and not (is_url(arguments.url) and redact_url(arguments.url) == arguments.url):
+    if arguments.url and not (is_url(arguments.url) and create_public_url(arguments.url) == arguments.url):
         raise ValueError("--url becomes public, so it must be an http:// or https:// URL without credentials")
     state = read_latest_state(arguments.source, genesis.run_id.hex())
     lasting = [
@@ -165,13 +179,15 @@ def _adopt_weights(arguments: argparse.Namespace, genesis: Genesis) -> AdoptWeig
 
 
 def _remove_key(arguments: argparse.Namespace, genesis: Genesis) -> RemoveKey:
-    if re.fullmatch("[0-9a-fA-F]{192}", arguments.node):
-        return RemoveKey(hash_public_key(bytes.fromhex(arguments.node)))
-    return RemoveKey(hash_public_key(read_json(parse_path(arguments.node), Member).identity.public_key))
+    node = arguments.node
+    return RemoveKey(hash_public_key(node if isinstance(node, bytes) else read_json(node, Member).identity.public_key))
 
 
 def _revoke_invitation(arguments: argparse.Namespace, genesis: Genesis) -> RevokeInvitation:
-    invitation = parse_line(arguments.invitation).invitation
+    line = parse_line(arguments.invitation)
+    if line.run_id != genesis.run_id:
+        raise ValueError(f"the invitation is for run {line.run_id.hex()}, not for run {genesis.run_id.hex()}")
+    invitation = line.invitation
     return RevokeInvitation(derive_update_key(invitation.secret)[:INVITATION_ID_BYTES], invitation.expiry_epoch)
 
 

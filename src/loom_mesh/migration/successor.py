@@ -1,16 +1,21 @@
 """What a successor run inherits from the run that it continues."""
 
+from collections import Counter
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.genesis import Genesis, Member, Predecessor
-from loom_mesh.chain.records import ExpiredAccount, Identity, hash_public_key
+from loom_mesh.chain.credit import locate_attempt
+from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
+from loom_mesh.chain.records import AdoptWeights, ExpiredAccount, Identity, Upgrade, hash_public_key
 from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.crypto.signatures import SIGNATURE_BYTES
+from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.migration import records
 from loom_mesh.migration.ledger import Ledger
@@ -21,9 +26,9 @@ _KEPT_TRAINING_FIELDS = ("seed", "local_step_count", "sequences_per_step", "lear
 
 class Inheritance(NamedTuple):
     config: RunConfig
-    admission_key: bytes
+    state: InheritedState
     members: list[Member]  # The default founders.
-    predecessor: Predecessor  # Without its `weights_root`.
+    predecessor: Predecessor  # Without its `weights_root` and `state`.
 
 
 def inherit_released_run(genesis: records.Genesis, ledger: Ledger) -> Inheritance:
@@ -31,7 +36,6 @@ def inherit_released_run(genesis: records.Genesis, ledger: Ledger) -> Inheritanc
     mesh = {
         name: value for name, value in msgspec.structs.asdict(old.mesh).items() if name in MeshConfig.__struct_fields__
     }
-    mesh["final_epoch"] = _count_remaining_epochs(old.mesh.final_epoch, ledger.epoch)
     training = TrainingConfig(**{name: getattr(old.training, name) for name in _KEPT_TRAINING_FIELDS})
     config = RunConfig(old.name, old.model, old.data, training, MeshConfig(**mesh))
     founders = (ledger.accounts[node_id] for node_id in ledger.registry if node_id not in ledger.banned)
@@ -41,16 +45,75 @@ def inherit_released_run(genesis: records.Genesis, ledger: Ledger) -> Inheritanc
         for node_id, account in enumerate(ledger.accounts)
     )
     predecessor = Predecessor(genesis.run_id, ledger.epoch, ledger.block_hash, bytes(DIGEST_BYTES), accounts)
-    return Inheritance(config, genesis.admission_key, members, predecessor)
+    state = replace(
+        create_default_inheritance(config, genesis.admission_key),
+        trained_epoch_count=ledger.epoch,
+        is_finished=0 < (old.mesh.final_epoch or 0) <= ledger.epoch,
+    )
+    return Inheritance(config, state, members, predecessor)
 
 
 def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
-    """There are no default founders, since the registry has lost its quorum."""
-    mesh = replace(genesis.config.mesh, final_epoch=_count_remaining_epochs(state.controls.final_epoch, state.epoch))
-    accounts = list_all_accounts(state)
-    predecessor = Predecessor(genesis.run_id, state.epoch, state.block_hash, bytes(DIGEST_BYTES), tuple(accounts))
-    config = replace(genesis.config, mesh=mesh, initial_weights_hash=None)
-    return Inheritance(config, state.authority.admission_key, [], predecessor)
+    """There are no default founders, since the registry has lost its quorum.
+
+    No block of the successor can name an old epoch, so the migration itself performs an upcoming adoption.
+    """
+    open_credits = _count_open_credits(state)
+    credits = tuple(credit + open_credits[node_id] for node_id, credit in enumerate(state.credits))
+    predecessor = Predecessor(
+        genesis.run_id,
+        state.epoch,
+        state.block_hash,
+        bytes(DIGEST_BYTES),
+        tuple(list_all_accounts(replace(state, credits=credits))),
+        earlier_run_ids=genesis.ancestor_run_ids,
+        adoption=find_upcoming_adoption(state) or msgspec.UNSET,
+    )
+    pending_steering = tuple(
+        replace(item, epoch=max(0, item.epoch - state.epoch))
+        for item in state.pending_steering
+        if not isinstance(item.change, AdoptWeights)
+        and not (isinstance(item.change, Upgrade) and item.change.protocol_version <= PROTOCOL_VERSION)
+    )
+    inherited_state = InheritedState(
+        state.authority,
+        tuple(replace(item.controls, adoption=None, adoption_epoch=0) for item in state.assignments),
+        state.steering_count,
+        pending_steering,
+        state.trained_epoch_count,
+        state.assignments[0].first_sequence_index,
+        state.merged_token_count,
+        state.is_finished,
+    )
+    return Inheritance(replace(genesis.config, initial_weights_hash=None), inherited_state, [], predecessor)
+
+
+def has_same_content(first: DataConfig, second: DataConfig) -> bool:
+    return first.source == second.source and replace(first, location=second.location, mirrors=second.mirrors) == second
+
+
+def replace_config(inheritance: Inheritance, config: RunConfig) -> Inheritance:
+    """A steered value stays in force unless `config` changes that setting of the old genesis."""
+    old_config, state = inheritance.config, inheritance.state
+    old, new = (create_default_inheritance(item, b"").controls[0] for item in (old_config, config))
+    changes: dict[str, object] = {}
+    if (new.sequence_count, new.task_seconds) != (old.sequence_count, old.task_seconds):
+        changes |= {"sequence_count": new.sequence_count, "task_seconds": new.task_seconds}
+    if config.training.learning_rate_scale != old_config.training.learning_rate_scale:
+        changes["learning_rate_scale"] = 1.0
+    if not has_same_content(config.data, old_config.data):
+        changes["data"] = None
+    if new.final_epoch != old.final_epoch:
+        if new.final_epoch != state.controls[-1].final_epoch:
+            if 0 < new.final_epoch <= state.trained_epoch_count:
+                raise ValueError(
+                    f"mesh.final_epoch={new.final_epoch} includes the {state.trained_epoch_count} epochs that the run "
+                    "has trained, so it must be larger"
+                )
+            state = replace(state, is_finished=False)
+        changes["final_epoch"] = new.final_epoch
+    state = replace(state, controls=tuple(replace(controls, **changes) for controls in state.controls))
+    return inheritance._replace(config=replace(config, initial_weights_hash=None), state=state)
 
 
 def list_all_accounts(state: ChainState) -> list[ExpiredAccount]:
@@ -61,6 +124,20 @@ def list_all_accounts(state: ChainState) -> list[ExpiredAccount]:
     return accounts + [account for bucket in state.expired_accounts.values() for account in bucket]
 
 
-def _count_remaining_epochs(final_epoch: int | None, epoch: int) -> int | None:
-    """The successor of a finished run has no end."""
-    return final_epoch - epoch if final_epoch and final_epoch > epoch else None
+def _count_open_credits(state: ChainState) -> Counter[int]:
+    """Return by node id the merged updates whose receipts the old run can no longer finalize.
+
+    Nobody can prove them now. They go to the members of their groups, except those that all recent receipts omit.
+    """
+    has_credit: dict[int, bool] = {}
+    for period in state.credit_periods:
+        for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
+            if epoch_mask or (period.key and locate_attempt(period, state.epoch)[0] > 0):
+                has_credit[node_id] = has_credit.get(node_id) or epoch_mask > 0
+    credits: Counter[int] = Counter()
+    for period in () if state.is_finished else state.credit_periods:
+        if not period.key or locate_attempt(period, state.epoch)[0] < 1:
+            for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
+                if has_credit.get(node_id, True) and node_id not in state.banned:
+                    credits[node_id] += (period.epoch_mask & ~epoch_mask).bit_count()
+    return credits

@@ -22,6 +22,7 @@ class RuntimeInfo(msgspec.Struct, frozen=True):
 
 class _PredecessorHeader(msgspec.Struct, frozen=True):
     run_id: bytes
+    earlier_run_ids: tuple[bytes, ...] = ()
 
 
 class GenesisHeader(msgspec.Struct, frozen=True):
@@ -54,9 +55,11 @@ class DataDirectory:
         return self.path / f"store-{genesis_seed[:8].hex()}"
 
     def find_predecessor(self) -> "DataDirectory | None":
+        """Return the latest earlier run that is stored. The node may have missed the direct predecessor."""
         header = self.read_genesis_header().predecessor
-        directory = DataDirectory(self.path, header.run_id) if header else self
-        return directory if directory.genesis_path != self.genesis_path and directory.genesis_path.is_file() else None
+        run_ids = (header.run_id, *header.earlier_run_ids) if header else ()
+        runs = (DataDirectory(self.path, run_id) for run_id in run_ids)
+        return next((run for run in runs if run.genesis_path != self.genesis_path and run.genesis_path.is_file()), None)
 
     def read_genesis_header(self) -> GenesisHeader:
         try:

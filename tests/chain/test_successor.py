@@ -1,0 +1,183 @@
+import random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
+from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.hyperparameters import compute_rate_share
+from loom_mesh.migration.successor import inherit_current_run, list_all_accounts, replace_config
+
+EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "upgrade"}
+CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit_periods", "pending_steering"}
+RESET_FIELDS = {
+    "the successor is a new chain": {"epoch", "block_hash", "history_peaks", "beacon"},
+    "its founders are a new registry": {
+        "registry",
+        "removal_epochs",
+        "candidates",
+        "roster_changes",
+        "retained_leavers",
+    },
+    "all nodes restart": {"missed_heartbeats", "attendance_epoch", "attendance_leaders", "failed_leaders"},
+    "roles are drawn again": {"assignments", "next_leader", "omitting_leaders", "merger_miss_counts"},
+    "they name epochs that only the old run stores": {"recent", "audits", "restore_points"},
+    "an invitation is valid in one run": {"used_invitations"},
+    "running nodes declare them again": {"pace_declarations"},
+}
+
+
+def migrate_chain(chain, keys=None):
+    keys = keys or chain.keys
+    members = [create_member(key, "founder", ("127.0.0.1", 1000 + index)) for index, key in enumerate(keys)]
+    config, state, _, predecessor = inherit_current_run(chain.genesis, chain.state)
+    predecessor = replace(predecessor, state=state)
+    chain.genesis = create_genesis(config, state.authority.admission_key, members, b"", chain.scheme, predecessor)
+    chain.keys, chain.rules = list(keys), ChainRules(chain.genesis, chain.scheme)
+    chain.state = chain.rules.create_initial_state()
+
+
+def steer_chain(chain, change, epoch=0, key=None):
+    steering = Steering(chain.state.steering_count + 1, epoch, change)
+    signature = (key or chain.admission_key).sign_message(build_steering_message(chain.genesis.run_id, steering))
+    return replace(steering, signatures=((0, signature),))
+
+
+def test_every_field_of_the_state_is_inherited_or_reset_for_a_reason(create_chain):
+    assert set(ChainState.__struct_fields__) == EQUAL_FIELDS.union(CONVERTED_FIELDS, *RESET_FIELDS.values())
+    chain = create_chain()
+    keys = tuple(key.public_key for key in chain.keys[:3])
+    chain.append_block(steer_chain(chain, ChangeTraining(5, 0.5, 90, True, data=DataConfig(seed=7))))
+    old_state = chain.append_block(steer_chain(chain, Authority(keys[0], keys, 2)))
+    old_state = chain.state = replace(old_state, is_finished=True)
+    migrate_chain(chain)
+    for name in EQUAL_FIELDS:
+        assert getattr(chain.state, name) == getattr(old_state, name), name
+    assert msgspec.msgpack.decode(chain.state.encode_fields(), type=ChainState).trained_epoch_count == 2
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(chain.genesis), type=Genesis).run_id == chain.genesis.run_id
+
+
+def test_banned_key_cannot_found_a_successor(chain):
+    chain.append_block(steer_chain(chain, RemoveKey(hash_public_key(chain.keys[0].public_key))))
+    with pytest.raises(ValueError, match="is banned"):
+        migrate_chain(chain)
+
+
+def test_open_credit_omits_a_member_that_every_recent_receipt_omits(create_chain):
+    chain = create_chain(4, group_count=1)
+    for _ in range(10):
+        chain.append_block()
+    first, *others = chain.state.credit_periods
+    chain.state = replace(chain.state, credit_periods=(replace(first, key=b"key", credited=(0, 1, 1, 1)), *others))
+    migrate_chain(chain)
+    assert [chain.state.credits[node_id] for node_id in first.members] == [0, 9, 9, 9]
+
+
+def test_config_replaces_only_the_steered_values_whose_settings_it_changes(create_chain):
+    chain = create_chain(final_epoch=50)
+    chain.append_block(steer_chain(chain, ChangeTraining(5, 0.5, 90, data=DataConfig(seed=7))))
+    inheritance, config = inherit_current_run(chain.genesis, chain.state), chain.genesis.config
+    assert replace_config(inheritance, replace(config, name="renamed")).state == inheritance.state
+    changed = replace(config, data=DataConfig(seed=8), mesh=replace(config.mesh, final_epoch=70))
+    controls = replace_config(inheritance, changed).state.controls[-1]
+    assert controls == replace(chain.state.controls, data=None, final_epoch=70)
+
+
+class RunModel:
+    """A run without migrations, in which a node is credited for every task that it is assigned."""
+
+    def __init__(self, chain):
+        self.epoch = self.task_count = self.sequence_index = 0
+        self.depth, self.steering_key = chain.genesis.config.mesh.pipeline_depth, chain.admission_key
+        self.controls = dict.fromkeys(range(1, self.depth + 1), chain.state.controls)  # By epoch.
+        self.accounts = {hash_public_key(key.public_key): (0, False) for key in chain.keys}
+        self.schedule = []
+
+    def append_block(self, chain, operations):
+        self.epoch += 1
+        assignment, controls, config = chain.state.assignments[0], self.controls[self.epoch], chain.genesis.config
+        assert (assignment.controls, assignment.has_task) == (controls, not controls.is_paused)
+        if assignment.has_task:
+            self.task_count += 1
+            plain_settings = replace(assignment.settings, final_epoch=controls.final_epoch)
+            share = compute_rate_share(config.model, config.training, assignment.settings, assignment.epoch)
+            assert share == compute_rate_share(config.model, config.training, plain_settings, self.task_count)
+            assert assignment.first_sequence_index == self.sequence_index
+            self.sequence_index += controls.sequence_count
+            for node_id in assignment.groups[0]:
+                credit, is_banned = self.accounts[key_hash := hash_public_key(chain.keys[node_id].public_key)]
+                self.accounts[key_hash] = credit + (not is_banned), is_banned
+        chain.append_block(*operations, is_empty=not assignment.has_task)
+        self._activate_changes()
+
+    def _activate_changes(self):
+        controls, schedule, self.schedule = self.controls[self.epoch + self.depth - 1], self.schedule, []
+        old_key = self.steering_key
+        for epoch, change, key in schedule:
+            if epoch > self.epoch + self.depth * isinstance(change, ChangeTraining):
+                self.schedule.append((epoch, change, key))
+            elif isinstance(change, ChangeTraining):
+                values = msgspec.structs.asdict(change)
+                controls = replace(controls, **{name: value for name, value in values.items() if value is not None})
+            elif isinstance(change, RemoveKey):
+                self.accounts[change.key_hash] = 0, True  # A ban forfeits open credit, so it is not compared.
+            else:
+                self.steering_key = key
+        self.controls[self.epoch + self.depth] = controls
+        self.schedule = self.schedule if self.steering_key is old_key else []
+
+    def compare_state(self, chain):
+        assert chain.state.authority.steering_keys == (self.steering_key.public_key,)
+        assert chain.state.controls == self.controls[self.epoch + self.depth]
+        assert [item.change for item in chain.state.pending_steering] == [change for _, change, _ in self.schedule]
+        accounts = inherit_current_run(chain.genesis, chain.state).predecessor.accounts
+        assert {
+            item.key_hash: (item.credit * (not item.is_banned), item.is_banned) for item in accounts
+        } == self.accounts
+
+
+def draw_change(generator, keys, new_key):
+    changes = [
+        ChangeTraining(is_paused=generator.random() < 0.4),
+        ChangeTraining(is_paused=generator.random() < 0.4),
+        ChangeTraining(generator.randint(1, 99), generator.uniform(0.1, 2), generator.randint(200, 300)),
+        ChangeTraining(data=DataConfig(seed=generator.randint(1, 99))),
+        RemoveKey(hash_public_key(generator.choice(keys[:3]).public_key)),
+        Authority(new_key.public_key, (new_key.public_key,), 1),
+    ]
+    return generator.choice(changes)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_steering_churn_and_migrations_follow_the_model(create_chain, seed):
+    generator = random.Random(seed)
+    chain = create_chain(10, group_count=1, final_epoch=200, pipeline_depth=generator.randint(1, 3))
+    model, keys = RunModel(chain), list(chain.keys)
+    for step in range(120):
+        action, state, operations = generator.choice(["steer", "steer", "leave", "return", "wait"]), chain.state, []
+        banned_hashes = {account.key_hash for account in list_all_accounts(state) if account.is_banned}
+        admitted = [key for key in keys if hash_public_key(key.public_key) not in banned_hashes]
+        if state.epoch == 15 or generator.random() < 0.1:  # Without receipts, the periods expire soon after.
+            migrate_chain(chain, generator.sample(admitted, generator.randint(4, len(admitted))))
+        else:
+            if action == "steer":
+                new_key, delay = chain.create_key(f"holder{step}"), generator.choice([0, generator.randint(1, 20)])
+                change = draw_change(generator, keys, new_key)
+                operations.append(steer_chain(chain, change, state.epoch + delay, model.steering_key))
+                model.schedule.append((model.epoch + delay, change, new_key))
+            elif action == "leave":
+                operations.append(chain.create_departure(generator.choice(state.registry)))
+            elif action == "return" and (key := generator.choice(admitted)) in chain.keys:
+                operations.append(chain.create_presence(chain.keys.index(key)))
+            elif action == "return":
+                join = Join(Identity(key.public_key, key.transport_key, ""), b"", b"", epoch=state.epoch)
+                operations.append(chain.sign_operation(join, key))
+                assert chain.is_accepted(operations[0])
+                chain.keys.append(key)
+            model.append_block(chain, operations)
+        model.compare_state(chain)

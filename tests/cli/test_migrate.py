@@ -1,0 +1,152 @@
+import argparse
+import os
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.admission import create_ticket
+from loom_mesh.chain.records import AdoptWeights, Identity, Steering, list_part_digests
+from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.files import write_json
+from loom_mesh.cli.node_files import PeerList, RunFiles, check_admission, read_run_files
+from loom_mesh.cli.sources import open_stored_run
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.storage.archive import Archive
+
+
+def migrate_chain(run_loom, chain, options="", founder_count=4, path=None):
+    paths = [Path(f"member{index}.json") for index in range(founder_count)]
+    for member_path, member in zip(paths, chain.genesis.members, strict=False):
+        write_json(member_path, member)
+    return run_loom(f"migrate --device numpy {options}", path or chain.directory.path, "--members", *paths)
+
+
+@pytest.fixture
+def continue_chain(run_loom, request):
+    """Return a function that migrates a stored chain, which then appends to the successor."""
+
+    def switch_chain(chain):
+        assert (result := migrate_chain(run_loom, chain)).exit_status == 0, result.stderr
+        chain.genesis = read_genesis(chain.directory)
+        chain.archive = Archive(ChainRules(chain.genesis), chain.directory.open_store())
+        request.addfinalizer(chain.archive.store.close)
+        chain.tips = [chain.archive.read_snapshot(chain.learner, 0)]
+        return chain
+
+    return switch_chain
+
+
+def read_first_weights(directory):
+    learner = create_learner(read_genesis(directory).config, device="numpy")
+    with open_stored_run(directory) as archive:
+        return dict(learner.get_weights(archive.read_snapshot(learner, 0).checkpoint))
+
+
+def test_rehearsal_on_a_copy_has_another_run_id_and_a_repetition_has_the_same(stored_chain, run_loom):
+    copy = DataDirectory(shutil.copytree(stored_chain.directory.path, Path("copy")))
+    run_ids = []
+    for directory in (copy, stored_chain.directory, stored_chain.directory):
+        assert migrate_chain(run_loom, stored_chain, path=directory.path).exit_status == 0
+        run_ids.append(read_genesis(directory).run_id)
+    assert run_ids[0] != run_ids[1] == run_ids[2]
+
+
+def test_repetition_of_a_failed_migration_leaves_no_second_store(stored_chain, run_loom, monkeypatch):
+    def replace_file(source, target, replace_file=os.replace):
+        if Path(target).name == "genesis.json":
+            raise OSError("the disk is full")
+        replace_file(source, target)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "replace", replace_file)
+        assert migrate_chain(run_loom, stored_chain).exit_status == 2
+    assert migrate_chain(run_loom, stored_chain).exit_status == 0
+    assert len(list(stored_chain.directory.path.glob("store-*"))) == 1
+
+
+@pytest.mark.parametrize(("old_depth", "new_depth"), [(2, 3), (3, 1)])
+def test_other_pipeline_depth_keeps_the_weights(create_stored_chain, run_loom, old_depth, new_depth):
+    chain = create_stored_chain(pipeline_depth=old_depth).append_epochs(2)
+    Path("run.toml").write_text(Path("run.toml").read_text() + f"pipeline_depth = {new_depth}")
+    assert migrate_chain(run_loom, chain, "--config run.toml").exit_status == 0
+    np.testing.assert_equal(read_first_weights(chain.directory), dict(chain.learner.get_weights(chain.tip.checkpoint)))
+
+
+def test_final_epoch_of_a_config_includes_the_trained_epochs(stored_chain, run_loom):
+    Path("run.toml").write_text(Path("run.toml").read_text() + "final_epoch = 5")
+    assert "includes the 6 epochs" in migrate_chain(run_loom, stored_chain, "--config run.toml").stderr
+    assert read_genesis(stored_chain.directory) == stored_chain.genesis
+
+
+def test_migration_performs_an_upcoming_adoption(stored_chain, run_loom):
+    chain = stored_chain
+    steering = Steering(1, 0, AdoptWeights(2, chain.archive.read_weights_root(2)))
+    signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
+    chain.append_epoch(body=(replace(steering, signatures=((0, signature),)),))
+    assert "adopted from epoch 2" in migrate_chain(run_loom, chain).stdout
+    expected_weights = dict(chain.learner.get_weights(chain.tips[2].checkpoint))
+    np.testing.assert_equal(read_first_weights(chain.directory), expected_weights)
+
+
+def test_pruned_deltas_prevent_neither_a_migration_nor_an_export_of_the_old_run(stored_chain, run_loom):
+    chain = stored_chain
+    command = f"export --device numpy --run-id {chain.run_id} --epoch 3 --output-directory"
+    assert run_loom(command, "before", chain.directory.path).exit_status == 0
+    for epoch in range(2, 7):
+        chain.archive.store.delete_blobs(list_part_digests(chain.archive.read_entry(epoch).manifest))
+    assert migrate_chain(run_loom, chain).exit_status == 0
+    np.testing.assert_equal(read_first_weights(chain.directory), dict(chain.learner.get_weights(chain.tip.checkpoint)))
+    assert run_loom(command, "after", chain.directory.path).exit_status == 0
+    assert Path("after/model.safetensors").read_bytes() == Path("before/model.safetensors").read_bytes()
+
+
+@pytest.mark.parametrize("has_store", [True, False])
+@pytest.mark.parametrize("follows_each", [True, False])
+def test_offline_node_or_key_backup_follows_two_migrations(
+    stored_chain, run_loom, continue_chain, has_store, follows_each
+):
+    chain, ignore = stored_chain, None if has_store else shutil.ignore_patterns("store")
+    offline = DataDirectory(shutil.copytree(chain.directory.path, Path("offline"), ignore=ignore))
+    for path in (Path("first.json"), Path("second.json")):
+        write_json(path, continue_chain(chain).append_epochs(1).genesis)
+    for path in ["first.json"] * follows_each + ["second.json"]:
+        assert (result := run_loom("migrate --device numpy offline --genesis", path)).exit_status == 0, result.stderr
+    assert read_genesis(offline) == chain.genesis
+    assert "is no successor" in run_loom("migrate offline --genesis first.json").stderr
+    assert run_loom(f"credits offline --run-id {chain.run_id}").exit_status == (0 if has_store else 2)
+
+
+def test_accounts_and_unused_tickets_stay_admitted_after_two_migrations(stored_chain, run_loom, continue_chain):
+    chain, key, run_id = stored_chain, NodeKey(bytes(range(32))), stored_chain.genesis.run_id
+    ticket = create_ticket(run_id, chain.keys[0], Identity(key.public_key, key.transport_key, ""), 0, run_id)
+    write_json(chain.directory.ticket_path, ticket)
+    assert migrate_chain(run_loom, continue_chain(chain).append_epochs(1), founder_count=3).exit_status == 0
+    files = read_run_files(argparse.Namespace(ticket=None, genesis=None), chain.directory)
+    check_admission(files, key)
+    check_admission(RunFiles(files.genesis, None, PeerList()), chain.keys[3])
+    with pytest.raises(ValueError, match="not in the genesis"):
+        check_admission(RunFiles(files.genesis, None, PeerList()), key)
+
+
+@pytest.mark.parametrize("command", ["invite", "admit member0.json", "steer pause"])
+def test_operator_commands_refuse_the_retired_run(stored_chain, run_loom, command):
+    write_json(Path("genesis.json"), stored_chain.genesis)
+    migrate_chain(run_loom, stored_chain)
+    result = run_loom(f"{command} --source", stored_chain.directory.path)
+    assert result.exit_status == 2 and "was migrated" in result.stderr
+
+
+def test_mistyped_key_is_not_removed(stored_chain, run_loom):
+    write_json(Path("genesis.json"), stored_chain.genesis)
+    run_loom("steer keygen admission.key")
+    key = stored_chain.keys[1].public_key
+    result = run_loom("steer remove --number 1", (key[:-1] + bytes([key[-1] ^ 1])).hex())
+    assert result.exit_status == 2 and "is not a public key" in result.stderr
+    assert run_loom("steer remove --number 1", key.hex()).exit_status == 0
