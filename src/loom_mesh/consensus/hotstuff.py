@@ -104,6 +104,7 @@ class Consensus:
         self._proposals: dict[int, Proposal] = {}
         self._rejected_views: set[int] = set()
         self._equivocated_views: set[int] = set()
+        self._double_voters: set[int] = set()
         self._view_time = self._block_time = outbox.time()  # When the view opened, and since when votes are possible.
         self._template: BlockTemplate | None = None
         self._derived_block: Block | None = None
@@ -193,7 +194,12 @@ class Consensus:
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         topic = contribution.topic
         if self._is_open(topic) and abs(topic.index - self.log.view) <= VIEWS_PER_ROUND:
-            self._get_aggregation(topic.kind, topic.index).handle_contribution(sender, contribution)
+            aggregation = self._get_aggregation(topic.kind, topic.index)
+            aggregation.handle_contribution(sender, contribution)
+            is_checked = contribution.level == 0 and topic.kind != Kind.TIMEOUT and sender not in self._double_voters
+            if is_checked and (evidence := aggregation.find_equivocation(contribution.index)):
+                self._double_voters.add(sender)
+                self._outbox.emit(SubmitOperation(evidence))
 
     def handle_acknowledgement(self, sender: int, acknowledgement: Acknowledgement) -> None:
         """A node that is reachable again may have seen other views."""

@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from loom_mesh.exact.cpu.backend import UnfusedCpuBackend
+from loom_mesh.exact.float_mode import call_in_checked_mode
 from loom_mesh.exact.formulas import OPERAND_BITS
 from loom_mesh.exact.interface import Backward, FloatArray
 from loom_mesh.exact.numpy_backend import NumpyBackend
@@ -52,7 +53,11 @@ class ThreadedBackend(UnfusedCpuBackend):
         self, shape: tuple[int, ...], indices: Iterable[Any], compute_block: Callable[[Any], FloatArray]
     ) -> FloatArray:
         result = np.empty(shape, np.float32)
-        list(self._pool.executor.map(lambda index: result.__setitem__(index, compute_block(index)), indices))
+
+        def fill_block(index: Any) -> None:
+            result[index] = call_in_checked_mode(functools.partial(compute_block, index))
+
+        list(self._pool.executor.map(fill_block, indices))
         return result
 
     def multiply_matrices(

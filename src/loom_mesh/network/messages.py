@@ -111,6 +111,14 @@ class PollReply(Record, frozen=True, tag=10):
     epoch_milliseconds: Index = 0  # The usual interval between two finalizations, or a longer task.
 
 
+class ChainComparison(Record, frozen=True, tag=41):
+    """A commit certificate of the sender, and what it knows about the two chains. 0 means that it knows no epoch."""
+
+    certificate: Certificate
+    common_epoch: Index = 0
+    differing_epoch: Index = 0
+
+
 class AdmissionRefusal(Record, frozen=True, tag=92):
     """Answers an invalid TicketProof."""
 
@@ -186,7 +194,16 @@ ConsensusMessage: TypeAlias = (
     | BroadcastRequest
     | ViewStatus
 )
-Message: TypeAlias = ConsensusMessage | ResultVote | MembershipMessage | Poll | PollReply | SyncMessage | CustodyMessage
+Message: TypeAlias = (
+    ConsensusMessage
+    | ResultVote
+    | MembershipMessage
+    | Poll
+    | PollReply
+    | ChainComparison
+    | SyncMessage
+    | CustodyMessage
+)
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
@@ -194,7 +211,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 def get_throttled_account(message: Message | None) -> TrafficAccount | None:
     """Return the receiver's account that must be open for `message`. Votes, replies and pushes need none."""
     match message:
-        case Poll() | ViewStatus():
+        case Poll() | ChainComparison() | ViewStatus():
             return TrafficAccount.POLLING
         case Submission() | LeaveRequest() | Claim() | CustodyQuery():
             return TrafficAccount.MEMBERSHIP

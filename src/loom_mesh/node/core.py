@@ -51,6 +51,7 @@ from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
+    ChainComparison,
     ConsensusMessage,
     CustodyMessage,
     MembershipMessage,
@@ -82,6 +83,7 @@ from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.admission import TicketExchange
+from loom_mesh.sync.fork_detector import ForkDetector
 from loom_mesh.sync.handover import HandoverChanged
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, EntriesSkipped, EntryVerified, LedgerAdvanced
 from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS
@@ -135,6 +137,7 @@ class NodeCore:
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
         contacts = environment.transport.list_contacts()[:MAX_RESPONSIVE_PEERS]
+        self._forks = ForkDetector(self.outbox, self.archive, self.ledger)
         self._poller = Poller(self.outbox, local, self.ledger, list(map(Peer, contacts)))
         profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
         if self.local.node_id is not None:
@@ -227,6 +230,7 @@ class NodeCore:
             case EpochClaimed(transport_key, epoch):
                 self._tickets.handle_claim(Peer(transport_key), epoch, self.ledger.state)
                 self._sync.handle_claim(transport_key, epoch)
+                self._forks.handle_claim(Peer(transport_key), epoch, self.local.timing.epoch_seconds)
                 self._submit_catch_up_presence()
             case EntryVerified(parent, entry):
                 self._votes.inspect_entry(parent, entry)
@@ -346,6 +350,7 @@ class NodeCore:
         sender = state.find_node_id(peer.transport_key)
         if (
             peer.transport_key == self.local.key.transport_key
+            or self._forks.has_found_fork
             or peer.transport_key in self._ignored_keys
             or (sender in state.banned and sender not in state.registry)
         ):
@@ -353,9 +358,14 @@ class NodeCore:
         message = decode_message(payload)
         if account := get_throttled_account(message):
             self.transport.record_request(peer.transport_key, account)
+        if isinstance(message, Certificate) and sender is not None:
+            self._forks.handle_comparison(peer, ChainComparison(message), self.local.timing.epoch_seconds)
         match message:
             case None:
                 pass
+            case ChainComparison():
+                if self._tickets.is_admitted(peer.transport_key) or self._forks.is_comparing_with(peer):
+                    self._forks.handle_comparison(peer, message, self.local.timing.epoch_seconds)
             case Poll():
                 self._poller.handle_poll(peer, message, self._tickets.is_admitted(peer.transport_key))
             case PollReply():

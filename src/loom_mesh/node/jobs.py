@@ -10,6 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from queue import SimpleQueue
 
+from loom_mesh.exact.float_mode import call_in_checked_mode, check_float_mode
 from loom_mesh.node.environment import JobQueue, Result
 
 _THROTTLED_QUEUES = (JobQueue.TRAINING, JobQueue.AUDIT)
@@ -59,7 +60,7 @@ class ThreadJobRunner:
 
     def _run_job(self, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
         try:
-            callback = partial(on_done, job())
+            callback = partial(on_done, call_in_checked_mode(job))
         except BaseException as error:
             callback = partial(_raise_error, error)
         with contextlib.suppress(RuntimeError):  # The event loop is closed.
@@ -67,6 +68,7 @@ class ThreadJobRunner:
 
     def _deliver_result(self, callback: Callable[[], None]) -> None:
         if not self._closed.is_set():
+            check_float_mode()
             callback()
 
 

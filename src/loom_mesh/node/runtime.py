@@ -240,6 +240,8 @@ class _NodeProcess:
         if name == "storage_error" and not self._has_logged_storage_error:
             self._has_logged_storage_error = True
             logger.warning("%s; the node casts no vote until a retry succeeds", fields["reason"])
+        if name == "fork_detected":
+            logger.warning("ALARM: epoch %s has two certified hashes: %s", fields["epoch"], fields["hashes"])
         self._components.on_event(name, fields)
         if self._store.is_corrupt:
             self._stop_with_failure(CorruptStoreError(f"the store in {self._store.directory} is damaged"))
