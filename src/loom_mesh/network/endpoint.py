@@ -149,6 +149,11 @@ class Endpoint:
     def set_introduction(self, payload: bytes) -> None:
         self._introduction = payload
 
+    def send_introduction(self, transport_key: bytes) -> None:
+        byte_count = wire.compute_wire_bytes(len(self._introduction), self._limits.datagram_bytes)
+        if self.budget.try_spend(TrafficAccount.POLLING, byte_count):
+            self.send_message(Peer(transport_key), self._introduction, Priority.CONTROL, introduce=True)
+
     def get_reachability(self) -> Reachability | None:
         return record.reachability if (record := self.address_book.own_record) else None
 

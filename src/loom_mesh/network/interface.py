@@ -104,6 +104,9 @@ class Transport(Protocol):
     def set_introduction(self, payload: bytes) -> None:
         """While this node has no account, send this message first to each peer, so that it counts as registered."""
 
+    def send_introduction(self, transport_key: bytes) -> None:
+        """Send the introduction to a peer that may not know this node's key."""
+
     def get_reachability(self) -> Reachability | None:
         """Return the class that peers have verified, or None if none has answered yet."""
 

@@ -87,7 +87,7 @@ from loom_mesh.sync.fork_detector import ForkDetector
 from loom_mesh.sync.handover import HandoverChanged
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, EntriesSkipped, EntryVerified, LedgerAdvanced
 from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS
-from loom_mesh.sync.poller import EpochClaimed, PeerEstimatesReceived, Poller, TipConfirmed
+from loom_mesh.sync.poller import EpochClaimed, IntroductionDue, PeerEstimatesReceived, Poller, TipConfirmed
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS
 from loom_mesh.sync.service import SyncService
 from loom_mesh.sync.weights import SnapshotLoaded
@@ -272,6 +272,9 @@ class NodeCore:
             case IgnoreSender(node_id):
                 self._ignored_keys.add(self.local.get_peer(node_id).transport_key)
                 self.consensus.broadcast.remove_source(node_id)
+            case IntroductionDue(transport_key):
+                if self.settings.ticket:  # Every ledger names the founders.
+                    self.transport.send_introduction(transport_key)
             case TipConfirmed(is_paused):
                 self._handle_confirmation(is_paused)
             case PeerEstimatesReceived(epoch_seconds):
@@ -617,7 +620,7 @@ class NodeCore:
         self.membership.update_profile(lacks_history=self._sync.history.lacks_ledger_share())
         is_voter = self._is_voter() and self._votes.has_log()
         if is_voter or self.ledger.tip_epoch >= max(0, state.epoch - MAX_BASE_LAG_EPOCHS):
-            self.membership.submit_registration(state, self._votes.get_recovery_nonce() or b"")
+            self._votes.call_with_stored_nonce(functools.partial(self.membership.submit_registration, state))
 
     def _submit_catch_up_presence(self) -> None:
         if self._poller.has_majority_claim() and self._is_voter() and self._votes.has_log():

@@ -68,6 +68,13 @@ class VoteStore:
             self._writer.write_values({NONCE_KEY: self._recovery_nonce})
         return self._recovery_nonce
 
+    def call_with_stored_nonce(self, callback: Callable[[bytes], object]) -> None:
+        """Pass the nonce once a crash can no longer lose it, or at once an empty one if this node has a log."""
+        if nonce := self.get_recovery_nonce():
+            self._writer.call_when_synced(lambda: callback(nonce))
+        else:
+            callback(b"")
+
     def inspect_entry(self, parent: ChainState, entry: LedgerEntry) -> None:
         """Start a log if `entry` holds the nonce. Discard the log if `entry` holds a vote that the log lacks."""
         if self._log is None:

@@ -30,15 +30,17 @@ class PeerSelector:
         self._responsive: dict[bytes, Peer] = {}
         self._unanswered_counts: dict[bytes, int] = {}  # By transport key, the polls since its latest confirmation.
 
-    def record_poll(self, peer: Peer) -> None:
+    def record_poll(self, peer: Peer) -> int:
+        """Return how many polls `peer` has been sent since its latest confirmation."""
         count = self._unanswered_counts.get(peer.transport_key, 0) + 1
         insert_bounded(self._unanswered_counts, peer.transport_key, count, 8 * MAX_RESPONSIVE_PEERS)
+        return count
 
     def record_confirmation(self, peer: Peer) -> None:
         self._unanswered_counts.pop(peer.transport_key, None)
 
     def record_response(self, peer: Peer) -> None:
-        """Remember a peer that answered a poll."""
+        """Remember a peer that answered a poll, or sent one."""
         insert_bounded(self._responsive, peer.transport_key, peer, MAX_RESPONSIVE_PEERS)
 
     def select_fallback_peers(self, state: ChainState, needed_count: int, confirmed_keys: Set[bytes]) -> list[Peer]:

@@ -37,6 +37,7 @@ PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful
 ROUND_HOPS = 6
 MAX_ROUND_COUNT = 6  # Per epoch, for an observation. Those of the peers expire at the same time.
 FALLBACK_ROUND_COUNT = 6  # After so many rounds on one ledger, a single reply lets a node vote, though not train.
+POLLS_PER_INTRODUCTION = 8
 # Per epoch duration.
 MAX_REPLIES_PER_PEER = 8
 MAX_UNKNOWN_PEER_REPLIES = 48
@@ -63,6 +64,13 @@ class PeerEstimatesReceived(Effect):
 class EpochClaimed(Effect):
     transport_key: bytes
     epoch: int
+
+
+@dataclass(frozen=True)
+class IntroductionDue(Effect):
+    """The peer stays silent in a pause. If it has lost its ledger, it cannot read this node's datagrams."""
+
+    transport_key: bytes
 
 
 class Poller:
@@ -162,6 +170,8 @@ class Poller:
         """`is_admitted`: the sender has an account or a ticket."""
         state, timing, counts = self._ledger.state, self._local.timing, self._reply_counts
         is_unknown, has_account = not is_admitted, state.find_node_id(peer.transport_key) is not None
+        if not self._ledger.is_caught_up and poll.latest_epoch > state.epoch and (is_admitted or not self._claims):
+            self._peers.record_response(peer)  # An old ledger may name no running node.
         if (
             self._is_ledger_behind()  # A reply would mislead the sender.
             or counts[peer.transport_key] >= MAX_REPLIES_PER_PEER
@@ -428,7 +438,8 @@ class Poller:
 
     def _send_poll(self, peer: Peer) -> None:
         nonce = self._random.randrange(2**16)
-        self._peers.record_poll(peer)
+        if self._peers.record_poll(peer) % POLLS_PER_INTRODUCTION == 0 and self._count_idle_epochs() > OVERDUE_DELAY:
+            self._outbox.emit(IntroductionDue(peer.transport_key))
         self._send_times[peer.transport_key, nonce] = self._outbox.time()
         if len(self._send_times) > MAX_OPEN_POLLS:
             del self._send_times[next(iter(self._send_times))]
