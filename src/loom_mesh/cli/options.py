@@ -65,8 +65,9 @@ def add_data_directory_option(parser: argparse.ArgumentParser) -> None:
 def add_training_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--training-data",
+        action="append",
         metavar="LOCATION",
-        help="directory or mirror URL of the training data (default: data.location of the genesis)",
+        help="directory or mirror URL of the training data (default: its data.location); repeat it for steered data",
     )
     parser.add_argument("--device", default="auto", help="auto, cpu, cuda or numpy; all give the same bits")
 

@@ -5,7 +5,12 @@ from collections.abc import Sequence
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Member
 from loom_mesh.learning.data.config import DataConfig
-from loom_mesh.learning.data.dataset import check_data_fits_model, load_tokenizer_definition, pin_data_config
+from loom_mesh.learning.data.dataset import (
+    DataLocations,
+    check_data_fits_model,
+    load_tokenizer_definition,
+    pin_data_config,
+)
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.udp import format_address
 
@@ -25,7 +30,7 @@ def pin_usable_data(data: DataConfig, model: ModelConfig) -> DataConfig:
     return pinned_data
 
 
-def check_same_tokenizer(data: DataConfig, config: RunConfig, data_location: str | None = None) -> None:
+def check_same_tokenizer(data: DataConfig, config: RunConfig, data_location: DataLocations = None) -> None:
     """`data_location` is a copy of `config.data`."""
     size = config.model.vocabulary_size
     if load_tokenizer_definition(data, size) != load_tokenizer_definition(config.data, size, data_location):

@@ -16,6 +16,7 @@ from loom_mesh.cli.run_file import read_run_config
 from loom_mesh.cli.sources import select_epoch
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.learning.checkpoint import resize_forecasts
+from loom_mesh.learning.data.dataset import DataLocations
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
@@ -47,7 +48,7 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace) ->
     return create_genesis(config, state.authority.admission_key, members, b"", predecessor=predecessor)
 
 
-def _read_config(path: Path, old: RunConfig, member_count: int, data_location: str | None) -> RunConfig:
+def _read_config(path: Path, old: RunConfig, member_count: int, data_location: DataLocations) -> RunConfig:
     config, document = read_run_config(path, member_count=member_count), parse_toml(path)
     if config.model != old.model:
         raise ValueError(f"{path} has {config.model}, but the weights have {old.model}")

@@ -28,6 +28,7 @@ EARLY_DELTA_SHARE = 0.7  # Of the delta after the next, what is expected to arri
 MAX_OVERLAP_TASK_ROOFLINES = 3.5  # A longer task hides a whole exchange, so overlapping two gains no time.
 DEADLINE_GROWTH = 1.25  # Per consecutive block without a delta.
 MAX_DEADLINE_FACTOR = 8
+MAX_TASK_GROWTH = 2  # A task that grows by more is measured anew, like the first one.
 
 
 def is_exchange_message(message: Message) -> TypeGuard[ChunkMessage | ResultVote]:
@@ -54,6 +55,7 @@ class Exchange:
         self._channel.count_later_inbound_bytes = self._count_later_inbound_bytes
         self._upkeep_bytes = 0  # Received per epoch as a collector and as a neighbor.
         self._idle_epoch = 0  # The latest without a task.
+        self._task_size = 0  # The mean sequence count of the latest finalized epoch with a delta.
         self.epochs: dict[int, EpochExchange] = {}
 
     @property
@@ -89,6 +91,12 @@ class Exchange:
         # After an empty block, the successor's parts may exist and have waited for the new traffic window.
         if (successor := self.epochs.get(state.epoch + 1)) and (has_delta or math.isfinite(successor.start_time)):
             successor.activity_time = self._outbox.time()
+        if has_delta:
+            self._task_size = (
+                state.recent[-1].assignment if state.recent else state.assignments[0]
+            ).settings.sequence_count
+        if state.assignments[0].settings.sequence_count > MAX_TASK_GROWTH * self._task_size > 0:
+            channel.task_samples.clear()
         if has_delta:
             channel.deadline_factor = 1
         elif state.epoch in self.epochs and math.isfinite(self.epochs[state.epoch].start_time):

@@ -12,7 +12,7 @@ import safetensors
 
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.config import DataConfig, DataError
-from loom_mesh.learning.data.dataset import list_locations
+from loom_mesh.learning.data.dataset import DataLocations, list_locations
 from loom_mesh.learning.data.file_store import FileRange, ReplicatedStore, combine_errors
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file
@@ -31,7 +31,7 @@ class WeightsSource:
         model: ModelConfig,
         data: DataConfig,
         initial_weights_hash: str,
-        data_location_override: str | None = None,
+        data_location_override: DataLocations = None,
         cache_directory: Path | None = None,
     ) -> None:
         """A download resumes and stays in `cache_directory`."""
@@ -95,7 +95,7 @@ class WeightsSource:
 
 
 def load_exported_weights(
-    model: ModelConfig, data: DataConfig, initial_weights_hash: str, data_location_override: str | None = None
+    model: ModelConfig, data: DataConfig, initial_weights_hash: str, data_location_override: DataLocations = None
 ) -> dict[str, FloatArray]:
     return WeightsSource(model, data, initial_weights_hash, data_location_override).load_weights()
 

@@ -32,7 +32,7 @@ class NodeOptions:
     thread_count: int | None = None  # Threads of the CPU backend. By default the libraries choose.
     device: str = "auto"
     loss_interval_epochs: int = 0  # Between two evaluations of the validation loss; 0 evaluates only for a dashboard.
-    data_location: str | None = None  # Replaces the location of the training data that the genesis names.
+    data_location: str | list[str] | None = None  # Copies or mirrors of the training data.
 
     def __post_init__(self) -> None:
         if self.outbound_only and self.advertised_address is not None:

@@ -10,13 +10,35 @@ from loom_mesh.api.client import RemoteArchive
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import AdoptWeights, Steering
 from loom_mesh.chain.steering import find_upcoming_adoption
+from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.node.core import NodeCore
 from loom_mesh.overlay.effects import JobQueue
+from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 
 logger = logging.getLogger(__name__)
 
 RETRY_SECONDS = 30
+
+
+def obtain_adopted_checkpoint(archive: Archive, learner: Learner, change: AdoptWeights) -> Checkpoint:
+    """Start with the faster source. Either can fail: the URL may be down, and the stored deltas may be pruned."""
+
+    def compute_checkpoint() -> Checkpoint:
+        return archive.read_adopted_checkpoint(learner, change)
+
+    def download_checkpoint() -> Checkpoint:
+        remote = RemoteArchive(change.url, archive.rules)
+        return remote.read_checkpoint(learner, change.source_epoch, change.weights_root)
+
+    if not change.url:
+        return compute_checkpoint()
+    has_snapshot = any(0 < epoch <= change.source_epoch for epoch in archive.store.list_snapshots())
+    try:
+        return compute_checkpoint() if has_snapshot else download_checkpoint()
+    except (OSError, ValueError) as error:
+        logger.info("trying another source for the weights of epoch %d: %s", change.source_epoch, error)
+        return download_checkpoint() if has_snapshot else compute_checkpoint()
 
 
 class SteeringInputs:
@@ -46,12 +68,7 @@ class SteeringInputs:
         """Return the epoch of the stored snapshot, or 0 after a failure."""
         archive, learner, epoch = self._core.archive, self._core.environment.learner, change.source_epoch
         try:
-            if change.url and not any(0 < stored <= epoch for stored in archive.store.list_snapshots()):
-                checkpoint = RemoteArchive(change.url, archive.rules).read_checkpoint(
-                    learner, epoch, change.weights_root
-                )
-            else:
-                checkpoint = archive.read_adopted_checkpoint(learner, change)
+            checkpoint = obtain_adopted_checkpoint(archive, learner, change)
             archive.write_snapshot(learner, Tip(replace(self._core.tip.state, epoch=epoch), checkpoint))
         except (OSError, ValueError, StorageError) as error:
             logger.warning("cannot get the weights of epoch %d, which the run will adopt: %s", epoch, error)

@@ -18,6 +18,7 @@ from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.exchange.service import MAX_TASK_GROWTH
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner, Residual, TaskCancelledError, Update
 from loom_mesh.learning.window import RESIDUAL_WINDOW_EPOCHS, find_change_start, find_sketch_start
@@ -87,6 +88,7 @@ class Trainer:
         self._residual: Residual | None = None
         self._current: _Computation | None = None
         self._durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        self._task_size = 0  # Of the latest task.
         self._is_prefetching = self._is_retry_pending = self._is_stopped = False
         self.data_error: str | None = None  # Why the latest task could not read its batch.
 
@@ -150,6 +152,11 @@ class Trainer:
         self._tips = {epoch: kept for epoch, kept in self._tips.items() if epoch >= min(base_epoch, tip_epoch)}
         tip, residual = self._tips.get(base_epoch), self._residual
         task_id = tip.state.get_assignment(step.epoch).task_id if tip and base_epoch > tip_epoch else None
+        if tip:
+            task_size = tip.state.get_assignment(step.epoch).settings.get_task_size(step.group)
+            if task_size > MAX_TASK_GROWTH * self._task_size > 0:
+                self._durations.clear()
+            self._task_size = task_size
         computation = self._current = _Computation(step, task_id, is_late, self._outbox.time())
 
         def run_job() -> Update | Exception:

@@ -1,7 +1,9 @@
 """Opening the data that a `DataConfig` describes."""
 
 import functools
+from collections.abc import Sequence
 from pathlib import Path
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
@@ -20,11 +22,13 @@ from loom_mesh.learning.data.tokenizer import (
 )
 from loom_mesh.learning.data.urls import create_public_url, is_url, redact_url
 
+DataLocations: TypeAlias = str | Path | Sequence[str] | None  # Of several, the content hash selects one.
+
 
 def open_dataset(
     config: DataConfig,
     vocabulary_size: int,
-    location_override: str | Path | None = None,
+    location_override: DataLocations = None,
     cache_directory: Path | None = None,
 ) -> Dataset:
     """Open the data at `location_override` or `config.location`, and check it against the hashes in `config`.
@@ -47,11 +51,11 @@ def open_dataset(
     return MixtureDataset(datasets, [item.weight for item in config.mixture]) if config.mixture else datasets[0]
 
 
-def list_locations(config: DataConfig, location_override: str | Path | None) -> list[str]:
+def list_locations(config: DataConfig, location_override: DataLocations) -> list[str]:
     location = resolve_location(config, location_override)
     if is_url(location) or Path(location).is_dir():
         return [location, *config.mirrors]
-    if location_override or not config.mirrors:  # Mirrors must not hide a typo.
+    if len(list_overrides(location_override)) == 1 or not config.mirrors:  # Mirrors must not hide a typo.
         raise FileNotFoundError(f"{location} is not a directory")
     return list(config.mirrors)
 
@@ -102,7 +106,7 @@ def check_data_fits_model(config: DataConfig, vocabulary_size: int, sequence_len
 
 
 def load_tokenizer_definition(
-    config: DataConfig, vocabulary_size: int, location_override: str | Path | None = None
+    config: DataConfig, vocabulary_size: int, location_override: DataLocations = None
 ) -> TokenizerDefinition:
     """Return the run's tokenizer. Only prepared data is read for it, and only its manifest and tokenizer files."""
     if config.source != "shards":
@@ -116,8 +120,30 @@ def load_tokenizer_definition(
         raise DataError(f"cannot read the tokenizer: {error}; {advice}") from error
 
 
-def resolve_location(config: DataConfig, location_override: str | Path | None) -> str:
-    location = str(location_override or config.location)
+def list_overrides(location_override: DataLocations) -> list[str]:
+    locations = [location_override] if isinstance(location_override, str | Path) else location_override or ()
+    return [str(location) for location in locations if location]
+
+
+def find_data_copy(config: DataConfig, location_override: DataLocations) -> str | None:
+    """Return the first location that has the hashes of `config`."""
+    for location in list_overrides(location_override) if config.source != "synthetic" else ():
+        if not (is_url(location) or Path(location).expanduser().is_dir()):
+            raise FileNotFoundError(f"{location} is not a directory")
+        try:
+            if config.source == "directory":
+                _open_pinned_directory(config, resolve_location(config, location))
+            else:
+                _open_shards(config, ReplicatedStore([resolve_location(config, location)]))
+            return location
+        except (DataError, OSError):
+            continue
+    return None
+
+
+def resolve_location(config: DataConfig, location_override: DataLocations) -> str:
+    locations = list_overrides(location_override)
+    location = (locations[0] if len(locations) == 1 else find_data_copy(config, locations)) or config.location
     if not is_url(location):
         return str(Path(location).expanduser().resolve())
     if config.source != "shards":
