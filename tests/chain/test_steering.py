@@ -92,7 +92,8 @@ def test_tasks_continue_the_shuffled_data_after_a_change_of_their_size(create_ch
     states = [chain.append_block(create_steering(chain, ChangeTraining(sequence_count=count))) for count in (7, 50, 3)]
     tasks = [create_task(state, state.assignments[-1].epoch, 0) for state in states]
     offsets = [task.first_sequence_index - tasks[0].first_sequence_index for task in tasks]
-    assert offsets == [count * tasks[0].settings.group_count for count in (0, 7, 57)]
+    # Two sequences of each task size stand for the shared batch.
+    assert offsets == [count * tasks[0].settings.group_count for count in (0, 5, 53)]
 
 
 def test_adoption_needs_a_restore_point_and_a_quorum_of_holders_besides_the_hostile_nodes(create_chain):

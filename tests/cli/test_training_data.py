@@ -7,7 +7,8 @@ import pytest
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.cli.resources import estimate_disk_bytes
-from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.config import DataConfig, DataUnavailableError
+from loom_mesh.learning.learner import SketchLearner
 
 SHORT_MIXTURE = 'mixture = [{directory = "long", weight = 1000}, {directory = "short", weight = 1}]\n'
 
@@ -51,3 +52,35 @@ def test_disk_estimate_includes_what_a_node_keeps_from_a_mirror():
     )
     local_bytes, mirrored_bytes = (estimate_disk_bytes(item, create_plan(item, 16), 100) for item in (local, mirrored))
     assert mirrored_bytes - local_bytes >= 2**28 + 4 * local.model.parameter_count
+
+
+@pytest.mark.parametrize(
+    ("command", "argument"),
+    [
+        ("init run.toml ada/member.json --training-data", "http://ada:secret@127.0.0.1/\x1b[2J"),
+        ("data prepare --output-directory output", "http://ada:secret@127.0.0.1/\x1b[2J.jsonl"),
+    ],
+)
+def test_typing_error_prints_neither_a_password_nor_a_control_character(run_loom, command, argument):
+    message = run_loom(command, argument).stderr
+    assert ("127.0.0.1" in message, "secret" in message, "\x1b" in message) == (True, False, False)
+
+
+def test_init_refuses_a_directory_with_utf_16_text(run_loom):
+    Path("windows.py").write_text("value = 1", encoding="utf-16")
+    with open("run.toml", "a") as file:
+        file.write('[data]\nsource = "directory"\nlocation = "."')
+    assert "windows.py is UTF-16" in run_loom("init run.toml ada/member.json").stderr
+
+
+def test_starting_node_waits_for_a_mirror_at_every_step(run_loom, monkeypatch):
+    errors = [DataUnavailableError("status 404"), DataUnavailableError("status 503", is_temporary=True)]
+
+    def fail_to_read(learner):
+        raise errors.pop()
+
+    assert initialize_run(run_loom, 'location = "data/long"').exit_status == 0
+    monkeypatch.setattr(SketchLearner, "create_initial_checkpoint", fail_to_read)
+    monkeypatch.setattr("loom_mesh.node.runtime._MIRROR_RETRY_SECONDS", 0)
+    result = run_loom("node --device numpy --no-api --listen 127.0.0.1:0 --data-directory ada --genesis genesis.json")
+    assert "error: status 404" in result.stderr

@@ -19,7 +19,9 @@ from loom_mesh.chain.task_sizes import list_task_sizes
 from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, MAX_ATTESTER_COUNT, compute_frozen_threshold
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.learning.data.position import continue_reading
 from loom_mesh.learning.epoch_settings import EpochSettings, RateSchedule
+from loom_mesh.learning.hyperparameters import list_consumed_row_counts
 
 LAG_EPOCHS = 16
 ERA_CHANGE_DIVISOR = 5  # An era ends once this fraction of its attesters has left, or of the candidates is new.
@@ -138,7 +140,7 @@ def _derive_settings(genesis: Genesis, state: ChainState, era: Era, epoch_offset
         sequence_count=round(sum(task_sizes) / len(task_sizes)),
         task_sizes=task_sizes,
         learning_rate_scale=controls.learning_rate_scale,
-        final_epoch=RateSchedule(final_epoch, epoch_offset) if epoch_offset else final_epoch,
+        final_epoch=RateSchedule(final_epoch, epoch_offset) if state.has_protocol_2 else final_epoch,
         data=controls.data,
     )
 
@@ -149,7 +151,9 @@ def _compute_training_position(genesis: Genesis, state: ChainState, previous: As
         inherited = genesis.inherited_state
         return inherited.trained_epoch_count, inherited.first_sequence_index
     epoch_offset = previous.settings.rate_schedule.epoch_offset - (state.has_protocol_2 and not previous.has_task)
-    return epoch_offset, previous.first_sequence_index + previous.has_task * sum(previous.settings.task_sizes)
+    config = genesis.config
+    row_counts = list_consumed_row_counts(config.model, config.training, previous.settings, previous.epoch)
+    return epoch_offset, previous.first_sequence_index + previous.has_task * sum(row_counts)
 
 
 def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment | None) -> ChainState:
@@ -166,6 +170,9 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
     leader = state.next_leader if state.next_leader in state.registry else leaders[-1]
     next_leader = next((node_id for node_id in leaders if node_id not in state.failed_leaders), leaders[0])
     epoch_offset, first_sequence_index = _compute_training_position(genesis, state, previous)
+    if state.has_protocol_2 and previous and (data := state.controls.data) and data != previous.controls.data:
+        data = continue_reading(previous.controls.data or genesis.config.data, data, first_sequence_index)
+        state = replace(state, controls=replace(state.controls, data=data))
     assignment = Assignment(
         epoch,
         state.epoch,

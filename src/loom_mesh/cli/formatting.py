@@ -31,9 +31,14 @@ def format_duration(seconds: float) -> str:
 def describe_error(error: Exception) -> str:
     if isinstance(error, MemoryError):
         return "out of memory; `loom doctor` compares the memory that the run needs with this process's limit"
-    return redact_url(
+    return sanitize_message(
         f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else str(error)
     )
+
+
+def sanitize_message(message: str) -> str:
+    """Remove passwords, and escape control characters other than line breaks."""
+    return "\n".join(map(escape_text, redact_url(message).split("\n")))
 
 
 def escape_text(text: str) -> str:

@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 from collections.abc import Sequence
+from typing import NoReturn
 
 from loom_mesh import PROTOCOL_VERSION, __version__
 from loom_mesh.cli.formatting import describe_error
@@ -40,8 +41,15 @@ EXIT_INTERRUPTED = 130
 EXIT_BROKEN_PIPE = 141
 
 
+class _ArgumentParser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        from loom_mesh.cli.formatting import sanitize_message
+
+        super().error(sanitize_message(message))
+
+
 def create_parser(selected_command: str | None) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(prog="loom", description=__doc__)
+    parser = _ArgumentParser(prog="loom", description=__doc__)
     parser.add_argument("--version", action="store_true", help="print the version and exit")
     subparsers = parser.add_subparsers(dest="command", metavar="COMMAND")
     for name, summary in COMMANDS.items():

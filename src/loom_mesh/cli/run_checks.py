@@ -1,6 +1,7 @@
 """The checks of founders and training data that `loom init`, `loom steer` and `loom migrate` share."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Member
@@ -11,6 +12,7 @@ from loom_mesh.learning.data.dataset import (
     load_tokenizer_definition,
     pin_data_config,
 )
+from loom_mesh.learning.data.directory import check_encodings
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.udp import format_address
 
@@ -27,6 +29,8 @@ def pin_usable_data(data: DataConfig, model: ModelConfig) -> DataConfig:
     """Data that does not fit the model must fail here, not on every node."""
     pinned_data = pin_data_config(data, show_progress=True)
     check_data_fits_model(data, model.vocabulary_size, model.sequence_length)  # Pinning has removed the credentials.
+    if data.source == "directory":
+        check_encodings(Path(pinned_data.location), data.file_suffixes)
     return pinned_data
 
 

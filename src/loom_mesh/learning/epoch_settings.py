@@ -32,6 +32,10 @@ class EpochSettings(msgspec.Struct, frozen=True, array_like=True):
     task_sizes: tuple[int, ...] = ()  # The sequence count by group. By default each is `sequence_count`.
 
     @property
+    def has_protocol_2(self) -> bool:
+        return isinstance(self.final_epoch, RateSchedule)
+
+    @property
     def rate_schedule(self) -> RateSchedule:
         return self.final_epoch if isinstance(self.final_epoch, RateSchedule) else RateSchedule(self.final_epoch, 0)
 

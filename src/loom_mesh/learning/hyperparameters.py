@@ -83,6 +83,25 @@ def has_shared_batch(step_index: int) -> bool:
     return step_index < EARLY_STEP_COUNT or step_index % SHARED_BATCH_INTERVAL == 0
 
 
+def list_trained_row_counts(
+    model: ModelConfig, training: TrainingConfig, settings: EpochSettings, epoch: int
+) -> list[int]:
+    """Return the number of sequences that each group trains on. Tasks leave time for the shared batch."""
+    shared_count = has_shared_batch(epoch + settings.rate_schedule.epoch_offset) * count_shared_sequences(
+        model, training
+    )
+    return [max(1, settings.get_task_size(group) - shared_count) for group in range(settings.group_count)]
+
+
+def list_consumed_row_counts(
+    model: ModelConfig, training: TrainingConfig, settings: EpochSettings, epoch: int
+) -> list[int]:
+    """Return the rows that each group takes from the shuffled data. Protocol 1 takes more than it trains on."""
+    if settings.has_protocol_2:
+        return list_trained_row_counts(model, training, settings, epoch)
+    return list(map(settings.get_task_size, range(settings.group_count)))
+
+
 def count_earlier_shared_batches(step_index: int) -> int:
     return min(step_index, EARLY_STEP_COUNT + (step_index - EARLY_STEP_COUNT) // SHARED_BATCH_INTERVAL)
 

@@ -187,11 +187,11 @@ class SketchLearner:
         return self.dataset.sample_batch(seed, count, self.model.sequence_length)
 
     def _sample_task_batches(self, task: Task) -> list[IntegerArray]:
-        """Return the batch of each local step. They leave time for the shared batch."""
-        shared_count = rules.has_shared_batch(task.epoch) * rules.count_shared_sequences(self.model, self.training)
-        count = max(1, task.settings.get_task_size(task.group) - shared_count)
+        """Return the batch of each local step."""
+        arguments = self.model, self.training, task.settings, task.epoch
+        count = rules.list_trained_row_counts(*arguments)[task.group]
         step_count = rules.derive_hyperparameters(self.model, self.training, task.settings).local_step_count
-        shape = list(map(task.settings.get_task_size, range(task.settings.group_count))), self.model.sequence_length
+        shape = rules.list_consumed_row_counts(*arguments), self.model.sequence_length
         dataset = self._open_task_data(task.settings.data) if task.settings.data else self.dataset
         tokens = dataset.sample_task_batch(task.batch_seed, task.first_sequence_index, task.group, *shape)
         return np.array_split(tokens[:count], min(count, step_count))

@@ -101,7 +101,15 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
                         raise
                     # Synced writes may be lost, so the core must derive its state from the disk again.
                     logger.warning("%s; reopening it", error)
-            time.sleep(_REOPEN_DELAY_SECONDS)
+                    delay_seconds = _REOPEN_DELAY_SECONDS
+                except (DataError, DataUnavailableError) as error:
+                    # A start can need the manifest, the initial weights and shared batches from a mirror.
+                    cause = error.__cause__ if isinstance(error, DataError) else error
+                    if not (isinstance(cause, DataUnavailableError) and cause.is_temporary):
+                        raise
+                    delay_seconds = max(cause.retry_after_seconds, _MIRROR_RETRY_SECONDS)
+                    logger.warning("%s; retrying in %.0f s", cause, delay_seconds)
+            time.sleep(delay_seconds)
 
 
 class _NodeProcess:
@@ -174,19 +182,10 @@ class _NodeProcess:
         return self._stop_reason
 
     def _create_learner(self, rules: ChainRules) -> Learner:
-        """A node that has not cached the manifest yet waits for the end of a mirror's outage."""
         options, cache_path = self._options, self._directory.mirror_cache_path
-        while True:
-            try:
-                return create_learner(
-                    rules.genesis.config, options.data_location, options.device, options.thread_count, cache_path
-                )
-            except DataError as error:
-                if not (isinstance(cause := error.__cause__, DataUnavailableError) and cause.is_temporary):
-                    raise
-                delay_seconds = max(cause.retry_after_seconds, _MIRROR_RETRY_SECONDS)
-                logger.warning("%s; retrying in %.0f s", cause, delay_seconds)
-                time.sleep(delay_seconds)
+        return create_learner(
+            rules.genesis.config, options.data_location, options.device, options.thread_count, cache_path
+        )
 
     async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:

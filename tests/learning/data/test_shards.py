@@ -7,6 +7,7 @@ import re
 import shutil
 import socket
 import threading
+import tracemalloc
 import types
 
 import msgspec
@@ -388,3 +389,28 @@ def test_node_downloads_the_initial_weights_once_and_obeys_retry_after(mirror, c
     for _ in range(2):
         create_learner(run_config, device="numpy", cache_directory=tmp_path / "cache").create_initial_checkpoint()
     assert sum(mirror.response_sizes) < path.stat().st_size + 10
+
+
+@pytest.mark.parametrize(
+    "tail",
+    [
+        b"Transfer-Encoding: chunked\r\n\r\n-ffffffffffffffffffff\r\nabc",
+        b"Transfer-Encoding: chunked\r\n\r\n-1\r\n" + bytes(2**24),
+        b"Content-Type: multipart/mixed; boundary*0=a; boundary*=b\r\nContent-Length: 9\r\n\r\n",
+    ],
+    ids=["huge chunk", "negative chunk", "header"],
+)
+def test_malformed_response_is_an_ordinary_failure_in_bounded_memory(mirror, monkeypatch, tail):
+    def send_response(handler):
+        handler.close_connection = True
+        handler.wfile.writelines([b"HTTP/1.1 206 Partial Content\r\nContent-Range: bytes 0-9/100\r\n", tail])
+
+    monkeypatch.setattr(MirrorHandler, "do_GET", send_response)
+    store = file_store.HttpStore(mirror.url)
+    tracemalloc.start()
+    try:
+        with pytest.raises(DataUnavailableError):
+            store.read_range("manifest.json", 0, 10)
+        assert tracemalloc.get_traced_memory()[1] < 2**22
+    finally:
+        tracemalloc.stop()

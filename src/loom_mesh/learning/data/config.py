@@ -73,6 +73,8 @@ class DataConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     mirrors: tuple[str, ...] = ()
     # "shards" only: several prepared data sets with one tokenizer. Each has its own hash in place of `content_hash`.
     mixture: tuple[MixtureComponent, ...] = ()
+    # Set by the chain when the data changes. By content hash: added to each index into that data set's shuffled order.
+    row_offsets: tuple[tuple[str, int], ...] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if self.source == "synthetic" and (self.location or self.content_hash):

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeAlias
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.learning.data.config import DataConfig, DataError, check_content_hash
@@ -68,11 +69,15 @@ def _open_shards(config: DataConfig, store: ReplicatedStore, cache: MirrorCache 
             f"the components {list(hashes)} of data.mixture have different tokenizers; prepare all with the same "
             "--tokenizer, and all or none with --fill-in-middle-rate"
         )
+    for dataset in datasets:
+        dataset.row_offset = dict(config.row_offsets or ()).get(dataset.content_hash, 0)
     return datasets
 
 
 def pin_data_config(config: DataConfig, show_progress: bool = False) -> DataConfig:
     """Verify all data at `location`, and return `config` with hashes, an absolute `location` and no credentials."""
+    if config.row_offsets is not UNSET:
+        raise DataError("data.row_offsets is set only by the chain; remove it")
     if config.source == "synthetic":
         return config
     location = resolve_location(config, None)
@@ -162,6 +167,7 @@ def _check_vocabulary_size(location: str, data_vocabulary_size: int, vocabulary_
 def _open_directory(config: DataConfig, location: str) -> DirectoryDataset:
     dataset = DirectoryDataset(Path(location), config.file_suffixes)
     check_content_hash(location, dataset.content_hash, config.content_hash)
+    dataset.row_offset = dict(config.row_offsets or ()).get(dataset.content_hash, 0)
     return dataset
 
 

@@ -1,5 +1,6 @@
 """A directory of source files, held in memory, with one token per byte."""
 
+import codecs
 import hashlib
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,6 +13,13 @@ from loom_mesh.learning.data.source_files import find_files, read_source_file
 from loom_mesh.learning.data.tokenizer import BYTE_SEPARATOR
 
 MAX_DIRECTORY_BYTES = 2**30
+
+
+def check_encodings(directory: Path, file_suffixes: Sequence[str]) -> None:
+    for path in find_files(directory, file_suffixes):
+        with path.open("rb") as file:
+            if file.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE):
+                raise DataError(f"{path} is UTF-16 text; save it as UTF-8")
 
 
 class DirectoryDataset(TokenStreamDataset):

@@ -30,7 +30,16 @@ class _DeadlineReader(io.RawIOBase):
         super().close()
 
 
-class _DeadlineResponse(http.client.HTTPResponse):
+class StrictResponse(http.client.HTTPResponse):
+    def _read_next_chunk_size(self) -> int:
+        """`http.client` reads a chunk of negative size to the end of the stream, whatever the caller's limit."""
+        size: int = super()._read_next_chunk_size()  # type: ignore[misc]
+        if size < 0:
+            raise ValueError(f"chunk {size=} is negative")
+        return size
+
+
+class _DeadlineResponse(StrictResponse):
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self.fp = io.BufferedReader(_DeadlineReader(self.fp.detach()))
@@ -49,5 +58,9 @@ class DeadlinePool:
     ) -> Iterator[urllib3.BaseHTTPResponse]:
         """Send a GET request. Reads of the headers and the body time out once `is_overdue` returns True."""
         _IS_OVERDUE.set(is_overdue)
-        with self._pool.request("GET", path, headers=headers, redirect=False, preload_content=False) as response:
+        try:
+            response = self._pool.request("GET", path, headers=headers, redirect=False, preload_content=False)
+        except Exception as error:  # The header parser raises many types for malformed input.
+            raise urllib3.exceptions.HTTPError(error) from error
+        with response:
             yield response

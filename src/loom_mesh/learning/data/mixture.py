@@ -1,10 +1,10 @@
 """A weighted mixture of data sets."""
 
 from collections.abc import Iterable, Sequence
-from fractions import Fraction
 
 import numpy as np
 
+from loom_mesh.learning.data.position import compute_shares
 from loom_mesh.learning.data.sampling import Dataset, Split, TokenArray, generate_random_integers
 
 
@@ -12,9 +12,7 @@ class MixtureDataset(Dataset):
     """Interleaves the components' orders evenly, so each is used up before it repeats."""
 
     def __init__(self, components: Sequence[Dataset], weights: Sequence[float]) -> None:
-        self._components, fractions = components, list(map(Fraction, weights))
-        # Each component's share of the indices that the earlier components leave.
-        self._shares = [weight / sum(fractions[index:]) for index, weight in enumerate(fractions)]
+        self._components, self._shares = components, compute_shares(weights)
 
     def _split_indices(self, indices: Iterable[int]) -> dict[int, dict[int, int]]:
         """Map each component to its rows, and each row to its index in that component's order."""

@@ -31,6 +31,7 @@ from loom_mesh.learning.data.source_files import find_files, has_suffix
 from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenizer, Tokenizer
 
 BATCH_BYTES = 2**22
+DOCUMENT_OVERHEAD_BYTES = 256  # It bounds the objects in a batch of very short documents.
 CONCURRENT_BATCH_COUNT = 4  # Reading, writing and a batch's longest document then leave no core idle.
 PENDING_ITEMS_PER_THREAD = 4
 MAX_LISTED_ALTERATION_COUNT = 100
@@ -207,7 +208,7 @@ def _batch_documents(documents: Iterable[Document]) -> Iterator[list[Document]]:
     batch, character_count = [], 0
     for document in documents:
         batch.append(document)
-        character_count += len(document.text)
+        character_count += len(document.text) + DOCUMENT_OVERHEAD_BYTES
         if character_count >= BATCH_BYTES:
             yield batch
             batch, character_count = [], 0

@@ -93,6 +93,7 @@ class TokenStreamDataset(Dataset):
 
     def __init__(self, token_count: int) -> None:
         self.token_count = token_count
+        self.row_offset = 0  # See `DataConfig.row_offsets`.
         validation_token_count = min(token_count * VALIDATION_PERCENT // 100, MAX_VALIDATION_TOKEN_COUNT)
         self.training_token_count = token_count - validation_token_count
 
@@ -119,7 +120,7 @@ class TokenStreamDataset(Dataset):
         window_count, offsets = -(-offset_count // stride), []
         shifts = generate_random_integers(seed, len(indices)) % (stride // MAX_SHIFT_DIVISOR + 1)
         for index, shift in zip(indices, shifts.tolist(), strict=True):
-            pass_index, position = divmod(index, window_count)
+            pass_index, position = divmod(index + self.row_offset, window_count)
             window = permute_index(position, window_count, b"loom-data-v1/pass/%d" % pass_index)
             offsets.append(min(window * stride + shift, offset_count - 1))
         return self.read_windows(offsets, row_length)

@@ -4,7 +4,7 @@ import base64
 import re
 from urllib.parse import unquote_to_bytes, urlsplit
 
-_CREDENTIALS = re.compile(r"(?<=://)[^\n/:]*:(?:(?!://).)*@|^[^\s/:]*:[^\s/]*@|(?<=://)[^\n/]*@")
+_CREDENTIALS = re.compile(r"(?<=://)[^\n/:]*:(?:(?!://).)*@|(?<![^\s/'=])[^\s/:'=]*:[^\s/]*@|(?<=://)[^\n/]*@")
 
 
 def is_url(location: str) -> bool:
@@ -38,8 +38,9 @@ def create_authorization_headers(url: str) -> dict[str, str]:
     try:
         parts = urlsplit(url)
         _ = parts.port  # After a "/" in a password, the start of that is taken for the port.
-    except ValueError:
-        raise ValueError(f"{redact_url(url)} is no valid URL; a password in it must be percent-encoded") from None
+    except ValueError as error:  # Its message may quote the password.
+        reason = "a password in it must be percent-encoded, and its port must be a number" if "@" in url else error
+        raise ValueError(f"the URL of {url.rpartition('@')[2]} is invalid: {reason}") from None
     if parts.username is None:
         return {}
     credentials = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
