@@ -9,7 +9,7 @@ import pytest
 from loom_mesh.chain.records import Join, Presence
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.messages import PollReply, SyncMessage, decode_message
-from loom_mesh.node.vote_store import LOG_KEY, VoteStore
+from loom_mesh.node.vote_store import LOG_KEY, NONCE_KEY, VoteStore
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -148,3 +148,37 @@ def test_joiner_keeps_its_nonce_when_its_join_was_finalized_long_ago():
     simulation.advance_time(30)
     del ledger._request_entries
     assert simulation.run_to_epoch(145)
+
+
+@pytest.mark.parametrize("downtime_seconds", [0, 300])
+def test_only_public_founder_without_a_ledger_learns_its_peers_from_their_polls(downtime_seconds):
+    simulation = Simulation(create_small_config(node_count=1))
+    simulation.config = msgspec.structs.replace(simulation.config, outbound_only_fraction=1)
+    founder = simulation.hosts[0]
+    assert simulation.run_to_epoch(3)
+    for _ in range(3):
+        simulation.admit_host()
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(30))
+    simulation.stop_process(founder)
+    simulation.advance_time(downtime_seconds)
+    founder.backup.write_batch({LOG_KEY: founder.disk.read_record(LOG_KEY)})
+    simulation.restart_process(founder, "old")
+    epoch = simulation.monitor.latest_state.epoch + 3
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch))
+
+
+def test_nonce_is_submitted_only_after_it_is_stored(restart_with_empty_disk):
+    simulation = Simulation(create_small_config(node_count=4))
+    assert simulation.run_to_epoch(3)
+    host = simulation.hosts[0]
+    restart_with_empty_disk(simulation, host)
+    write_batch = host.disk.write_batch
+
+    def fail_at_nonce(records, blobs=()):
+        host.disk.is_full |= NONCE_KEY in records
+        write_batch(records, blobs)
+
+    host.disk.write_batch = fail_at_nonce
+    assert simulation.run_until(lambda: host.disk.is_full)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 8)
+    assert not simulation.monitor.latest_state.accounts[0].nonce
