@@ -77,6 +77,14 @@ def test_restored_store_has_no_vote_log(run_loom, path, is_in_place, is_running)
     assert read_log_at_start("ada") is None
 
 
+@pytest.mark.xfail(strict=True, reason="a store that only release 0.2.0 has run has no marker")
+def test_restored_store_without_a_recorded_origin_has_no_vote_log(run_loom):
+    create_key_file(Path("ada/node.key"))
+    write_record("ada", LOG_KEY, VoteLog(5))
+    shutil.copytree("ada", "restored")
+    assert read_log_at_start("restored") is None
+
+
 def test_log_survives_a_move_of_the_stopped_store(run_loom):
     run_loom("keygen --data-directory ada")
     vote_in_epoch("ada", 5)

@@ -121,7 +121,10 @@ class StatusReporter:
         if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
             return None
         if self._votes.has_copied_log:
-            return f"the store is a copy, so this node abstains until other nodes register it again. {MOVE_ADVICE}"
+            return (
+                "the store is a copy, so this node abstains until other nodes register it again; if none answers, "
+                f"name one with --peer KEY@HOST:PORT. {MOVE_ADVICE}"
+            )
         if not (self._ledger.certified_epoch or self._votes.has_log()) and local.node_id in local.state.registry:
             return (
                 "this founder has no vote log, so it waits for a node that has the chain; if none answers, name one "

@@ -1,0 +1,24 @@
+# A restored store could vote twice
+
+**Found by** the developers, and listed as a limit. A rollback of the vote log showed only if a later certificate held the node's
+signature. The only founder, restored from before the first join, was its own quorum and forked the run.
+
+**Cause.** Nothing in a store's contents tells a backup from the original.
+
+**Fix.** Each start and clean stop creates a marker file in the store, and records its time of birth (its inode outside Linux) with
+the public key. A copy has another one. Its log is set aside, and the node registers with a nonce. A clean stop also leaves a marker
+in the data directory, so `store/` alone can move to another disk. `loom keygen --reuse-key --moved` accepts any other copy.
+
+| Tried or considered | Outcome |
+|---|---|
+| The `ctime` of the log | Built first. It refused a `store/` that was moved behind a link, and `chown` changes it |
+| Inode numbers | Linux file systems reuse them after a deletion |
+| The origin as a database record | A damaged write-ahead log would roll it back, and so discard an intact log |
+| Trust a copy while the mesh is halted | A restored quorum of an old registry looks the same |
+
+**Cost.** Moving over `f` whole directories at once, which is any node of a mesh of three, needs the command.
+
+**Open.** A snapshot of a disk or virtual machine keeps the markers, and a store that only 0.2.0 has run has none. No local check
+can reveal either. For an initial log of 0.2.0, only file times are compared, which a copy without preserved times can pass.
+
+**Test.** `tests/cli/test_restored_keys.py`.

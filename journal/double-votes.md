@@ -1,0 +1,19 @@
+# Double votes were never banned
+
+**Found by** an independent tester of the guards: over a hundred double votes brought no ban.
+
+**Cause.** Aggregators verified and stored both votes without comparing them.
+
+**Fix.** An aggregator submits an `Equivocation` once it holds two. Before that, we checked how an honest key could sign twice:
+
+| Event | Protection |
+|---|---|
+| Crash | A vote leaves only after both copies of the log are synced |
+| Lost log | The node signs only after a block holds its new nonce, and [never creates a log](restored-founder-fork.md) |
+| Restored files | [The copy's log is set aside](copied-store.md) |
+| Disk snapshot, restored store of 0.2.0, key on two machines | None, unless a certificate reveals it. These count as faulty |
+
+**Open.** A second vote that arrives after the certificate, or at another aggregator only, is not compared. It counts towards no
+certificate of that aggregator.
+
+**Test.** `tests/consensus/test_double_votes.py`, which also records every signature during 900 restarts beside a hostile node.
