@@ -1,8 +1,11 @@
+from unittest.mock import Mock
+
 import pytest
 
 from loom_mesh.chain.credit import iterate_credited_updates
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.node.trainer import Trainer
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -98,3 +101,16 @@ def test_restart_late_in_an_era_applies_no_delta_of_earlier_eras(monkeypatch, ha
     assert min(applied_epochs) >= era_start - simulation.genesis.config.mesh.pipeline_depth
     events = [event for event in simulation.monitor.records.events if event.name == "task_finished"]
     assert sum(event.fields["epoch"] == era_start for event in events) == 1 + has_old_snapshots
+
+
+def test_proposed_tip_is_no_base_after_a_snapshot_has_skipped_its_epoch():
+    simulation = Simulation(create_small_config({"pipeline_depth": 3}, node_count=4))
+    core, tips = simulation.hosts[0].process.core, {}
+    for epoch in (2, 3, 4):
+        assert simulation.run_until(lambda epoch=epoch: core.tip.state.epoch == epoch)
+        tips[epoch] = core.local, core.tip
+    trainer = Trainer(Mock(), tips[2][0], simulation.learner, core.archive, lambda base_epoch: False)
+    trainer.add_tip(*tips[2])
+    trainer.add_tentative_tip(tips[3][1])
+    trainer.add_tip(*tips[4])
+    assert set(trainer._tips) == {2, 4}

@@ -260,3 +260,12 @@ def test_corrupt_database_on_a_mount_point_is_moved_into_a_subdirectory(director
         assert store.read_record(VOTE_LOG_KEY) == b"vote"
     assert (directory / "store.corrupt-1" / DATABASE_NAME).read_bytes() == LARGE_BLOB
     assert list(directory.parent.iterdir()) == [directory]
+
+
+def test_crash_before_the_mirror_is_written_does_not_commit_the_rest_of_the_batch(tmp_path, monkeypatch):
+    with DiskStore(tmp_path / "store") as store:
+        store.write_batch({VOTE_LOG_KEY: b"discarded", "nonce": b"pending"})
+        monkeypatch.setattr(disk, "write_mirror", lambda path, value: sys.exit())
+        with pytest.raises(SystemExit):
+            store.write_batch({VOTE_LOG_KEY: b"new log", "nonce": b"discarded"})
+        assert (store.read_record(VOTE_LOG_KEY), store.read_record("nonce")) == (b"discarded", b"pending")

@@ -84,6 +84,7 @@ class Trainer:
         self._tips: dict[int, Tip] = {}  # The bases of the open epochs, the proposed one included.
         self._archive, self._old_tips = archive, TipCursor(archive, learner)
         self._first_replayable_epoch = 0  # A node that joined from a snapshot lacks the earlier bases.
+        self._finalized_epoch = local.state.epoch
         self._finished: _Step | None = None
         self._residual: Residual | None = None
         self._current: _Computation | None = None
@@ -117,6 +118,8 @@ class Trainer:
 
     def add_tip(self, local: LocalState, tip: Tip) -> None:
         self._local, epoch = local, tip.state.epoch
+        self._tips.pop(self._finalized_epoch + 1, None)  # It was only proposed, and a snapshot may skip its epoch.
+        self._finalized_epoch = epoch
         self._tips = {key: kept for key, kept in self._tips.items() if 0 < epoch - key < local.config.pipeline_depth}
         self._set_latest_tip(tip)
         if current := self._current:

@@ -100,6 +100,9 @@ class DiskStore:
         all_blobs = {sha256(blob).digest(): blob for blob in blobs}
         large_blobs = {digest: blob for digest, blob in all_blobs.items() if len(blob) > MAX_INLINE_BLOB_BYTES}
         blob_rows = [(digest, None if digest in large_blobs else blob) for digest, blob in all_blobs.items()]
+        if VOTE_LOG_KEY in records:  # A crash may leave the log ahead of its batch, but not behind it.
+            with self._guard_write():
+                write_mirror(self.directory / VOTE_LOG_KEY, records[VOTE_LOG_KEY])
         with (
             self._blob_file_lock if large_blobs else contextlib.nullcontext(),
             self._guard_write(),
@@ -110,9 +113,6 @@ class DiskStore:
             with self._write_lock, self._writer:
                 self._writer.executemany("REPLACE INTO records VALUES (?, ?, ?)", record_rows)
                 self._writer.executemany("REPLACE INTO blobs VALUES (?, ?)", blob_rows)
-        if VOTE_LOG_KEY in records:
-            with self._guard_write():
-                write_mirror(self.directory / VOTE_LOG_KEY, records[VOTE_LOG_KEY])
 
     def read_record(self, key: str) -> bytes | None:
         if key == VOTE_LOG_KEY and (mirrored := read_mirror(self.directory / key)):

@@ -96,7 +96,7 @@ class Poller:
         self._commit_vote: tuple[Topic, float] | None = None
         self._refused_base_epoch: int | None = None
         self._is_first_start = False
-        self._get_log_epoch: Callable[[], int | None] = lambda: None
+        self._get_log_epoch: Callable[[], int | None] = lambda: local.state.epoch + 1  # Until `start`.
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self.neighbors: list[Peer] = []  # Their paths are open, so the first round spares the public nodes.
         self._observed_epoch = 0
