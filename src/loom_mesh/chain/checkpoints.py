@@ -8,6 +8,7 @@ from loom_mesh.chain.records import COMMITMENT_BYTES, AdoptWeights, Commitment, 
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update, WeightedSlice
 
 
@@ -20,11 +21,32 @@ class Tip(NamedTuple):
 
 def create_task(base: ChainState, epoch: int, group: int, is_cancelled: Callable[[], bool] = lambda: False) -> Task:
     assignment = base.get_assignment(epoch)
-    return Task(epoch, group, assignment.batch_seed, assignment.settings, is_cancelled, assignment.first_sequence_index)
+    seed, salt = assignment.batch_seed, create_commitment_salt(epoch, group) if base.has_protocol_2 else b""
+    return Task(epoch, group, seed, assignment.settings, is_cancelled, assignment.first_sequence_index, salt)
+
+
+def create_commitment_salt(epoch: int, group: int) -> bytes:
+    """A search for a second preimage can then target only one commitment at a time."""
+    return hash_values("commitment salt", epoch, group)
+
+
+def hash_sketch(slice_digests: list[bytes]) -> bytes:
+    return hash_values("sketch", slice_digests)[:COMMITMENT_BYTES]
+
+
+def hash_commitment(salt: bytes, update_key: bytes, sketch_digest: bytes) -> Commitment:
+    return hash_values("keyed update", salt, update_key, sketch_digest)[:COMMITMENT_BYTES]
+
+
+def list_slice_digests(update: Update) -> list[bytes]:
+    return list(map(hash_bytes, update.slices))
 
 
 def create_commitment(update: Update) -> Commitment:
-    return hash_values("update", update.change_hash, list(map(hash_bytes, update.slices)))[:COMMITMENT_BYTES]
+    slice_digests = list_slice_digests(update)
+    if salt := update.commitment_salt:
+        return hash_commitment(salt, derive_update_key(update.change_hash), hash_sketch(slice_digests))
+    return hash_values("update", update.change_hash, slice_digests)[:COMMITMENT_BYTES]
 
 
 def adopt_weights(parent: Tip, read_checkpoint: Callable[[AdoptWeights], Checkpoint]) -> Tip:

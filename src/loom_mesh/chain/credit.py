@@ -22,6 +22,7 @@ RECEIPTS_PER_BLOCK = 2
 CLAIMS_PER_EPOCH = 16  # A larger group spreads its claims over several epochs.
 RECEIPT_DELAY_EPOCHS = 3  # From the last claim to the block with the receipt.
 MAX_ATTEMPT_COUNT = 5  # Each attempt has other collectors.
+PROOF_ATTEMPT = 2  # From this attempt on, members also submit a `ResultProof`.
 MAX_OMITTED_EPOCHS = 8  # A period reaches back over this many epochs whose updates their blocks omitted.
 
 
@@ -48,7 +49,7 @@ def count_credit_delay_epochs(assignment: Assignment) -> int:
 
 
 def advance_periods(
-    periods: tuple[CreditPeriod, ...], assignment: Assignment, merged_groups: Container[int]
+    periods: tuple[CreditPeriod, ...], assignment: Assignment, merged_groups: Container[int], has_protocol_2: bool
 ) -> tuple[CreditPeriod, ...]:
     """Add the epoch of `assignment` to the period of each merged group, and delete expired periods.
 
@@ -68,15 +69,20 @@ def advance_periods(
             first_epoch = previous.first_epoch if is_open else max(first_epoch, previous.last_epoch + 1)
         members, claim_epoch = assignment.groups[group], epoch + (group - epoch) % epoch_count
         attester_count = len(era.get_attesters(group))
+        credited = dict.fromkeys(members, 0)
+        if has_protocol_2 and (extended := kept.get((group, first_epoch))):  # Proofs and departed newcomers remain.
+            credited.update(zip(extended.members, extended.credited, strict=True))
+        members, masks = tuple(credited), tuple(credited.values())
         kept[group, first_epoch] = CreditPeriod(
-            group, first_epoch, epoch, claim_epoch, members, attester_count, era.threshold, (0,) * len(members)
+            group, first_epoch, epoch, claim_epoch, members, attester_count, era.threshold, masks
         )
     return tuple(kept.values())
 
 
-def is_settled(period: CreditPeriod, epoch: int) -> bool:
-    """Return whether every member has all credit, or two attempts have passed and some member has."""
-    return set(period.credited) == {period.epoch_mask} or (bool(period.key) and locate_attempt(period, epoch)[0] > 1)
+def is_settled(period: CreditPeriod, epoch: int, has_protocol_2: bool) -> bool:
+    """Return whether every member has all credit, or some has and the others have had time for receipts and proofs."""
+    is_overdue = locate_attempt(period, epoch)[0] >= PROOF_ATTEMPT + 2 * has_protocol_2
+    return set(period.credited) == {period.epoch_mask} or (bool(period.key) and is_overdue)
 
 
 def derive_period_secret(period: CreditPeriod, change_hashes: Mapping[int, bytes], epoch_mask: int) -> bytes:

@@ -32,6 +32,7 @@ from loom_mesh.chain.records import (
     Presence,
     Receipt,
     RemoveKey,
+    ResultProof,
     RevokeInvitation,
     Steering,
     Topic,
@@ -40,8 +41,9 @@ from loom_mesh.chain.records import (
     hash_statement,
 )
 from loom_mesh.chain.registry import RegistryEditor
+from loom_mesh.chain.result_proofs import add_proved_epochs, list_proved_epochs, verify_proof
 from loom_mesh.chain.signing import bind_task, build_operation_message
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
 from loom_mesh.crypto.signatures import SignatureScheme
 
@@ -53,6 +55,7 @@ MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Attendance: 3,
     Absence: 2 * WITNESS_COUNT,
     Receipt: 16,
+    ResultProof: 64,
     Equivocation: 4,
     FalseResult: 16,
     Verdict: JURY_SIZE,
@@ -115,6 +118,8 @@ class StateEditor:
                 return self._registry.absences.apply_absence(operation)
             case Receipt():
                 return self._apply_receipt(operation)
+            case ResultProof():
+                return self._apply_result_proof(operation)
             case Equivocation():
                 return self._apply_equivocation(operation)
             case FalseResult():
@@ -160,10 +165,27 @@ class StateEditor:
             return False
         if (updated := apply_receipt(self._verifier, period, receipt)) is None:
             return False
-        self._periods[receipt.group, receipt.last_epoch] = updated
+        self._credit_period(updated)
+        return True
+
+    def _apply_result_proof(self, proof: ResultProof) -> bool:
+        results = self._state.merged_results
+        if (result := results.get((proof.group, proof.epoch))) is None:
+            return False
+        periods = [period for period in self._periods.values() if list_proved_epochs(period, proof, result)]
+        if not (periods and verify_proof(self._verifier.run_id, proof, result)):
+            return False
+        for period in periods:
+            self._credit_period(add_proved_epochs(period, proof, result))
+        opened = {(proof.group, proof.epoch): result._replace(sketch_digest=proof.sketch_digest)}
+        self._state = replace(self._state, merged_results=results | opened)
+        return True
+
+    def _credit_period(self, updated: CreditPeriod) -> None:
+        period = self._periods[updated.group, updated.last_epoch]
+        self._periods[updated.group, updated.last_epoch] = updated
         for node_id, previous_mask, mask in zip(period.members, period.credited, updated.credited, strict=True):
             self._registry.add_credit(node_id, (mask ^ previous_mask).bit_count())
-        return True
 
     def _apply_equivocation(self, evidence: Equivocation) -> bool:
         return (

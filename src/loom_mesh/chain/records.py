@@ -189,6 +189,17 @@ class Receipt(Record, frozen=True, tag=3):
     attestation: Aggregate | None = None
 
 
+class ResultProof(Record, frozen=True, tag=61):
+    """A member opens the commitment of a merged update, and signs under its key; see `chain.result_proofs`."""
+
+    node_id: Index
+    epoch: Index
+    group: Index
+    key: Digest
+    sketch_digest: Annotated[bytes, Meta(max_length=COMMITMENT_BYTES)]
+    signature: Ed25519Signature
+
+
 class Equivocation(Record, frozen=True, tag=4):
     node_id: Index
     topic: Topic
@@ -304,7 +315,16 @@ class PaceDeclaration(Record, frozen=True, tag=40):
 
 QuorumOperation: TypeAlias = Presence | Departure | Attendance | Absence  # They keep a quorum of the registry running.
 Operation: TypeAlias = (
-    QuorumOperation | Join | Receipt | Equivocation | FalseResult | Verdict | Forgery | Steering | PaceDeclaration
+    QuorumOperation
+    | Join
+    | Receipt
+    | ResultProof
+    | Equivocation
+    | FalseResult
+    | Verdict
+    | Forgery
+    | Steering
+    | PaceDeclaration
 )
 Body: TypeAlias = tuple[Operation, ...]
 

@@ -231,6 +231,12 @@ class CreditPeriod(Record, frozen=True):
         return self.members[: self.attester_count]
 
 
+class MergedResult(NamedTuple):
+    first_epoch: int  # The first task that affects the update's `change_hash`.
+    commitment: Commitment
+    sketch_digest: bytes  # From the manifest or the first proof, for members without the group's residual.
+
+
 class AuditCase(Record, frozen=True):
     """The merged updates of one group from `first_epoch` to `epoch`. An alarm covers only its `mismatches[0]`."""
 
@@ -296,6 +302,7 @@ class ChainState(Record, frozen=True, dict=True):
     is_finished: bool = False  # No further block follows.
     # Protocol 2 adds the fields below. Each keeps its default until `has_protocol_2`.
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
+    merged_results: dict[tuple[int, int], MergedResult] = msgspec.field(default_factory=dict)  # By group and epoch.
 
     @property
     def has_protocol_2(self) -> bool:

@@ -33,6 +33,7 @@ from loom_mesh.chain.records import (
     hash_public_key,
     list_merged_groups,
 )
+from loom_mesh.chain.result_proofs import advance_results
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import (
     RECENT_EPOCH_COUNT,
@@ -198,7 +199,10 @@ class ChainRules:
         commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))
-        periods = advance_periods(state.credit_periods, merged.assignment, merged_groups)
+        periods = advance_periods(state.credit_periods, merged.assignment, merged_groups, state.has_protocol_2)
+        if state.has_protocol_2:
+            results = advance_results(state.merged_results, periods, merged, content.manifest)
+            state = replace(state, merged_results=results)
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)
         state = replace(
@@ -215,7 +219,7 @@ class ChainRules:
             credit_periods=periods,
             restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
-            is_finished=has_ended and all(is_settled(period, block.epoch) for period in periods),
+            is_finished=has_ended and all(is_settled(period, block.epoch, state.has_protocol_2) for period in periods),
         )
         state = replace(state, audits=advance_audits(state, mesh))
         return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

@@ -56,6 +56,7 @@ class Task:
     settings: EpochSettings
     is_cancelled: Callable[[], bool] = lambda: False
     first_sequence_index: int = 0  # Where the epoch starts in the shuffled training data.
+    commitment_salt: bytes = b""  # Empty under protocol 1. It does not affect the computation.
 
 
 @dataclass(frozen=True)
@@ -63,6 +64,7 @@ class Update:
     change_hash: bytes  # Hash of the task's own unquantized coefficients, which its sketch does not reveal.
     slices: tuple[bytes, ...]
     residual: Residual
+    commitment_salt: bytes = b""  # That of the task.
 
 
 class Learner(Protocol):

@@ -29,12 +29,16 @@ from loom_mesh.chain.records import (
     Presence,
     QuorumOperation,
     Record,
+    ResultProof,
     Steering,
+    Verdict,
 )
 from loom_mesh.chain.registry import MIN_REGISTRY_SIZE, count_valid_epochs, verify_departure
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
 from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
+from loom_mesh.membership.proofs import estimate_prover_count, has_pending_credit, iterate_due_proofs
 from loom_mesh.membership.registration import (
     Applicant,
     create_departure,
@@ -46,6 +50,7 @@ from loom_mesh.membership.relay import (
     RegistrationFilter,
     estimate_relayed_bytes,
     list_departure_collectors,
+    list_forwarders,
 )
 from loom_mesh.membership.witnesses import create_absence, select_witnesses
 from loom_mesh.network.budget import Quota, TrafficAccount
@@ -71,6 +76,7 @@ RECEIPT_BYTES = 230
 # A leaver stops waiting for its removal once no block has been finalized for the sum of these.
 LEAVE_TIMEOUT_EPOCHS = 5
 LEAVE_TIMEOUT_HOPS = 128
+CREDIT_TIMEOUT_HOPS = 32  # Replaces `LEAVE_TIMEOUT_HOPS` once the leaver waits only for credit.
 
 
 class MembershipLog(Record, frozen=True):
@@ -83,6 +89,10 @@ class MembershipLog(Record, frozen=True):
 @dataclass(frozen=True)
 class WriteMembershipLog(Effect):
     log: MembershipLog
+
+
+class TrainingEnded(Effect):
+    """This node is about to exit, so it could not claim the credit of a further task."""
 
 
 class Membership:
@@ -102,6 +112,7 @@ class Membership:
         self._view, self._registration_epoch, self._catch_up_time = 0, -1, -math.inf
         self._finalization_time = outbox.time()
         self._is_leaving = self._is_released = self.has_left = False
+        self._staying_count = 0  # Of the registered nodes, while this one leaves.
 
     def update_profile(self, **changes: int) -> None:
         self._applicant = self._applicant._replace(profile=replace(self._applicant.profile, **changes))
@@ -203,12 +214,12 @@ class Membership:
             receivers = self._random.sample(relays, min(CATCH_UP_RELAY_COUNT, len(relays)))
             self._send_message(receivers, Submission(registration.operation), Priority.LIVENESS)
 
-    def record_result(self, epoch: int, group: int, change_hash: bytes) -> None:
+    def record_result(self, epoch: int, group: int, change_hash: bytes, sketch_digest: bytes = b"") -> None:
         """Call for every task or replay whose `change_hash` is exact. A wrong one forfeits its period's credit."""
         state = self._local.state
         first_epoch = min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in state.credit_periods)])
         results = {key: result for key, result in self._log.results.items() if key >= first_epoch}
-        self._write_log(replace(self._log, results=results | {epoch: TaskResult(group, change_hash)}))
+        self._write_log(replace(self._log, results=results | {epoch: TaskResult(group, change_hash, sketch_digest)}))
         if epoch <= state.epoch:
             self._timers.schedule("claims", self._get_collection_seconds(), self._send_claims)
 
@@ -225,9 +236,13 @@ class Membership:
             self._speeds.clear()
 
     def leave_mesh(self) -> None:
-        """`has_left` becomes true once the registry without this node has finalized a block, or cannot."""
+        """`has_left` becomes true once the registry without this node has finalized a block, and its credit is final.
+
+        It also does if the chain stalls. Credit periods do not expire then, so the node can claim them after a restart.
+        """
         state, self._is_leaving = self._local.state, True
         self._is_released = self._local.node_id not in state.registry or len(state.registry) <= MIN_REGISTRY_SIZE
+        self._staying_count = len(set(state.registry) - {self._local.node_id})
         self._continue_leaving()
 
     def handle_message(self, sender_key: bytes, message: MembershipMessage) -> None:
@@ -243,6 +258,13 @@ class Membership:
                 self._pool.add_operation(sender_key, operation)
                 if isinstance(operation, Join | Presence):
                     self._forward_registration(sender_key, operation)
+                elif (
+                    isinstance(operation, ResultProof | Verdict)
+                    and operation.node_id == sender
+                    and self._local.node_id in list_forwarders(state, operation.node_id, self._list_leaders())
+                ):
+                    self._held[type(operation), sender] = state.epoch + 1, operation
+                    self._timers.schedule("forward", self._local.timing.hop_seconds, self._send_held_operations)
             case LeaveRequest(departure) if sender is not None:
                 self._departures[sender] = departure
                 self._timers.schedule("departures", self._get_collection_seconds(), self._submit_departures)
@@ -283,6 +305,8 @@ class Membership:
         """Return the receivers of `operation`, and mark it as sent."""
         self._sent[operation] = None
         backups = self._list_backup_leaders() * isinstance(operation, QuorumOperation)
+        if isinstance(operation, ResultProof | Verdict) and operation.node_id == self._local.node_id:
+            backups = list_forwarders(state, operation.node_id, self._list_leaders(state))[-1:]
         return self._list_leaders(state) + backups + select_witnesses(self._local, state, operation)
 
     def _write_log(self, log: MembershipLog) -> None:
@@ -291,19 +315,27 @@ class Membership:
 
     def _continue_leaving(self) -> None:
         local, state = self._local, self._local.state
-        if self._is_released or state.is_finished:
+        if self._is_released or local.node_id not in state.registry:
+            self._outbox.emit(TrainingEnded())
+        if (self._is_released and not self._can_await_credit()) or state.is_finished:
             self._finish_leaving()
             return
-        timeout = LEAVE_TIMEOUT_EPOCHS * local.timing.epoch_seconds + LEAVE_TIMEOUT_HOPS * local.timing.hop_seconds
+        hop_count = CREDIT_TIMEOUT_HOPS if self._is_released else LEAVE_TIMEOUT_HOPS
+        timeout = LEAVE_TIMEOUT_EPOCHS * local.timing.epoch_seconds + hop_count * local.timing.hop_seconds
         timeout = max(0, self._finalization_time + timeout - self._outbox.time())
         self._timers.cancel("leave")
         self._timers.schedule("leave", timeout, self._finish_leaving)
-        self._is_released = local.node_id not in state.registry or local.node_id in state.retained_leavers
+        self._is_released |= local.node_id not in state.registry or local.node_id in state.retained_leavers
+        self._staying_count = min(self._staying_count, len(state.registry) - len(state.retained_leavers))
         if not self._is_released:
             index = state.registry.index(local.node_id)
             departure = create_departure(local, index)
             self._write_log(replace(self._log, departure_epoch=departure.epoch))
             self._send_message(list_departure_collectors(state.assignments[-1], index), LeaveRequest(departure))
+
+    def _can_await_credit(self) -> bool:
+        is_mesh_stopping = self._staying_count < compute_quorum(MIN_REGISTRY_SIZE)
+        return not is_mesh_stopping and has_pending_credit(self._local, self._log.results)
 
     def _finish_leaving(self) -> None:
         self.has_left = True
@@ -333,15 +365,20 @@ class Membership:
         for collectors, claim in self._claimant.iterate_due_claims(self._local, self._log.results):
             self._send_message(collectors, claim)
 
+    def _is_drawn_as_sender(self, sender_count: int) -> bool:
+        return draw_integer(max(1, sender_count), self._local.state.beacon, self._local.node_id) < EXPECTED_SENDER_COUNT
+
     def _send_held_operations(self) -> None:
         """Send what neither the chain, nor a published body, nor an earlier message of this epoch makes redundant."""
         local, operations = self._local, [operation for _, operation in self._held.values()]
         if not self._timers.is_scheduled("receipts"):
             operations += self._collector.list_receipts(local, self._log.results)
+        proofs = list(iterate_due_proofs(local, self._log.results, self._is_released))
+        if proofs and self._is_drawn_as_sender(estimate_prover_count(local.state)):
+            operations += proofs
         if not set(operations) - self._sent.keys():
             return
-        # Every node can hold the same evidence.
-        is_reporter = draw_integer(len(local.state.registry), local.state.beacon, local.node_id) < EXPECTED_SENDER_COUNT
+        is_reporter = self._is_drawn_as_sender(len(local.state.registry))  # Every node can hold the same evidence.
         state = self._get_pending_state()
         editor = StateEditor(local.rules.genesis, local.rules.scheme, state)
         for operation in sort_by_priority(state, operations):

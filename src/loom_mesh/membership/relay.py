@@ -11,6 +11,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import Join, Presence
 from loom_mesh.chain.state import Assignment, ChainState
 from loom_mesh.membership.pool import is_redundant_presence
@@ -21,6 +22,14 @@ MAX_FORWARDED_COUNT = 2  # Per epoch, of Joins and of Presences each.
 REGISTRATION_PAIR_BYTES = 540  # A Join and a Presence in their datagrams.
 DEPARTURE_RANGE_SIZE = 64
 MAX_DEPARTURE_SENDER_COUNT = 16  # A range has a second collector if the leader then hears no more than this many.
+
+
+def list_forwarders(state: ChainState, node_id: int, leaders: list[int]) -> list[int]:
+    """Return the relay of each open epoch that forwards for `node_id`, unless it can connect to one of `leaders`."""
+    own, *others = (state.accounts[node].profile.reachability for node in (node_id, *leaders))
+    if any(can_connect(own, other) for other in others):
+        return []
+    return [item.relays[node_id % len(item.relays)] for item in state.assignments]
 
 
 def list_departure_collectors(assignment: Assignment, registry_index: int) -> tuple[int, ...]:

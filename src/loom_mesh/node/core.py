@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.auditor import Auditor
-from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.checkpoints import Tip, hash_sketch, list_slice_digests
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import (
     Block,
@@ -46,7 +46,7 @@ from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
-from loom_mesh.membership.machine import Membership, MembershipLog, WriteMembershipLog
+from loom_mesh.membership.machine import Membership, MembershipLog, TrainingEnded, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
@@ -218,11 +218,13 @@ class NodeCore:
                 self._estimator.record_task(seconds)
                 self._update_timing()
             case TaskFinished(epoch, group, update, is_signable, seconds):
-                self.membership.record_result(epoch, group, update.change_hash)
+                self.membership.record_result(epoch, group, update.change_hash, hash_sketch(list_slice_digests(update)))
                 self.membership.record_task_duration(epoch, group, seconds)
                 self._reporter.record_task(epoch, update if is_signable else None)
                 if is_signable:
                     self._submit_update(epoch, group, update)
+            case TrainingEnded():
+                self._trainer.stop()
             case WriteMembershipLog(log):
                 self._writer.write_values({MEMBERSHIP_LOG_KEY: log})
             case WriteValues(values, blobs, on_synced):

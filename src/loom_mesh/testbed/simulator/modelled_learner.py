@@ -42,7 +42,7 @@ class HashLearner:
         slices = tuple(
             _expand_hash(settings.sketch_slice_bytes, "sketch", changes, index) for index in range(settings.slice_count)
         )
-        return Update(change_hash, slices, Residual(task.epoch, {"changes": changes}))
+        return Update(change_hash, slices, Residual(task.epoch, {"changes": changes}), task.commitment_salt)
 
     def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
         byte_count = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes

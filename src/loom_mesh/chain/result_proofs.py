@@ -1,0 +1,73 @@
+"""Credit that needs no other member of the group.
+
+Under protocol 2, the commitment of a merged update covers a public key whose secret is the update's `change_hash`. That
+hash depends on every task since the group's offset was cleared, so one signature proves all of them. See
+journal/credit-needs-absent-peers.md.
+"""
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.bitmaps import build_mask, decode_mask
+from loom_mesh.chain.checkpoints import create_commitment_salt, hash_commitment, hash_sketch
+from loom_mesh.chain.records import Manifest, ResultProof
+from loom_mesh.chain.state import CreditPeriod, MergedEpoch, MergedResult
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import verify_update_signature
+from loom_mesh.learning.window import find_change_start
+
+MergedResults = dict[tuple[int, int], MergedResult]  # By group and epoch.
+
+
+def _find_sketch_digest(merged: MergedEpoch, manifest: Manifest, group: int) -> bytes:
+    """Only the manifest of a direct exchange lists the slices of a sketch."""
+    digests = {item.slice_index: item.digest for item in manifest if decode_mask(item.contributors) == 1 << group}
+    is_complete = len(digests) == merged.assignment.settings.slice_count
+    return hash_sketch([digest for _, digest in sorted(digests.items())]) if is_complete else b""
+
+
+def advance_results(
+    results: MergedResults, periods: tuple[CreditPeriod, ...], merged: MergedEpoch, manifest: Manifest
+) -> MergedResults:
+    """Add the updates of `merged`, and keep only those for which a member of `periods` lacks credit."""
+    assignment, results = merged.assignment, dict(results)
+    is_direct = not assignment.era.exchange.topology.row_count
+    for group, commitment in enumerate(merged.commitments):
+        if commitment:
+            first_epoch = find_change_start(assignment.epoch, group, assignment.residual_start_epochs[group])
+            sketch_digest = _find_sketch_digest(merged, manifest, group) if is_direct else b""
+            results[group, assignment.epoch] = MergedResult(first_epoch, commitment, sketch_digest)
+    keys = ((item.group, epoch) for item in periods if min(item.credited) < item.epoch_mask for epoch in item.epochs)
+    return {key: results[key] for key in keys if key in results}
+
+
+def build_proof_message(run_id: bytes, node_id: int) -> bytes:
+    return hash_values("result proof", run_id, node_id)
+
+
+def opens_commitment(proof: ResultProof, result: MergedResult) -> bool:
+    salt = create_commitment_salt(proof.epoch, proof.group)
+    return hash_commitment(salt, proof.key, proof.sketch_digest) == result.commitment
+
+
+def verify_proof(run_id: bytes, proof: ResultProof, result: MergedResult) -> bool:
+    message = build_proof_message(run_id, proof.node_id)
+    return opens_commitment(proof, result) and verify_update_signature(proof.key, message, proof.signature)
+
+
+def list_uncredited_epochs(period: CreditPeriod, node_id: int | None) -> list[int]:
+    if node_id not in period.members:
+        return []
+    mask = period.credited[period.members.index(node_id)]
+    return [epoch for index, epoch in enumerate(period.epochs) if not mask >> index & 1]
+
+
+def list_proved_epochs(period: CreditPeriod, proof: ResultProof, result: MergedResult) -> list[int]:
+    """Return the epochs of `period` that `proof` newly credits."""
+    epochs = list_uncredited_epochs(period, proof.node_id) if period.group == proof.group else []
+    return [epoch for epoch in epochs if result.first_epoch <= epoch <= proof.epoch]
+
+
+def add_proved_epochs(period: CreditPeriod, proof: ResultProof, result: MergedResult) -> CreditPeriod:
+    credited, epochs = list(period.credited), list_proved_epochs(period, proof, result)
+    credited[period.members.index(proof.node_id)] |= build_mask(epoch - period.first_epoch for epoch in epochs)
+    return replace(period, credited=tuple(credited))

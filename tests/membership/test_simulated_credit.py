@@ -1,0 +1,80 @@
+import pytest
+
+from loom_mesh.chain import credit
+from loom_mesh.chain.credit import iterate_credited_updates
+from loom_mesh.chain.reachability import can_connect
+from loom_mesh.chain.records import ResultProof, get_commitments
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+EXCHANGE_SETTINGS = {"direct": {"max_direct_group_count": 4}, "gossip": {"max_direct_group_count": 0}}
+
+
+@pytest.fixture(params=[1, 12])
+def period_epochs(request, monkeypatch):
+    """Long periods are those of a large mesh."""
+    monkeypatch.setattr(credit, "count_period_epochs", lambda assignment: request.param)
+
+
+def start_mesh(mesh_settings, **settings):
+    simulation = Simulation(create_small_config({"group_count": 2, "era_epochs": 256} | mesh_settings, **settings))
+    assert simulation.run_to_epoch(10)
+    return simulation
+
+
+def assert_merged_tasks_are_credited(simulation, hosts, last_epoch):
+    monitor, indices = simulation.monitor, {host.index for host in hosts}
+    groups = {
+        (event.fields["epoch"], event.host_index): event.fields["group"]
+        for event in monitor.records.events
+        if event.name == "task_finished"
+    }
+    merged = {
+        (epoch, index)
+        for (epoch, index), group in groups.items()
+        if index in indices and epoch <= last_epoch and group in get_commitments(monitor.chain[epoch].entry.manifest)
+    }
+    credited = {update for block in monitor.chain.values() for update in iterate_credited_updates(block.state)}
+    assert {index for _, index in merged} == indices
+    assert merged - credited == credited - groups.keys() == set()
+    assert sum(monitor.latest_state.credits) == len(credited)
+    assert monitor.records.violations == []
+
+
+@pytest.mark.parametrize("exchange", EXCHANGE_SETTINGS)
+def test_survivors_of_a_group_below_its_threshold_get_all_credit(period_epochs, exchange):
+    simulation = start_mesh(EXCHANGE_SETTINGS[exchange], node_count=8)
+    era = simulation.monitor.latest_state.assignments[0].era
+    assert len(era.groups[0]) - 2 < era.threshold
+    for node_id in era.groups[0][:2]:
+        simulation.stop_process(simulation.hosts[node_id])
+    assert simulation.run_to_epoch(50)
+    assert_merged_tasks_are_credited(simulation, [host for host in simulation.hosts if host.process], 20)
+
+
+def test_members_that_reach_no_collector_get_all_credit():
+    simulation = start_mesh({}, node_count=8, outbound_only_fraction=0.875, symmetric_nat_fraction=0.6)
+    assert simulation.run_to_epoch(45)
+    state = simulation.monitor.latest_state
+    groups = [[state.accounts[node].profile.reachability for node in nodes] for nodes in state.assignments[0].groups]
+    assert any(not can_connect(min(classes), max(classes)) for classes in groups)
+    assert_merged_tasks_are_credited(simulation, simulation.hosts, 25)
+
+
+@pytest.mark.parametrize(("node_count", "leaver_count"), [(4, 1), (10, 1), (10, 5)])
+def test_leavers_and_remaining_nodes_get_all_credit(period_epochs, node_count, leaver_count):
+    simulation = start_mesh({}, node_count=node_count)
+    leavers = simulation.hosts[:leaver_count]
+    for host in leavers:
+        simulation.request_leave(host)
+    assert simulation.run_to_epoch(24)
+    assert not any(host.process for host in leavers)
+    assert simulation.run_to_epoch(50)
+    assert_merged_tasks_are_credited(simulation, simulation.hosts, 24)
+
+
+def test_mesh_without_faults_needs_no_result_proof():
+    simulation = start_mesh({}, node_count=8)
+    assert simulation.run_to_epoch(30)
+    bodies = [block.entry.body for block in simulation.monitor.chain.values()]
+    assert not any(isinstance(operation, ResultProof) for body in bodies for operation in body)
