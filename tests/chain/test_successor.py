@@ -10,7 +10,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.data.config import DataConfig
-from loom_mesh.learning.hyperparameters import compute_rate_share
+from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_batch
 from loom_mesh.migration.successor import inherit_current_run, list_all_accounts, replace_config
 
 EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "upgrade"}
@@ -109,7 +109,7 @@ class RunModel:
             share = compute_rate_share(config.model, config.training, assignment.settings, assignment.epoch)
             assert share == compute_rate_share(config.model, config.training, plain_settings, self.task_count)
             assert assignment.first_sequence_index == self.sequence_index
-            self.sequence_index += controls.sequence_count
+            self.sequence_index += max(1, controls.sequence_count - 2 * has_shared_batch(self.task_count))
             for node_id in assignment.groups[0]:
                 credit, is_banned = self.accounts[key_hash := hash_public_key(chain.keys[node_id].public_key)]
                 self.accounts[key_hash] = credit + (not is_banned), is_banned

@@ -120,7 +120,7 @@ class SketchLearner:
         )
         tensors = {name: tensor for result in results for name, tensor in result.residual_tensors.items()}
         change_hash = hashlib.sha256(b"".join(result.change_digest for result in results)).digest()
-        return Update(change_hash, tuple(slices), Residual(task.epoch, tensors))
+        return Update(change_hash, tuple(slices), Residual(task.epoch, tensors), task.commitment_salt)
 
     def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
         byte_limit = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
