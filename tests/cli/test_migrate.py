@@ -11,12 +11,15 @@ from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import AdoptWeights, Identity, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.admit import list_ticket_peers
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.node_files import PeerList, RunFiles, check_admission, read_run_files
 from loom_mesh.cli.sources import open_stored_run
+from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
 
@@ -150,3 +153,42 @@ def test_mistyped_key_is_not_removed(stored_chain, run_loom):
     result = run_loom("steer remove --number 1", (key[:-1] + bytes([key[-1] ^ 1])).hex())
     assert result.exit_status == 2 and "is not a public key" in result.stderr
     assert run_loom("steer remove --number 1", key.hex()).exit_status == 0
+
+
+def write_operator_files(chain):
+    write_json(Path("genesis.json"), chain.genesis)
+    create_key_file(Path("admission.key"), hash_values("stored chain", 0))
+
+
+def test_altered_member_file_founds_no_successor(stored_chain, run_loom):
+    member = stored_chain.genesis.members[0]
+    write_json(Path("member.json"), replace(member, identity=replace(member.identity, transport_key=bytes(32))))
+    result = run_loom("migrate --device numpy", stored_chain.directory.path, "--members", "member.json")
+    assert result.exit_status == 2 and "possession_proof" in result.stderr
+
+
+def test_node_that_skipped_old_entries_can_invite_and_migrate(stored_chain, run_loom):
+    chain = stored_chain
+    skip = chain.archive.encode_skip(chain.tips[3].state) | {"latest_epoch": 6}
+    chain.archive.write_values(skip | {f"entry/{epoch}": None for epoch in (1, 2, 3)})
+    write_operator_files(chain)
+    assert (result := run_loom("invite --source", chain.directory.path)).exit_status == 0, result.stderr
+    assert (result := migrate_chain(run_loom, chain)).exit_status == 0, result.stderr
+
+
+def test_member_files_that_differ_in_their_suffix_get_different_tickets(stored_chain, run_loom):
+    write_operator_files(stored_chain)
+    for index in (1, 2):
+        write_json(Path(f"member.json.{index}"), stored_chain.genesis.members[index])
+    assert run_loom("admit member.json.1 member.json.2").exit_status == 0
+    assert len(list(Path().glob("*.ticket.json"))) == 2
+
+
+def test_no_ticket_is_issued_without_a_registered_peer(stored_chain):
+    with pytest.raises(ValueError, match="knows no address of a registered node"):
+        list_ticket_peers(stored_chain.genesis, replace(stored_chain.tip.state, registry=()), None)
+
+
+def test_invitation_file_in_utf_16_is_refused_with_the_cause(run_loom):
+    Path("invitation.txt").write_text("loom1-abc", encoding="utf-16")
+    assert "save it as UTF-8" in run_loom("node --invitation invitation.txt").stderr

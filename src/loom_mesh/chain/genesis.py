@@ -164,7 +164,8 @@ def create_genesis(
     for member in members:
         identity = member.identity
         message = build_possession_message(identity)
-        if hash_public_key(identity.public_key) not in proven_hashes and not scheme.verify_signature(
+        is_from_registry = not any(member.possession_proof) and hash_public_key(identity.public_key) in proven_hashes
+        if not is_from_registry and not scheme.verify_signature(
             [identity.public_key], message, member.possession_proof
         ):
             raise ValueError(f"member {identity.name!r} has an invalid possession_proof")

@@ -1,24 +1,26 @@
 """Sign a volunteer's key into a run. The ticket file also holds the genesis, a recent hash and current peers."""
 
 import argparse
+import contextlib
+from collections.abc import Iterator
 
-from loom_mesh.api.client import RemoteArchive
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.status import NodeStatus
-from loom_mesh.audit.ledger import load_verified_state
+from loom_mesh.audit.ledger import ChainSource, load_verified_state
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.genesis import Genesis, Member
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainRules
+from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.node_files import PeerList, TicketFile
 from loom_mesh.cli.options import parse_path
-from loom_mesh.cli.sources import open_source
+from loom_mesh.cli.sources import open_any_source, open_stored_run
 from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.learning.data.urls import is_url
+from loom_mesh.learning.data.urls import is_url, redact_url
+from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import AddressPolicy
 from loom_mesh.network.interface import Address
@@ -64,14 +66,15 @@ def run_command(arguments: argparse.Namespace) -> int:
         if path.name.endswith(TICKET_SUFFIX):
             fields.append(("Skipped", f"{path} is a ticket"))
             continue
+        ticket_path = path.with_name(path.name.removesuffix(".json") + TICKET_SUFFIX)
         try:
             identity = read_json(path, Member).identity
             ticket = create_ticket(genesis.run_id, key, identity, state.epoch, state.block_hash)
-            write_json(path.with_suffix(TICKET_SUFFIX), TicketFile(ticket, peers, genesis))
+            write_json(ticket_path, TicketFile(ticket, peers, genesis))
         except (ValueError, OSError) as error:
             errors.append(describe_error(error))
         else:
-            fields.append(("Ticket", f"{path.with_suffix(TICKET_SUFFIX)} (send it to {identity.name})"))
+            fields.append(("Ticket", f"{ticket_path} (send it to {identity.name})"))
     if len(errors) < len(arguments.members):
         print_fields(fields)
     if errors:
@@ -93,7 +96,10 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
         entries = [(key, item) for key, record in records for item in list_recorded_public_addresses(record, policy)]
     recorded_keys = {key for key, _ in entries}
     entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
-    return PeerList(tuple(entry for entry in entries if entry[0] in state.peer_table.entries)[:MAX_TICKET_PEER_COUNT])
+    if not (registered := tuple(entry for entry in entries if entry[0] in state.peer_table.entries)):
+        advice = "pass a running node's data directory, or the URL of a public node"
+        raise ValueError(f"--source knows no address of a registered node, so nobody could join; {advice}")
+    return PeerList(registered[:MAX_TICKET_PEER_COUNT])
 
 
 def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, NodeKey]:
@@ -109,17 +115,28 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
     return genesis, state, key
 
 
-def read_latest_state(location: str, run_id: str | None) -> ChainState:
-    """Refuse a run that the source has migrated. Only the operator can tell whether that successor is genuine."""
-    if run_id:
-        genesis = RemoteArchive(location).rules.genesis if is_url(location) else None
-        directory = DataDirectory(parse_path(location))
-        if not genesis and directory.path.is_dir() and directory.read_genesis_header().predecessor:
-            genesis = read_json(directory.genesis_path, Genesis)
-        if genesis and run_id.lower() in map(bytes.hex, genesis.ancestor_run_ids):
+@contextlib.contextmanager
+def open_operator_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
+    """Open the current run of a URL, or of the operator's own data directory, whose first stored entry is trusted.
+
+    A migrated `run_id` is refused, because only the operator can tell whether the successor is genuine.
+    """
+    directory = DataDirectory(parse_path(location))
+    is_stored = not is_url(location) and directory.genesis_path.is_file()
+    with open_stored_run(directory) if is_stored else open_any_source(location, None) as source:
+        if isinstance(source, ReleasedRun):
+            raise ValueError(f"{location} holds a run of an earlier release; continue it with `loom migrate`")
+        genesis = source.rules.genesis
+        if run_id in map(bytes.hex, genesis.ancestor_run_ids):
             raise ValueError(
                 f"run {run_id} was migrated to run {genesis.run_id.hex()}; replace the {GENESIS_FILE_NAME} beside "
                 f"{ADMISSION_KEY_FILE_NAME} with that of a migrated data directory, and create any change again"
             )
-    with open_source(location, run_id) as source:
+        if run_id not in (None, genesis.run_id.hex()):
+            raise ChainError(0, f"{redact_url(location)} holds run {genesis.run_id.hex()}, expected {run_id=}")
+        yield source
+
+
+def read_latest_state(location: str, run_id: str | None) -> ChainState:
+    with open_operator_source(location, run_id) as source:
         return load_verified_state(source, source.read_latest_epoch())

@@ -39,9 +39,13 @@ def format_line(line: InvitationLine) -> str:
 def parse_line(text: str) -> InvitationLine:
     """`text` is an invitation, which a mail program may have wrapped, or the path of a file with one."""
     if os.path.isfile(path := parse_path(text)):
-        text = path.read_text(encoding="utf-8-sig", errors="replace")
+        try:
+            text = path.read_text(encoding="utf-8-sig")
+        except UnicodeDecodeError:
+            raise ValueError(f"the invitation file {path} is not UTF-8 text; save it as UTF-8") from None
     if (count := (text := "".join(text.split())).count(LINE_PREFIX)) != 1 or not text.startswith(LINE_PREFIX):
-        raise ValueError(f"expected one invitation that starts with {LINE_PREFIX!r}, or a file with one; found {count}")
+        expected = f"one invitation that starts with {LINE_PREFIX!r}, or an existing file with one"
+        raise ValueError(f"expected {expected}; found {count}")
     decompressor = zlib.decompressobj()
     try:
         data = decompressor.decompress(base64.urlsafe_b64decode(text.removeprefix(LINE_PREFIX) + "=="), MAX_JSON_BYTES)
