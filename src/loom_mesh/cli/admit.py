@@ -127,7 +127,7 @@ def open_operator_source(location: str, run_id: str | None) -> Iterator[ChainSou
         if isinstance(source, ReleasedRun):
             raise ValueError(f"{location} holds a run of an earlier release; continue it with `loom migrate`")
         genesis = source.rules.genesis
-        if run_id in map(bytes.hex, genesis.ancestor_run_ids):
+        if run_id and run_id in map(bytes.hex, genesis.ancestor_run_ids):
             raise ValueError(
                 f"run {run_id} was migrated to run {genesis.run_id.hex()}; replace the {GENESIS_FILE_NAME} beside "
                 f"{ADMISSION_KEY_FILE_NAME} with that of a migrated data directory, and create any change again"
