@@ -62,3 +62,18 @@ def test_late_first_start_signs_only_with_the_initial_log():
     assert not may_sign_after_start()
     create_initial_log(store)
     assert may_sign_after_start()
+
+
+def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(request):
+    nodes = tuple(range(6))
+    simulation = Simulation(create_small_config(node_count=19, faults=(Fault(0, "partition", nodes),)))
+    for index in nodes:
+        simulation.stop_process(simulation.hosts[index])
+    assert simulation.run_to_epoch(4)
+    for index in nodes:
+        simulation.start_process(simulation.hosts[index])
+    simulation.advance_time(200)
+    violations = simulation.monitor.records.violations
+    assert {violation.invariant for violation in violations} <= {"stale_base"}
+    request.applymarker(pytest.mark.xfail(strict=True, reason="P4: five late founders confirm checkpoint 0"))
+    assert violations == []
