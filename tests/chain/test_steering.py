@@ -11,6 +11,7 @@ from loom_mesh.chain.records import (
     RevokeInvitation,
     Steering,
     Upgrade,
+    Verdict,
     hash_public_key,
 )
 from loom_mesh.chain.steering import build_steering_message
@@ -130,7 +131,12 @@ def finish_run(chain, changes):
         assert chain.state.epoch < 100
         assignments.append(chain.state.assignments[0])
         change = changes.get(chain.state.epoch + 1)
-        chain.append_block(*([create_steering(chain, change)] if change else []), is_empty=True)
+        verdicts = [
+            chain.sign_operation(Verdict(node_id, case.epoch, case.group, None, b""))
+            for case in chain.state.audits.pending
+            for node_id in case.auditors
+        ]
+        chain.append_block(*([create_steering(chain, change)] if change else []), *verdicts, is_empty=True)
     return assignments
 
 

@@ -1,6 +1,8 @@
 import pytest
 
+from loom_mesh.audit import auditor
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
+from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -52,6 +54,40 @@ def test_stalled_audits_neither_block_finalization_nor_accumulate():
     assert simulation.monitor.records.violations == []
     assert len(simulation.monitor.latest_state.audits.pending) == MAX_PENDING_CASES
     assert max(host.process.jobs.count_jobs(JobQueue.AUDIT) for host in simulation.hosts) == 1
+
+
+def test_run_finishes_only_after_its_last_audits():
+    simulation = Simulation(create_small_config({"audit_fraction": 1.0, "final_epoch": 10, "era_epochs": 256}))
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.is_finished)
+    state = simulation.monitor.latest_state
+    assert (state.audits.pending, state.audits.dropped_count) == ((), 0)
+    assert state.audits.passed_count >= state.assignments[0].era.group_count
+
+
+def test_departed_auditor_is_replaced_before_the_deadline():
+    simulation = Simulation(create_small_config({"audit_fraction": 1.0, "final_epoch": 10, "era_epochs": 256}))
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.audits.pending)
+    case = simulation.monitor.latest_state.audits.pending[0]
+    simulation.stop_process(simulation.hosts[case.auditors[0]])
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.is_finished)
+    state = simulation.monitor.latest_state
+    assert (state.audits.pending, state.audits.dropped_count) == ((), 0) and state.epoch < case.deadline_epoch
+
+
+def test_case_with_unreadable_data_raises_an_alarm_and_blocks_no_later_case(monkeypatch):
+    replay_case = auditor.replay_case
+
+    def fail_in_first_era(archive, learner, case, is_cancelled):
+        if case.first_epoch == 1:
+            raise DataUnavailableError("the mirror is down", 5)
+        return replay_case(archive, learner, case, is_cancelled)
+
+    monkeypatch.setattr(auditor, "replay_case", fail_in_first_era)
+    settings = {"audit_fraction": 1.0, "era_epochs": 6, "group_count": 1}
+    simulation = run_simulation(create_small_config(settings, node_count=4, epoch_count=50, training_seconds=0.2))
+    audits = simulation.monitor.latest_state.audits
+    assert audits.dropped_count == 1 and audits.passed_count >= 6
+    assert simulation.hosts[0].process.core.get_status().dropped_audit_count == 1
 
 
 def test_copier_earns_nothing():

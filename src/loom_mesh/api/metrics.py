@@ -46,7 +46,7 @@ def format_metrics(status: NodeStatus, state: ChainState) -> str:
         ("credited_updates_total", status.credit, "Updates credited to this node."),
         ("pending_audits", status.pending_audit_count, "Audits without a verdict."),
         ("passed_audits_total", state.audits.passed_count, "Audits that confirmed an update."),
-        ("audit_alarms", len(status.audit_alarm_epochs), "Merged updates that a jury found invalid."),
+        ("audit_alarms", len(status.audit_alarm_epochs) + status.dropped_audit_count, "Failed and dropped audits."),
     ]
     lines = ["# HELP loom_phase 1 for the current phase of this node.", "# TYPE loom_phase gauge"]
     lines += [f'loom_phase{{phase="{phase}"}} {int(phase == status.phase)}' for phase in get_args(Phase)]

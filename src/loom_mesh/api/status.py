@@ -61,6 +61,7 @@ class NodeStatus(Struct, frozen=True):
     epoch_seconds: float = 0.0
     lacks_history: bool = False  # It has yet to fetch old epochs that it should hold.
     leave_wait_reason: str | None = None  # Why a node that was told to stop is still running.
+    dropped_audit_count: int = 0  # Sampled cases that no auditors replayed in time.
     # The `Monitor` adds these.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)

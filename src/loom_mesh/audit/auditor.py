@@ -1,20 +1,26 @@
 """Works through the audit cases that the chain assigns to this node, one at a time and at low priority."""
 
+from msgspec.structs import replace
+
 from loom_mesh.audit.replay import replay_case
-from loom_mesh.chain.records import Forgery, Operation, Verdict
+from loom_mesh.chain.records import Forgery, Mismatch, Operation, Verdict, list_merged_groups
 from loom_mesh.chain.state import AuditCase
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner, TaskCancelledError
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 
+RETRY_EPOCHS = 4  # After the first failure to replay a case. Each further one doubles the delay.
+
 
 class Auditor:
     def __init__(self, outbox: Outbox, local: LocalState, learner: Learner, archive: Archive) -> None:
         self._outbox, self._local, self._learner, self._archive = outbox, local, learner, archive
-        # Both by epoch and group. A verdict is None if this node could not replay the case.
-        self._verdicts: dict[tuple[int, int], Verdict | None] = {}
+        # All by epoch and group.
+        self._verdicts: dict[tuple[int, int], Verdict] = {}
+        self._retries: dict[tuple[int, int], tuple[int, int]] = {}  # The epoch of the next attempt, and the next delay.
         self._attestations: dict[tuple[int, int], Forgery] = {}
         self._is_running = self._is_stopped = False
 
@@ -36,31 +42,51 @@ class Auditor:
         }
         keys = {(case.epoch, case.group) for case in audits.pending}
         self._verdicts = {key: verdict for key, verdict in self._verdicts.items() if key in keys}
+        self._retries = {key: retry for key, retry in self._retries.items() if key in keys}
         self._start_next_case()
         evidence = (self._attestations.get((case.epoch, case.group)) for case in audits.alarms)
-        return [*filter(None, self._verdicts.values()), *filter(None, evidence)]
+        return [*self._verdicts.values(), *filter(None, evidence)]
 
     def _list_own_cases(self) -> dict[tuple[int, int], AuditCase]:
         pending = () if self._is_stopped else self._local.state.audits.pending
         return {(case.epoch, case.group): case for case in pending if self._local.node_id in case.auditors}
 
+    def _replay_merged_updates(self, case: AuditCase) -> Mismatch | None:
+        """Nothing depends on the tasks after the last merged update, and their data may be unreadable."""
+
+        def is_cancelled() -> bool:
+            return (case.epoch, case.group) not in self._list_own_cases()
+
+        for epoch in reversed(case.epochs):
+            if case.group in list_merged_groups(self._archive.read_entry(epoch).manifest):
+                return replay_case(self._archive, self._learner, replace(case, epoch=epoch), is_cancelled)
+        return None
+
     def _start_next_case(self) -> None:
-        cases = [item for item in self._list_own_cases().items() if item[0] not in self._verdicts]
+        delayed = {key for key, (epoch, _) in self._retries.items() if epoch > self._local.state.epoch}
+        cases = [item for item in self._list_own_cases().items() if item[0] not in self._verdicts.keys() | delayed]
         node_id = self._local.node_id
         if self._is_running or not cases or node_id is None:
             return
         key, case = cases[0]
 
-        def run_job() -> Verdict | None:
+        def run_job() -> Verdict | str | None:
             try:
-                mismatch = replay_case(self._archive, self._learner, case, lambda: key not in self._list_own_cases())
-            except (ChainError, TaskCancelledError):
+                mismatch = self._replay_merged_updates(case)
+            except TaskCancelledError:
                 return None
+            except (ChainError, DataError, DataUnavailableError) as error:
+                return str(error)
             return Verdict(node_id, case.epoch, case.group, mismatch, b"")
 
-        def handle_result(verdict: Verdict | None) -> None:
+        def handle_result(result: Verdict | str | None) -> None:
             self._is_running = False
-            self._verdicts[key] = verdict and self._local.sign_operation(verdict)
+            if isinstance(result, Verdict):
+                self._verdicts[key] = self._local.sign_operation(result)
+            elif result is not None:
+                self._outbox.record_event("audit_error", epoch=case.epoch, group=case.group, reason=result)
+                _, delay_epochs = self._retries.get(key, (0, RETRY_EPOCHS))
+                self._retries[key] = self._local.state.epoch + delay_epochs, 2 * delay_epochs
 
         self._is_running = True
         self._outbox.submit_job(JobQueue.AUDIT, run_job, handle_result)

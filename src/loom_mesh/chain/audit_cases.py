@@ -7,9 +7,9 @@ from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.records import Mismatch, Verdict
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import AuditCase, AuditState, ChainState
+from loom_mesh.chain.state import Assignment, AuditCase, AuditState, ChainState
 from loom_mesh.chain.thresholds import compute_frozen_threshold
-from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS
+from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS, find_sketch_start
 
 AUDITOR_COUNT = 2
 JURY_SIZE = 32
@@ -17,6 +17,7 @@ MAX_PENDING_CASES = 32
 MAX_DRAW_COUNT = 3
 MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
 SAMPLING_RESOLUTION = 10**9
+TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
 
 def record_verdict(audits: AuditState, verdict: Verdict) -> AuditState | None:
@@ -48,14 +49,28 @@ def list_false_accusers(audits: AuditState) -> list[int]:
     ]
 
 
-def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_jury: bool) -> AuditCase:
+def _order_auditors(case: AuditCase, state: ChainState, is_jury: bool) -> list[int]:
     candidates, registry = select_candidates(state).nodes, set(state.registry)
     outsiders = sorted(set(candidates) - set(case.members))
     eligible = candidates if registry.isdisjoint(outsiders) else outsiders
-    order = shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.group)
+    order = list(shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.group))
+    if is_jury or not state.has_protocol_2:
+        return order
+    if assignment := state.find_assignment(case.epoch):  # A node that joined during the era may lack the bases.
+        order.sort(key=set[int]().union(*assignment.era.groups).__contains__, reverse=True)
+    return list(filter(registry.__contains__, order))
+
+
+def _list_unexpired_accusers(case: AuditCase, state: ChainState) -> tuple[int, ...]:
+    expiry_epoch = state.epoch - EXPIRY_MARGIN_EPOCHS  # The id of a node removed by then can be reused in this draw.
+    return tuple(node for node in case.accusers if state.removal_epochs.get(node, state.epoch) > expiry_epoch)
+
+
+def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_jury: bool) -> AuditCase:
+    candidates, registry = select_candidates(state).nodes, set(state.registry)
+    order = _order_auditors(case, state, is_jury)
     auditors = tuple(filter(registry.__contains__, order[: JURY_SIZE if is_jury else AUDITOR_COUNT]))
     threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
-    expiry_epoch = state.epoch - EXPIRY_MARGIN_EPOCHS  # The id of a node removed by then can be reused in this draw.
     return replace(
         case,
         auditors=auditors,
@@ -63,24 +78,57 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         threshold=max(1, threshold),
         valid_count=0,
         mismatches=(),
-        accusers=tuple(node for node in case.accusers if state.removal_epochs.get(node, state.epoch) > expiry_epoch),
+        accusers=_list_unexpired_accusers(case, state),
         deadline_epoch=state.epoch + 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS),
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
     )
 
 
+def _continue_case(case: AuditCase, state: ChainState) -> AuditCase:
+    """Replace departed auditors, and allow for the short duration of blocks without a task."""
+    remaining = tuple(node_id for node_id in case.auditors if node_id not in state.removal_epochs)
+    if remaining != case.auditors and not case.is_jury:
+        auditors = tuple(dict.fromkeys((*remaining, *_order_auditors(case, state, is_jury=False))))
+        case = replace(case, auditors=auditors[: len(case.auditors)])
+    task_count = case.epoch + 1 - find_replay_start(case)
+    if state.recent[-1].assignment.has_task or state.epoch % (1 + task_count // TASKS_PER_IDLE_BLOCK) == 0:
+        return case
+    return replace(case, deadline_epoch=case.deadline_epoch + 1, accusers=_list_unexpired_accusers(case, state))
+
+
+def find_replay_start(case: AuditCase) -> int:
+    return find_sketch_start(case.first_epoch, case.group, case.residual_start_epoch)
+
+
+def _list_runs(assignment: Assignment, config: MeshConfig) -> list[AuditCase]:
+    """Return each group's run up to the epoch of `assignment`."""
+    epoch, start_epochs = assignment.epoch, assignment.residual_start_epochs if assignment.has_task else ()
+    return [
+        AuditCase(epoch - (epoch - start_epoch) % config.audit_run_epochs, epoch, group, start_epoch, members=())
+        for group, start_epoch in enumerate(start_epochs)
+    ]
+
+
+def list_audit_base_epochs(state: ChainState, config: MeshConfig) -> list[int]:
+    """Return the first base of each pending case, and the oldest base of the runs that can still be sampled."""
+    assignments = (*(merged.assignment for merged in state.recent[-1:]), *state.assignments)
+    unsampled_runs = filter(None, (_list_runs(item, config) for item in assignments if config.audit_fraction))
+    cases = (*state.audits.pending, *(min(runs, key=find_replay_start) for runs in unsampled_runs))
+    return sorted({max(0, find_replay_start(case) - config.pipeline_depth) for case in cases})
+
+
 def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
     """Sample the runs that ended with the previous block, which was final before this beacon value was published."""
     assignment, following = state.find_assignment(state.epoch - 1), state.recent[-1].assignment
-    if assignment is None or not assignment.has_task:
+    if assignment is None:
         return []
     cases, epoch, limit = [], assignment.epoch, config.audit_fraction * SAMPLING_RESOLUTION
-    for group, start_epoch in enumerate(assignment.residual_start_epochs):
-        first_epoch = epoch - (epoch - start_epoch) % config.audit_run_epochs
+    for run in _list_runs(assignment, config):
+        group, first_epoch, start_epoch = run.group, run.first_epoch, run.residual_start_epoch
         is_continued = following.has_task and following.residual_start_epochs[group : group + 1] == (start_epoch,)
         has_ended = epoch + 1 - first_epoch == config.audit_run_epochs or not is_continued
         if has_ended and draw_integer(SAMPLING_RESOLUTION, "audit", state.beacon, group) < limit:
-            cases.append(AuditCase(first_epoch, epoch, group, start_epoch, assignment.groups[group]))
+            cases.append(replace(run, members=assignment.groups[group]))
     return cases
 
 
@@ -97,7 +145,7 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
         elif case.draw_count and case.valid_count >= case.threshold:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:
-            pending.append(case)
+            pending.append(_continue_case(case, state) if state.has_protocol_2 else case)
         elif case.draw_count < MAX_DRAW_COUNT and len(pending) < MAX_PENDING_CASES:
             pending.append(_draw_auditors(case, state, config, case.is_jury))
         else:

@@ -222,4 +222,6 @@ class ChainRules:
             is_finished=has_ended and all(is_settled(period, block.epoch, state.has_protocol_2) for period in periods),
         )
         state = replace(state, audits=advance_audits(state, mesh))
+        if state.has_protocol_2 and (state.audits.pending or (merged.assignment.has_task and state.merged_token_count)):
+            state = replace(state, is_finished=False)  # The block after the last task samples the last audits.
         return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

@@ -56,7 +56,9 @@ def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
 
 
 def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
+    dropped_text = f"{status.dropped_audit_count} sampled audits were never replayed; check the run with `loom verify`"
     return [
+        *[("AUDIT ALARM", dropped_text)] * (status.dropped_audit_count > 0),
         *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
         *(("Warning", warning) for warning in status.network.warnings),
         *(("ALARM", text) for text in status.training.alarms.values()),

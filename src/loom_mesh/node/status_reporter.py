@@ -86,6 +86,7 @@ class StatusReporter:
             network=self._transport.get_network_status(),
             credit_refusals={} if phase == "syncing" else dict(self._credit_log.refusals),
             pending_audit_count=len(state.audits.pending),
+            dropped_audit_count=state.audits.dropped_count,
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             has_task=state.assignments[0].has_task,
             epoch_seconds=local.timing.epoch_seconds,

@@ -9,6 +9,7 @@ import itertools
 import random
 from typing import NamedTuple
 
+from loom_mesh.chain.audit_cases import list_audit_base_epochs
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
@@ -29,6 +30,16 @@ EMPTY_DIGEST = hash_bytes(b"")
 MIN_CHALLENGE_COUNT = 6
 MAX_CHALLENGE_COUNT = 24
 CHALLENGES_PER_SEGMENT = 64  # Sets their rate. All nodes check the same replicas at about the same time.
+MAX_UNSAMPLED_SEGMENT_COUNT = 2  # With the default settings, they cover an audit run and the tasks before it.
+
+
+def find_audit_retention_start(archive: Archive, state: ChainState) -> int:
+    """Return the start of the first segment whose deltas an audit can need."""
+    layout = archive.layout
+    base_epoch = min([state.epoch, *list_audit_base_epochs(state, archive.rules.genesis.config.mesh)])
+    if not state.audits.pending:
+        base_epoch = max(base_epoch, state.epoch - MAX_UNSAMPLED_SEGMENT_COUNT * layout.segment_epochs)
+    return layout.find_segment_start(layout.find_oldest_needed_snapshot(base_epoch) + 1)
 
 
 class _Challenge(NamedTuple):
@@ -95,7 +106,7 @@ class Custody:
     def _select_next_segment(self, state: ChainState, sources: list[bytes]) -> None:
         layout, self._digests, self._unsent = self._archive.layout, [], []
         self._unanswered, self._provers, self._reporters = set(), set(), set()
-        if end_epoch := layout.find_retention_start(state.epoch):
+        if end_epoch := min(layout.find_retention_start(state.epoch), find_audit_retention_start(self._archive, state)):
             start = self._start = (self._start + layout.segment_epochs) % end_epoch
             if not is_replica(state, self._transport_key, start):
                 self._is_preparing = True
