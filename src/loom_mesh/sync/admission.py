@@ -1,8 +1,10 @@
 """Lets a node without an account prove that it holds a ticket. Peers then treat its key like a registered one."""
 
+from dataclasses import dataclass
+
 import msgspec
 
-from loom_mesh.chain.admission import Ticket, build_admission_message, verify_admission
+from loom_mesh.chain.admission import Ticket, build_admission_message, explain_unusable_invitation, verify_admission
 from loom_mesh.chain.records import Identity, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import ChainState
@@ -17,13 +19,35 @@ from loom_mesh.sync.peers import insert_bounded
 MAX_PEER_COUNT = 1024
 MAX_KEYS_PER_CREDENTIAL = 2  # An invitation or an expired account can sign any number of transport keys.
 MAX_VERIFICATIONS_PER_SECOND = 50  # Each takes about 2 ms of the event loop.
+MAX_REFUSALS_PER_EPOCH = 16  # Any key can cause one, and the SYNC account pays for it.
+MIN_IDLE_SECONDS = 10.0  # Before another key of the same credential replaces a holder.
+
+
+@dataclass
+class _Holder:
+    transport_key: bytes
+    proof: TicketProof
+    issuer: bytes  # The result of `_find_issuer` with which the signatures of `proof` were verified.
+    credential: bytes  # The public key that has signed `transport_key`.
+    receive_time: float
+
+
+def _find_issuer(state: ChainState, proof: TicketProof) -> bytes | None:
+    """Return the public key on which `proof` must rest in `state`, or None if it is banned, revoked or expired."""
+    if expired := state.find_expired_account(hash_public_key(proof.public_key)):
+        return None if expired.is_banned else proof.public_key
+    if state.has_public_key(proof.public_key):  # Its account decides.
+        return None
+    if proof.invitation and explain_unusable_invitation(state, proof.invitation):
+        return None
+    return state.authority.admission_key
 
 
 class TicketExchange:
     def __init__(self, outbox: Outbox, transport: Transport, local: LocalState, ticket: Ticket | None) -> None:
         self._outbox, self.local = outbox, local  # The owner replaces `local` at each finalization.
-        self._holders: dict[bytes, bytes] = {}  # Transport keys by prefix.
-        self._credential_keys: dict[bytes, set[bytes]] = {}  # Transport keys, by the key that has signed them.
+        self._holders: dict[bytes, _Holder] = {}  # By the prefix of the transport key.
+        self._refusal_period, self._refusal_count = (0, 0), 0
         self._verification_second = self._verification_count = 0
         key, credential = local.key, (ticket.admission, ticket.invitation) if ticket else (b"", None)
         signature = key.sign_message(
@@ -35,10 +59,16 @@ class TicketExchange:
         transport.set_over_quota_handler(self._handle_over_quota_message)
 
     def find_holders(self, key_prefix: bytes) -> list[bytes]:
-        return [self._holders[key_prefix]] if key_prefix in self._holders else []
+        holder = self._holders.get(key_prefix)
+        is_valid = holder and _find_issuer(self.local.state, holder.proof) == holder.issuer
+        return [holder.transport_key] if holder and is_valid else []
 
     def is_holder(self, transport_key: bytes) -> bool:
-        return transport_key in self.find_holders(transport_key[:KEY_PREFIX_BYTES])
+        """Call for the sender of a message, which then counts as active."""
+        prefix = transport_key[:KEY_PREFIX_BYTES]
+        if is_holder := transport_key in self.find_holders(prefix):
+            self._holders[prefix].receive_time = self._outbox.time()
+        return is_holder
 
     def is_admitted(self, transport_key: bytes) -> bool:
         return self.is_holder(transport_key) or self.local.state.find_node_id(transport_key) is not None
@@ -72,12 +102,31 @@ class TicketExchange:
             is_valid = verify_admission(
                 rules.genesis, rules.scheme, local.state, identity, proof.admission, proof.invitation
             )
+        if not is_valid or (issuer := _find_issuer(local.state, proof)) is None:
+            self._send_refusal(peer)
+            return
         credential = proof.invitation.public_key if proof.invitation and not expired else proof.public_key
-        keys = self._credential_keys.get(credential, set()) | {key}
-        if is_valid and len(keys) <= MAX_KEYS_PER_CREDENTIAL:
-            insert_bounded(self._credential_keys, credential, keys, MAX_PEER_COUNT)
-            insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], key, MAX_PEER_COUNT)
-        else:
+        if self._try_free_slot(credential):
+            holder = _Holder(key, proof, issuer, credential, self._outbox.time())
+            insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], holder, MAX_PEER_COUNT)
+
+    def _try_free_slot(self, credential: bytes) -> bool:
+        """Each key gets a peer's quota, so one is replaced only after a whole epoch of silence."""
+        holders = [holder for holder in self._holders.values() if holder.credential == credential]
+        if len(holders) < MAX_KEYS_PER_CREDENTIAL:
+            return True
+        oldest = min(holders, key=lambda holder: holder.receive_time)
+        if self._outbox.time() < oldest.receive_time + max(MIN_IDLE_SECONDS, self.local.timing.epoch_seconds):
+            return False
+        del self._holders[oldest.transport_key[:KEY_PREFIX_BYTES]]
+        return True
+
+    def _send_refusal(self, peer: Peer) -> None:
+        period = self.local.state.epoch, int(self._outbox.time() / self.local.plan.nominal_epoch_seconds)
+        if period != self._refusal_period:
+            self._refusal_period, self._refusal_count = period, 0
+        self._refusal_count += 1
+        if self._refusal_count <= MAX_REFUSALS_PER_EPOCH:
             self._outbox.send_to_peer(peer, AdmissionRefusal(), TrafficAccount.SYNC)
 
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:
