@@ -13,6 +13,7 @@ from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.overlay.effects import CancelMessages, Outbox, SendMessage, StartTimer
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timing import Timing
+from loom_mesh.sync.downloads import Channel
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
 
 CHUNK_BYTES, HEADER_BYTES, UPLINK, LATENCY_SECONDS = 4000, 45, 2000, 0.05
@@ -222,3 +223,13 @@ def test_lease_from_before_a_restart_is_ended(scheduler, create_node):
         node.resolver.end_stray_lease(sender.key, ChunkKey(0))
     run_stream(scheduler, node, parent, [parent, previous_parent], range(1, 5))
     assert (parent.sent_counts[Chunk], previous_parent.sent_counts[Chunk]) == (5, 1)
+
+
+def test_chunk_without_a_digest_is_taken_only_from_a_source_that_was_asked(scheduler, create_node):
+    source, stranger, node, senders = create_node(chunk_count=1), create_node(), create_node(), []
+    channel = Channel(node.resolver, 0)
+    channel.set_sources([source.key])
+    channel.fetch_chunk(0, b"", CHUNK_BYTES, lambda sender, data: senders.append(sender) is None)
+    node.resolver.handle_message(stranger.key, Chunk(ChunkKey(0, 0), b"forged"))
+    scheduler.advance_time(10)
+    assert senders == [source.key]

@@ -17,7 +17,7 @@ class RateSchedule(NamedTuple):
     epoch_offset: int  # The training epoch minus the epoch of the chain.
 
 
-class EpochSettings(msgspec.Struct, frozen=True, array_like=True):
+class EpochSettings(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The task, the merges and the delta of one epoch must all get the same settings. Sizes are upper bounds."""
 
     group_count: int

@@ -46,6 +46,8 @@ class _Fetch(Generic[PeerId]):
     sources: Sequence[PeerId] = ()  # Empty while the chunk is only expected.
     query_counts: Counter[PeerId] = field(default_factory=Counter)
     requested_source: PeerId | None = None
+    asked_sources: set[PeerId] = field(default_factory=set)  # Every `requested_source` so far.
+    needs_request: bool = False
     timeout_count: int = 0
     is_speculative: bool = False
     is_accepting: bool = False  # `accept` may start other fetches, which must not request this chunk again.
@@ -103,16 +105,18 @@ class Resolver(Generic[PeerId]):
         sources: Sequence[PeerId],
         accept: Callable[[PeerId, bytes], bool],
         is_speculative: bool = False,
+        needs_request: bool = False,
     ) -> None:
         """Download `key` until `accept(sender, data)`, which verifies and consumes it, returns True.
 
         Earlier `sources` are preferred. A second call replaces them. `is_speculative` means that the chunk may not
-        exist, and makes later rounds of queries smaller.
+        exist, and makes later rounds of queries smaller. `needs_request` means that `accept` cannot verify the chunk
+        yet, so only a source that was asked may supply it.
         """
         stream = self._streams.setdefault(key.stream, _Stream())
         fetch = stream.fetches.setdefault(key, _Fetch(max_bytes, accept))
         is_new, fetch.sources = not fetch.sources, sources
-        fetch.is_speculative = is_speculative
+        fetch.is_speculative, fetch.needs_request = is_speculative, needs_request
         if is_new and not stream.ready_sources:
             stream.backoff_exponent = 0
             self._timers.schedule(key.stream, 0, functools.partial(self._send_queries, key.stream))
@@ -191,7 +195,7 @@ class Resolver(Generic[PeerId]):
                     self._try_request(stream, key, fetch)
             elif fetch and sender == self.get_parent(key.stream):  # It cannot push the chunk.
                 self._subscriptions[key.stream].announced_index = key.index
-        elif fetch:
+        elif fetch and (sender in fetch.asked_sources or not fetch.needs_request):
             if fetch.requested_source == sender:
                 fetch.requested_source = None
                 self._timers.cancel(key)
@@ -328,6 +332,7 @@ class Resolver(Generic[PeerId]):
             if busy.count(source) < max_count and source in fetch.sources:
                 if self._can_afford(key, fetch) and self._try_charge_request(key, source, fetch.max_bytes):
                     fetch.requested_source = source
+                    fetch.asked_sources.add(source)
                     self._timers.cancel((source, key))
                     self._admit_chunk(source, fetch.max_bytes)
                     peers, request = (self._get_peer(source),), ChunkRequest(key, ChunkAction.SEND)

@@ -50,7 +50,7 @@ class Channel:
 
         self._fetches[key] = None
         self.resolver.cancel_fetch(key)
-        self.resolver.fetch_chunk(key, max_bytes, self._sources, accept_chunk)
+        self.resolver.fetch_chunk(key, max_bytes, self._sources, accept_chunk, needs_request=not digest)
 
     def fetch_blob(self, epoch: int, digest: bytes, max_bytes: int, on_received: Callable[[bytes], None]) -> None:
         def accept_blob(source: bytes, data: bytes) -> bool:
