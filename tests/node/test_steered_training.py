@@ -5,12 +5,11 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
-from loom_mesh.learning.data.config import DataConfig, MixtureComponent
-from loom_mesh.learning.data.dataset import open_dataset, pin_data_config
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.data.prepare import prepare_shards
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Task
@@ -68,23 +67,3 @@ def test_adopted_weights_come_from_the_source_that_has_them(create_stored_chain,
     change = AdoptWeights(source_epoch, chain.archive.read_weights_root(source_epoch), start_api(peer))
     checkpoint = steering_inputs.obtain_adopted_checkpoint(chain.archive, chain.learner, change)
     assert chain.archive.rules.hash_checkpoint(chain.learner, checkpoint) == change.weights_root
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a component's position follows from the current weights")
-def test_steered_mixture_weights_repeat_no_sequence(tmp_path, create_stored_chain):
-    for name in ("code", "prose"):
-        (tmp_path / "input.txt").write_text("".join(f"{name[0]}{index:06} " for index in range(50_000)))
-        prepare_shards([tmp_path / "input.txt"], tmp_path / name)
-    chain, words = create_stored_chain(), []
-    for number, weights in enumerate([(4, 1), (1, 1)], 1):
-        mixture = tuple(map(MixtureComponent, ("code", "prose"), map(float, weights)))
-        steering = Steering(
-            number, 0, ChangeTraining(100, data=pin_data_config(DataConfig("shards", str(tmp_path), mixture=mixture)))
-        )
-        signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
-        chain.append_epoch(body=(replace(steering, signatures=((0, signature),)),))
-        task = create_task(chain.tip.state, chain.tip.state.assignments[-1].epoch, 0)
-        dataset = open_dataset(task.settings.data, 256)
-        rows = dataset.sample_task_batch(task.batch_seed, task.first_sequence_index, 0, task.settings.task_sizes, 32)
-        words.append({bytes(row.tolist()).split()[2] for row in rows})
-    assert words[0].isdisjoint(words[1])

@@ -17,6 +17,7 @@ from loom_mesh.learning.data.file_store import FileRange, ReplicatedStore, combi
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file
 from loom_mesh.learning.model_config import ModelConfig, split_llama_tensors
+from loom_mesh.learning.weights import MAX_WEIGHT
 
 _RANGE_BYTES = 16 << 20
 _MAX_HEADER_BYTES = 4 << 20
@@ -47,6 +48,8 @@ class WeightsSource:
             targets = split_llama_tensors(self._model, weights)
             for name, tensor in read_llama_tensors(self._model, [path]):
                 np.add(tensor, 0.0, out=targets[name], dtype=np.float32)  # The addition removes negative zeros.
+                if not (magnitude := float(np.abs(targets[name]).max())) <= MAX_WEIGHT:
+                    raise DataError(f"{name} in {WEIGHTS_FILE_NAME} has a weight of {magnitude=}, above {MAX_WEIGHT=}")
         return weights
 
     def _fetch_file(self, cleanup: contextlib.ExitStack) -> Path:
