@@ -23,6 +23,9 @@ peer can verify; slices that are corrupt on its own disk, which a long wait find
 further rounds cover at doubling intervals. A silent peer stays in the majority's base until the chain evicts it or stalls, since
 its traffic window may just be full. A node of release 0.2.0 answers no query, and counts by its profile.
 
+The first version had a race. If all founders stopped just before newcomers registered, they found nobody to hand over to, and the
+newcomers then continued without them. A leaver that has found fewer than two holders now repeats the handover for later members.
+
 **The same mistake in pruning.** A custody check sampled one slice per replica and then deleted the whole segment, so replicas that
 all lacked the same epochs could pass. A replica now also reports every epoch that would be deleted, and does not count while it
 leaves. A leaver deletes nothing. The empty slice, which epochs of several segments can share, is never deleted.

@@ -6,6 +6,7 @@ import pytest
 
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import list_part_digests
+from loom_mesh.membership.machine import Membership
 from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyReport
 from loom_mesh.storage import layout
 from loom_mesh.sync import custody, history_scan, history_server, replicas
@@ -46,6 +47,22 @@ def test_founders_that_leave_together_hand_every_epoch_to_a_majority_of_the_rest
     assert count_min_delta_holders(simulation, newcomers) >= 2
     assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
     assert simulation.monitor.records.violations == []
+
+
+def test_founders_hand_over_to_newcomers_that_register_during_their_departure(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    founders = simulation.hosts[:4]
+    with monkeypatch.context() as patch:  # The departures reach a block only after the joins.
+        patch.setattr(Membership, "leave_mesh", lambda self: None)
+        assert not stop_hosts(simulation, founders, timeout_seconds=10)
+        assert all(list_event_epochs(simulation, founder, "handed_over") for founder in founders)
+        monkeypatch.setattr(replicas, "compute_rank", lambda transport_key, epoch: math.inf)
+        newcomers = [simulation.admit_host() for _ in range(3)]
+        assert all(wait_for_registration(simulation, host) for host in newcomers)
+    for founder in founders:
+        founder.process.core.membership.leave_mesh()
+    assert stop_hosts(simulation, founders)
+    assert count_min_delta_holders(simulation, newcomers) >= 2
 
 
 def test_checker_fails_departures_without_a_handover(monkeypatch):

@@ -109,16 +109,26 @@ def test_newcomers_without_the_ledger_register_only_while_a_quorum_holds_it(monk
     assert simulation.monitor.records.violations == []
 
 
-def start_successor(monkeypatch):
+def create_successor(monkeypatch):
+    """No host has the initial weights yet."""
     original = start_mesh(0)
     learner = HashLearner(original.config.checkpoint_bytes)
     checkpoint = learner.create_initial_checkpoint()
     predecessor = Predecessor(bytes(32), 9, bytes(32), original.rules.hash_checkpoint(learner, checkpoint), ())
     monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
-    simulation = start_mesh(0)
+    return start_mesh(0), learner, predecessor
+
+
+def store_initial_weights(simulation, learner, host):
+    tip = Tip(simulation.rules.create_initial_state(), learner.create_initial_checkpoint())
+    host.process.core.archive.write_snapshot(learner, tip)
+    simulation.restart_process(host, "intact")
+
+
+def start_successor(monkeypatch):
+    simulation, learner, predecessor = create_successor(monkeypatch)
     for host in simulation.hosts:
-        host.process.core.archive.write_snapshot(learner, Tip(simulation.rules.create_initial_state(), checkpoint))
-        simulation.restart_process(host, "intact")
+        store_initial_weights(simulation, learner, host)
     assert simulation.run_to_epoch(40)
     return simulation, learner, predecessor
 

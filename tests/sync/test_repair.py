@@ -16,7 +16,13 @@ from loom_mesh.sync import replicas
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.history import SHARE_EPOCH_KEY
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
-from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders, start_successor
+from tests.sync.test_old_epochs import (
+    OLD_EPOCHS,
+    count_min_entry_holders,
+    create_successor,
+    start_successor,
+    store_initial_weights,
+)
 
 
 @pytest.fixture
@@ -128,6 +134,12 @@ def test_archive_node_fetches_the_initial_weights_although_it_is_no_replica(monk
     archive = admit_archive_node(simulation).process.core.archive
     assert simulation.run_until(archive.read_first_epoch)
     assert simulation.run_until(lambda: not any(archive.iterate_missing_blobs(predecessor.weights_root, True)), 300)
+
+
+def test_founders_download_the_initial_weights_from_a_node_that_is_no_founder(monkeypatch):
+    simulation, learner, _ = create_successor(monkeypatch)
+    store_initial_weights(simulation, learner, simulation.admit_host())
+    assert simulation.run_to_epoch(3)
 
 
 @pytest.mark.parametrize("is_finished", [True, False])

@@ -163,6 +163,10 @@ class NodeCore:
     def local(self) -> LocalState:
         return self._runner.local
 
+    @property
+    def has_left(self) -> bool:
+        return self.membership.has_left and self._sync.explain_handover_wait() is None
+
     def start(self) -> None:
         self._sync.start()
         if epoch := self.tip.state.epoch:
@@ -175,7 +179,7 @@ class NodeCore:
         self.apply_effects()
 
     def leave_mesh(self) -> None:
-        """The node keeps voting and training until `membership.has_left`. It departs after the handover."""
+        """The node keeps voting and training until `has_left`. It departs after the handover."""
         self._auditor.stop()
         self._sync.start_handover()
         self.apply_effects()
@@ -372,6 +376,8 @@ class NodeCore:
                 if self._tickets.is_admitted(peer.transport_key) or self._forks.is_comparing_with(peer):
                     self._forks.handle_comparison(peer, message, self.local.timing.epoch_seconds)
             case Poll():
+                if self._tickets.is_holder(peer.transport_key):
+                    self._sync.record_applicant(peer.transport_key)
                 self._poller.handle_poll(peer, message, self._tickets.is_admitted(peer.transport_key))
             case PollReply():
                 self._poller.handle_reply(peer, message)

@@ -34,6 +34,9 @@ QUERY_INTERVAL_EPOCHS = 2
 LEAVERS_PER_EPOCH = 8  # More leavers than this lengthen the interval, since all query the same nodes.
 MIN_ROUND_EPOCHS = 8  # If the chain grows this much during a round, another one covers the new epochs.
 VERIFICATION_INTERVAL_EPOCHS = 16
+OVERDUE_VERIFICATION_COUNT = 4  # After so many intervals, other nodes are asked even if the replicas would suffice.
+FINAL_HOLDER_COUNT = 2  # A majority of the smallest mesh that can continue without the leavers.
+CHECK_REASON = "it checks that the remaining nodes hold its finalized epochs"
 
 
 class HandoverChanged(Effect):
@@ -80,21 +83,27 @@ class Handover:
         self._ranks: dict[tuple[bytes, int], float] = {}
         self._pending = EpochSet()  # Held by this node, and by too few others.
         self._end_epoch, self._round_epochs = 0, MIN_ROUND_EPOCHS  # The rounds so far cover the epochs before it.
-        self._verification_count = 0
+        self._verification_count = self._holder_count = 0
         self._is_searching = self.is_started = False
         self._finalization_time = outbox.time()
         self.wait_reason: str | None = None
 
     def handle_finalization(self, local: LocalState) -> None:
+        """A leaver that has found almost no holder repeats the handover if newcomers register before it exits."""
         self.local, self._finalization_time = local, self._outbox.time()
+        is_provisional = self.is_started and self.wait_reason is None and self._holder_count < FINAL_HOLDER_COUNT
+        if is_provisional and self._select_candidates()[1] > self._holder_count:
+            self._end_epoch = 0
+            self._set_wait_reason(CHECK_REASON)
+            self._start_round()
 
     def start(self) -> None:
         if not self.is_started:
-            self.is_started, self.wait_reason = True, "it checks that the remaining nodes hold its finalized epochs"
+            self.is_started, self.wait_reason = True, CHECK_REASON
             self._start_round()
 
     def handle_message(self, peer: bytes, message: CustodyMessage) -> None:
-        if self.wait_reason is None:
+        if not self.is_started:
             if message.is_leaving:
                 insert_bounded(self._earlier_leavers, peer, None, MAX_KNOWN_LEAVER_COUNT)
             return
@@ -140,15 +149,20 @@ class Handover:
             if (part := epochs & EpochSet.from_range(range(start + bool(start), start + length + 1)))
         ]
 
-    def _check_custody(self) -> None:
-        if self._is_searching or self.wait_reason is None:
-            return
-        peers, timing = self._list_peers(), self.local.timing
+    def _select_candidates(self) -> tuple[list[bytes], int]:
+        """Return the peers that remain, and how many of them must hold each epoch."""
+        peers = self._list_peers()
         candidates = list(filter(self._is_candidate, peers))
         # A node behind a symmetric NAT can ask only the public nodes, which are a sample of the replicas.
         reachable_share = min(1, len(peers) / max(1, len(self._ledger.state.registry) - 1))
         holder_count = min(len(candidates), len(candidates) // 2 + 1)
-        holder_count = min(holder_count, math.ceil(reachable_share * replicas.MIN_HOLDER_COUNT))
+        return candidates, min(holder_count, math.ceil(reachable_share * replicas.MIN_HOLDER_COUNT))
+
+    def _check_custody(self) -> None:
+        if self._is_searching or self.wait_reason is None:
+            return
+        candidates, holder_count = self._select_candidates()
+        self._holder_count, timing = holder_count, self.local.timing
         self._pending -= _find_common_epochs(map(self._get_held_epochs, candidates), self._pending, holder_count)
         if self._pending:
             self._send_queries(candidates, holder_count)
@@ -160,7 +174,7 @@ class Handover:
             self._round_epochs *= 2  # The rounds end even if each takes many epochs.
             self._start_round()
         else:
-            self._timers.close()
+            self._timers.cancel("verify")
             self._outbox.record_event("handed_over", epoch=self._end_epoch - 1, holder_count=holder_count)
             self._set_wait_reason(None)
 
@@ -208,11 +222,15 @@ class Handover:
 
     def _send_queries(self, candidates: list[bytes], holder_count: int) -> None:
         now, timing = self._outbox.time(), self.local.timing
+        is_overdue = self._verification_count >= OVERDUE_VERIFICATION_COUNT
         queried: defaultdict[bytes, EpochSet] = defaultdict(EpochSet)
         for start, segment in self._list_segments(self._pending):
             possible_count = responsive_count = -EXTRA_QUERY_COUNT
             for peer in sorted(candidates, key=functools.partial(self._get_rank, start)):
                 if possible_count >= holder_count or responsive_count >= SUCCESSORS_PER_HOLDER * holder_count:
+                    break
+                has_enough_replicas = responsive_count + EXTRA_QUERY_COUNT >= holder_count and not is_overdue
+                if has_enough_replicas and not replicas.is_replica(self._ledger.state, peer, start):
                     break
                 successor = self._successors[peer]
                 if (lacking := segment - successor.held) and now >= successor.next_query_time:

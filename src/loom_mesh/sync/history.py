@@ -19,6 +19,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.sync import history_scan
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel, EntryDownload
 from loom_mesh.sync.history_scan import Content, Holding, MissingBlobs, MissingData
+from loom_mesh.sync.history_server import HANDOVER_RATE_FACTOR
 from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.peers import insert_bounded
@@ -129,6 +130,9 @@ class History:
         if epoch and not self._requests and (self._queue is None or self._peer_delay_ticks <= 0):
             self._peer_delay_ticks = 4 * REPAIR_TIMEOUT_TICKS
             self.request_epoch(epoch, needs_delta=False)
+
+    def has_leavers(self) -> bool:
+        return bool(self._leavers)
 
     def request_handover(self, leaver: bytes, missing: EpochSet) -> None:
         """`leaver` holds `missing`, and waits until this node does."""
@@ -314,7 +318,7 @@ class History:
             if not self._requested_digests:
                 self._end_download()
 
-        for _ in range(PARALLEL_BLOB_COUNT):
+        for _ in range(PARALLEL_BLOB_COUNT * (HANDOVER_RATE_FACTOR if self._leavers else 1)):
             fetch_next_blob()
 
     def _store_state(self, state: ChainState | None) -> None:

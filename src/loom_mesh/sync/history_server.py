@@ -18,6 +18,7 @@ GUARANTEED_UPLINK_SHARES: dict[int, float] = {Stream.OLD_LEDGER: 0.25, Stream.HI
 OFFERS_PER_WINDOW = 3
 MAX_DEFERRED_COUNT = 8
 MAX_REQUESTER_COUNT = 16
+HANDOVER_RATE_FACTOR = 2  # While a leaver waits, the bytes of repair count this many times less against its limits.
 WINDOW_EPOCHS = 1.5  # In a longer epoch, failed views need the rest of the budget.
 
 
@@ -27,7 +28,7 @@ class HistoryServer:
         self._plan, self._chunks = archive.rules.genesis.plan, ChunkSource(archive)
         self._server = ChunkServer(outbox, transport, TrafficAccount.SYNC, Peer, self._read_chunk, self._get_priority)
         self._server.estimate_size = self._estimate_affordable_size
-        self._server.max_peer_bytes = 2 * self._plan.history_peer_bytes  # With offers and refusals.
+        self._server.max_peer_bytes, self._rate_factor = 0, 1
         self._peer_bytes: Counter[bytes] = Counter()
         self._deferred_keys: dict[bytes, ChunkKey] = {}  # By peer. The next window offers them.
         self._sent_bytes: Counter[int] = Counter()  # By stream, in this window.
@@ -36,7 +37,9 @@ class HistoryServer:
         self.requesters: dict[bytes, None] = {}  # The latest peers that have asked for old epochs.
         self._uplink_bytes = self._end_time = 0.0
 
-    def start_window(self, epoch_seconds: float) -> None:
+    def start_window(self, epoch_seconds: float, is_handover: bool) -> None:
+        self._rate_factor = HANDOVER_RATE_FACTOR if is_handover else 1
+        self._server.max_peer_bytes = 2 * self._rate_factor * self._plan.history_peer_bytes  # With offers and refusals.
         self._uplink_bytes = self._transport.uplink_bytes_per_second * epoch_seconds
         self._end_time = self._outbox.time() + WINDOW_EPOCHS * epoch_seconds
         self._sent_bytes, self._received_bytes, self._challengers = Counter(), Counter(), set()
@@ -50,7 +53,8 @@ class HistoryServer:
 
     def count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return how much of the account a transfer must leave, so that repair takes under half of the spare bytes."""
-        used_bytes = self._sent_bytes + self._received_bytes
+        totals = self._sent_bytes + self._received_bytes
+        used_bytes = Counter({stream: count // self._rate_factor for stream, count in totals.items()})
         is_exhausted = key.stream == Stream.HISTORY and used_bytes[key.stream] >= self._plan.old_delta_bytes
         if is_exhausted or self._outbox.time() > self._end_time:
             return self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
@@ -78,7 +82,7 @@ class HistoryServer:
             return None
         needed_bytes = size + self.count_reserved_bytes(key) + self._archive.layout.delta_bytes // 2
         is_affordable = needed_bytes <= self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
-        if is_affordable and self._peer_bytes[peer] < self._plan.history_peer_bytes:
+        if is_affordable and self._peer_bytes[peer] < self._rate_factor * self._plan.history_peer_bytes:
             return size
         insert_bounded(self._deferred_keys, peer, key, MAX_DEFERRED_COUNT)
         return None

@@ -21,9 +21,10 @@ from loom_mesh.sync.history import History
 from loom_mesh.sync.history_server import HistoryServer
 from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.peers import insert_bounded
 from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
 from loom_mesh.sync.snapshot_repair import SnapshotRepair
-from loom_mesh.sync.sources import SourceSelector
+from loom_mesh.sync.sources import MAX_APPLICANT_COUNT, SourceSelector
 from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
 from loom_mesh.sync.weights import WeightSync
 
@@ -97,6 +98,10 @@ class SyncService:
         self._update_budget()
         if local.state.epoch == self.ledger.state.epoch:
             self._handle_tick()
+
+    def record_applicant(self, peer: bytes) -> None:
+        """`peer` has proved its admission, and has sent a poll."""
+        insert_bounded(self._sources.applicants, peer, None, MAX_APPLICANT_COUNT)
 
     def handle_claim(self, peer: bytes, claimed_epoch: int) -> None:
         """`peer` has answered a poll with `claimed_epoch`."""
@@ -184,7 +189,8 @@ class SyncService:
         if state.epoch == self._history_epoch and not self._is_registry_frozen():
             return
         self._history_epoch = state.epoch
-        self._history_server.start_window(self._local.timing.epoch_seconds)
+        is_handover = self._handover.is_started or self.history.has_leavers()
+        self._history_server.start_window(self._local.timing.epoch_seconds, is_handover)
         if self._may_repair():
             self.history.responsive_peers = list(self._sources.claimants) if self._is_registry_frozen() else []
             self.history.handle_tick(sources := self._sources.list_members(state))
@@ -201,6 +207,8 @@ class SyncService:
         for stream in (Stream.ENTRY,) if ledger.is_caught_up else (Stream.ENTRY, Stream.BLOCK, Stream.STATE):
             self._channels[stream].set_sources(sources)
         sources = self._sources.list_sources(state, is_stale, is_bulk)
+        if not ledger.estimate_latest_epoch():  # The node that has created a successor need not be a founder.
+            sources = [*self._sources.applicants, *sources]
         for stream in (Stream.DELTA, Stream.SNAPSHOT):
             self._channels[stream].set_sources(sources)
 

@@ -9,6 +9,7 @@ from loom_mesh.network.interface import Transport
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
 
 MAX_CLAIMANT_COUNT = 8
+MAX_APPLICANT_COUNT = 32
 NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a few stale ones cost little.
 
 
@@ -16,6 +17,7 @@ class SourceSelector:
     def __init__(self, transport: Transport, own_key: bytes) -> None:
         self._transport, self._own_key = transport, own_key
         self.claimants: deque[bytes] = deque(maxlen=MAX_CLAIMANT_COUNT)  # They claim to have what this node lacks.
+        self.applicants: dict[bytes, None] = {}  # The latest admitted peers without an account that have polled.
         self._version: tuple[int, int] | None = None
         self._public_keys: list[bytes] = []
         self._other_keys: list[bytes] = []

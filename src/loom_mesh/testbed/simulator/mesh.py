@@ -206,7 +206,7 @@ class Mesh:
             if host.start_count != start_count or not host.is_running:
                 return
             process = host.process if self.config.shard_count == 1 else None
-            if process.core.membership.has_left if process else self.monitor.shared_epoch >= last_epoch:
+            if process.core.has_left if process else self.monitor.shared_epoch >= last_epoch:
                 if process:
                     self.monitor.record_departure(host)
                 self.stop_process(host)
