@@ -26,6 +26,9 @@ Six seeds of 40 epochs, about 620 pairs of node and base each:
 The worst remaining cases came from observations of epoch 1. Counting at most four epochs without a pace left 5 and 8 of them, in 571
 and 797 s. Every run merged all 80 updates.
 
+Shorter evidence causes more polls. In a fault-free test, one reply made a voter download an entry 0.2 s before its certificate arrived.
+A voter now ignores a single claim of that epoch until the certificate is overdue.
+
 **Open.** The first epochs of a run, and a run on protocol 1, have no pace. Evidence from peers still needs one honest peer among those
 asked; asking over a third of 4,000 nodes would exceed the cap.
 

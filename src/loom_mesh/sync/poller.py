@@ -195,7 +195,7 @@ class Poller:
         is_prompted = (key, reply.nonce) == self._prompted_poll
         self._unprompted_reply_count = 0 if is_prompted else self._unprompted_reply_count + 1
         self._record_estimate(key, reply.epoch_milliseconds / 1000)
-        ledger.record_claims(statistics.median_low(self._claims), max(self._claims))
+        ledger.record_claims(statistics.median_low(self._claims), self._get_highest_claim())
         if reply.latest_epoch >= max(ledger.reported_epoch, ledger.state.epoch):
             self._peers.record_response(peer)
         self._outbox.emit(EpochClaimed(key, reply.latest_epoch))
@@ -236,6 +236,14 @@ class Poller:
         self._claims.append(epoch)
         self._claimants.append(transport_key)
         return is_unproven_repeat
+
+    def _get_highest_claim(self) -> int:
+        """Ignore a claim of the epoch for which this node has just voted, since its certificate is being broadcast."""
+        epoch, timing = max(self._claims), self._local.timing
+        if self._commit_vote and self._commit_vote[0].epoch == epoch:
+            overdue_time = self._commit_vote[1] + timing.estimate_overdue_seconds(len(self._local.state.registry))
+            return epoch - (self._outbox.time() < overdue_time)
+        return epoch
 
     def _track_ledger_progress(self) -> None:
         if self._ledger_progress[0] != self._ledger.state.epoch:
