@@ -12,7 +12,7 @@ from loom_mesh.chain.records import Identity
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import STATE_CHUNK_BYTES, Account
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.sync import replicas
+from loom_mesh.sync import history_scan, replicas
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.history import SHARE_EPOCH_KEY
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
@@ -116,6 +116,19 @@ def test_entries_are_fetched_beyond_the_replicas(monkeypatch):
     assert simulation.run_until(lambda: count_min_entry_holders([joiner]))
     assert list_event_epochs(simulation, joiner, "skipped")
     assert not has_delta(simulation, joiner, 20)
+
+
+@pytest.mark.parametrize(
+    "content", ["entries", pytest.param("deltas", marks=pytest.mark.xfail(strict=True, reason="they have 64 replicas"))]
+)
+def test_old_segment_of_a_large_mesh_is_assigned_to_over_a_third_of_the_nodes(content):
+    archive, draw_bytes = start_mesh(0).hosts[0].process.core.archive, random.Random(0).randbytes
+    state = replace(archive.rules.create_initial_state(), registry=tuple(range(400)))
+    keys = [draw_bytes(32) for _ in state.registry]
+    holders = {key for key in keys if replicas.is_replica(state, key, 0)}
+    if content == "entries":
+        holders |= {key for key in keys if history_scan.list_extra_entries(archive.layout, state, key, 16)}
+    assert len(holders) > (len(keys) - 1) // 3
 
 
 def test_damaged_initial_weights_are_fetched_again(monkeypatch):

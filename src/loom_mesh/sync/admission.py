@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 import msgspec
 
+from loom_mesh.chain import registry
 from loom_mesh.chain.admission import Ticket, build_admission_message, explain_unusable_invitation, verify_admission
 from loom_mesh.chain.records import Identity, hash_public_key
-from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.budget import TrafficAccount
@@ -80,7 +80,7 @@ class TicketExchange:
         """
         if (node_id := state.find_node_id(self.local.key.transport_key)) is not None:
             absent_epochs = claimed_epoch - state.removal_epochs.get(node_id, state.epoch)
-            if absent_epochs >= 2 * self.local.config.era_epochs + EXPIRY_MARGIN_EPOCHS:
+            if absent_epochs >= 2 * self.local.config.era_epochs + registry.EXPIRY_MARGIN_EPOCHS:
                 self._outbox.send_to_peer(peer, self._proof, TrafficAccount.RESYNC)
 
     def handle_proof(self, peer: Peer, proof: TicketProof) -> None:
