@@ -3,7 +3,7 @@ import pytest
 from loom_mesh.chain import credit
 from loom_mesh.chain.credit import iterate_credited_updates
 from loom_mesh.chain.reachability import can_connect
-from loom_mesh.chain.records import ResultProof, get_commitments
+from loom_mesh.chain.records import ResultProof, list_merged_groups
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -32,7 +32,7 @@ def assert_merged_tasks_are_credited(simulation, hosts, last_epoch):
     merged = {
         (epoch, index)
         for (epoch, index), group in groups.items()
-        if index in indices and epoch <= last_epoch and group in get_commitments(monitor.chain[epoch].entry.manifest)
+        if index in indices and epoch <= last_epoch and group in list_merged_groups(monitor.chain[epoch].entry.manifest)
     }
     credited = {update for block in monitor.chain.values() for update in iterate_credited_updates(block.state)}
     assert {index for _, index in merged} == indices
@@ -78,3 +78,13 @@ def test_mesh_without_faults_needs_no_result_proof():
     assert simulation.run_to_epoch(30)
     bodies = [block.entry.body for block in simulation.monitor.chain.values()]
     assert not any(isinstance(operation, ResultProof) for body in bodies for operation in body)
+
+
+@pytest.mark.xfail(strict=True, reason="a credit period expires while its member is offline")
+def test_node_that_returns_after_its_periods_have_expired_gets_all_credit():
+    simulation = start_mesh({}, node_count=8)
+    simulation.stop_process(simulation.hosts[0])
+    simulation.run_to_epoch(35)
+    simulation.start_process(simulation.hosts[0])
+    simulation.run_to_epoch(55)
+    assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], 20)

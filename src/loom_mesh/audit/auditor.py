@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from loom_mesh.audit.replay import replay_case
 from loom_mesh.chain.records import Forgery, Mismatch, Operation, Verdict, list_merged_groups
+from loom_mesh.chain.result_proofs import lacks_commitment
 from loom_mesh.chain.state import AuditCase
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
@@ -28,7 +29,7 @@ class Auditor:
         self._is_stopped = True
 
     def handle_finalization(self, local: LocalState, attestations: list[Forgery]) -> list[Operation]:
-        """Return the verdicts and evidence to submit. `attestations` are those of the previous epoch's updates."""
+        """Return the verdicts, evidence and missing commitments to submit. `attestations` are the previous epoch's."""
         self._local, audits = local, local.state.audits
         cases = (*audits.alarms, *audits.pending)
         first_unsampled_epoch = local.state.epoch - 1 - local.config.audit_run_epochs
@@ -45,7 +46,9 @@ class Auditor:
         self._retries = {key: retry for key, retry in self._retries.items() if key in keys}
         self._start_next_case()
         evidence = (self._attestations.get((case.epoch, case.group)) for case in audits.alarms)
-        return [*self._verdicts.values(), *filter(None, evidence)]
+        topics = ((item, item.attestation.topic) for item in attestations)
+        commitments = (item for item, topic in topics if lacks_commitment(local.state, topic.epoch, topic.group))
+        return [*self._verdicts.values(), *filter(None, evidence), *commitments]
 
     def _list_own_cases(self) -> dict[tuple[int, int], AuditCase]:
         pending = () if self._is_stopped else self._local.state.audits.pending

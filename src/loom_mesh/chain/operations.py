@@ -41,7 +41,7 @@ from loom_mesh.chain.records import (
     hash_statement,
 )
 from loom_mesh.chain.registry import RegistryEditor
-from loom_mesh.chain.result_proofs import add_proved_epochs, list_proved_epochs, verify_proof
+from loom_mesh.chain.result_proofs import add_attested_commitment, add_proved_epochs, list_proved_epochs, verify_proof
 from loom_mesh.chain.signing import bind_task, build_operation_message
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
@@ -223,6 +223,9 @@ class StateEditor:
         return True
 
     def _apply_forgery(self, evidence: Forgery) -> bool:
+        if state := add_attested_commitment(self._verifier, self._state, evidence):
+            self._state = state
+            return True
         attestation, mask = evidence.attestation, decode_mask(evidence.attestation.aggregate.signers)
         return any(
             attestation.topic == Topic(Kind.ATTEST, case.epoch, 0, case.group)

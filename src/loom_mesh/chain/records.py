@@ -233,7 +233,10 @@ class Verdict(Record, frozen=True, tag=6):
 
 
 class Forgery(Record, frozen=True, tag=7):
-    """The attestation of a training result. It bans its signers if a jury has found that result invalid."""
+    """The attestation of a training result. It bans its signers if a jury has found that result invalid.
+
+    Under protocol 2, it also supplies a commitment that the manifest of a recent block lacks.
+    """
 
     statement: Statement
     attestation: Certificate

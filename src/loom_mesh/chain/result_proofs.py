@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask
 from loom_mesh.chain.checkpoints import create_commitment_salt, hash_commitment, hash_sketch
-from loom_mesh.chain.records import Manifest, ResultProof
-from loom_mesh.chain.state import CreditPeriod, MergedEpoch, MergedResult
+from loom_mesh.chain.records import COMMITMENT_BYTES, Commitment, Forgery, Manifest, ResultProof, hash_statement
+from loom_mesh.chain.signing import Verifier
+from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod, MergedEpoch, MergedResult
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import verify_update_signature
 from loom_mesh.learning.window import find_change_start
@@ -25,6 +26,44 @@ def _find_sketch_digest(merged: MergedEpoch, manifest: Manifest, group: int) -> 
     return hash_sketch([digest for _, digest in sorted(digests.items())]) if is_complete else b""
 
 
+def _create_result(assignment: Assignment, group: int, commitment: Commitment, sketch_digest: bytes) -> MergedResult:
+    first_epoch = find_change_start(assignment.epoch, group, assignment.residual_start_epochs[group])
+    return MergedResult(first_epoch, commitment, sketch_digest)
+
+
+def lacks_commitment(state: ChainState, epoch: int, group: int) -> bool:
+    """Return whether an update awaits credit that no proof can give, as when its block lacks a merged slice."""
+    later_results = (state.merged_results.get((group, later)) for later in range(epoch, state.epoch + 1))
+    return (
+        state.has_protocol_2
+        and state.find_merged_epoch(epoch) is not None
+        and not any(result and result.first_epoch <= epoch for result in later_results)
+        and any(
+            period.group == group and epoch in period.epochs and min(period.credited) < period.epoch_mask
+            for period in state.credit_periods
+        )
+    )
+
+
+def verify_attested_commitment(verifier: Verifier, assignment: Assignment, item: Forgery) -> bool:
+    return (
+        item.attestation.topic.index == 0
+        and len(item.statement.commitments) == COMMITMENT_BYTES
+        and item.attestation.digest == hash_statement(item.statement)
+        and verifier.verify_attestation(assignment, item.attestation)
+    )
+
+
+def add_attested_commitment(verifier: Verifier, state: ChainState, item: Forgery) -> ChainState | None:
+    """Return None unless `item` is valid and supplies a commitment that `state` lacks."""
+    epoch, group = item.attestation.topic.epoch, item.attestation.topic.group
+    assignment = state.find_assignment(epoch) if lacks_commitment(state, epoch, group) else None
+    if assignment is None or not verify_attested_commitment(verifier, assignment, item):
+        return None
+    result = _create_result(assignment, group, item.statement.commitments, b"")
+    return replace(state, merged_results=state.merged_results | {(group, epoch): result})
+
+
 def advance_results(
     results: MergedResults, periods: tuple[CreditPeriod, ...], merged: MergedEpoch, manifest: Manifest
 ) -> MergedResults:
@@ -33,9 +72,8 @@ def advance_results(
     is_direct = not assignment.era.exchange.topology.row_count
     for group, commitment in enumerate(merged.commitments):
         if commitment:
-            first_epoch = find_change_start(assignment.epoch, group, assignment.residual_start_epochs[group])
             sketch_digest = _find_sketch_digest(merged, manifest, group) if is_direct else b""
-            results[group, assignment.epoch] = MergedResult(first_epoch, commitment, sketch_digest)
+            results[group, assignment.epoch] = _create_result(assignment, group, commitment, sketch_digest)
     keys = ((item.group, epoch) for item in periods if min(item.credited) < item.epoch_mask for epoch in item.epochs)
     return {key: results[key] for key in keys if key in results}
 
