@@ -49,6 +49,7 @@ from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 
 logger = logging.getLogger(__name__)
 
+_WAIT_LOG_INTERVAL_SECONDS = 2.0
 _LEAVE_TIMEOUT_SECONDS = 3.0
 _MIRROR_RETRY_SECONDS = 5.0
 _JOB_EXIT_TIMEOUT_SECONDS = 5.0
@@ -121,7 +122,7 @@ class _NodeProcess:
         self._components = components
         self._directory = directory
         self._store = store
-        self._stop_requested = asyncio.Event()
+        self._stop_requested, self._is_leaving = asyncio.Event(), False
         self._stop_reason = StopReason.STATUS
         self._failure: BaseException | None = None
         self._has_logged_storage_error = False  # Since the last finalization.
@@ -197,7 +198,7 @@ class _NodeProcess:
             identity = settings.key.public_key.hex(), self._core.archive.rules.genesis.run_id.hex()
             info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url, *identity)
             cleanup.enter_context(self._directory.publish_runtime_info(info))
-            cleanup.enter_context(handle_stop_signals(self._handle_signal))
+            cleanup.enter_context(handle_stop_signals(self._handle_signal, self._handle_hangup))
             advertised_address = settings.advertised_address and format_address(settings.advertised_address)
             addresses = {"listen_address": info.listen_address, "advertised_address": advertised_address}
             self._record_event("started", {"name": settings.name, "pid": info.pid, "api_url": api_url, **addresses})
@@ -221,12 +222,25 @@ class _NodeProcess:
         self._stop_reason = StopReason.SIGNAL
         self._stop_requested.set()
 
+    def _handle_hangup(self) -> None:
+        """A closed terminal starts a departure, but never ends one."""
+        self._stop_reason = StopReason.SIGNAL
+        if not self._is_leaving:
+            self._stop_requested.set()
+
     async def _leave_mesh(self) -> None:
+        self._is_leaving = True
         self._core.leave_mesh()
         self._stop_requested.clear()
         if not self._core.membership.has_left:
             logger.warning("leaving the mesh; this node votes until the chain has removed it. Signal again to stop now")
+        logged_reason, log_time = None, time.monotonic() + _WAIT_LOG_INTERVAL_SECONDS
         while not (self._core.membership.has_left or self._stop_requested.is_set()):
+            if time.monotonic() >= log_time:
+                reason = self._core.get_status().leave_wait_reason
+                if reason and reason != logged_reason:
+                    logger.warning("waiting to leave, because %s", reason)
+                logged_reason, log_time = reason, time.monotonic() + _WAIT_LOG_INTERVAL_SECONDS
             await asyncio.sleep(0.02)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_LEAVE_TIMEOUT_SECONDS):

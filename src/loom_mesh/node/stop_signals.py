@@ -12,9 +12,16 @@ _CTRL_CLOSE_EVENT = 2  # Logoff and shutdown have higher numbers; Ctrl-C and Ctr
 
 
 @contextlib.contextmanager
-def handle_stop_signals(on_signal: Callable[[], None]) -> Iterator[None]:
-    """Unlike `loop.add_signal_handler`, this works on Windows, where it takes effect at the loop's next wake-up."""
+def handle_stop_signals(on_signal: Callable[[], None], on_hangup: Callable[[], None] | None = None) -> Iterator[None]:
+    """Unlike `loop.add_signal_handler`, this works on Windows, where it takes effect at the loop's next wake-up.
+
+    `on_hangup` replaces `on_signal` for SIGHUP, which one closed terminal can send twice.
+    """
     loop, numbers = asyncio.get_running_loop(), [signal.SIGINT, signal.SIGTERM]
+
+    def handle_signal(number: int, _: object) -> None:
+        loop.call_soon_threadsafe(on_hangup if on_hangup and signal.Signals(number).name == "SIGHUP" else on_signal)
+
     with contextlib.ExitStack() as cleanup:
         if sys.platform == "win32":
             numbers.append(signal.SIGBREAK)
@@ -33,6 +40,6 @@ def handle_stop_signals(on_signal: Callable[[], None]) -> Iterator[None]:
         elif signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # `nohup` ignores it to keep the node running.
             numbers.append(signal.SIGHUP)
         for number in numbers:
-            previous_handler = signal.signal(number, lambda *_: loop.call_soon_threadsafe(on_signal))
+            previous_handler = signal.signal(number, handle_signal)
             cleanup.callback(signal.signal, number, previous_handler)
         yield
