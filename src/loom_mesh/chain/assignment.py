@@ -132,6 +132,14 @@ def _list_residual_start_epochs(state: ChainState, epoch: int, previous: Assignm
     )
 
 
+def _list_mergers(state: ChainState, previous: Assignment) -> tuple[int, ...]:
+    topology = previous.era.exchange.topology
+    if not state.has_protocol_2:
+        return topology.replace_mergers(previous.mergers, state.merger_miss_counts)
+    reset_groups = {group for group, epoch in enumerate(previous.residual_start_epochs) if epoch > state.epoch}
+    return topology.rotate_mergers(previous.mergers, state.merger_miss_counts, {*reset_groups, *state.omitting_leaders})
+
+
 def _derive_settings(genesis: Genesis, state: ChainState, era: Era, epoch_offset: int) -> EpochSettings:
     controls, task_sizes = state.controls, list_task_sizes(state, era, genesis.config)
     final_epoch = controls.final_epoch or None
@@ -164,7 +172,7 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
         residual_start_epochs, mergers = (epoch,) * era.group_count, era.exchange.topology.list_initial_mergers()
     else:
         era, residual_start_epochs = previous.era, _list_residual_start_epochs(state, epoch, previous)
-        mergers = era.exchange.topology.replace_mergers(previous.mergers, state.merger_miss_counts)
+        mergers = _list_mergers(state, previous)
     seed, candidates = hash_values("epoch", state.beacon, epoch), select_candidates(state)
     leaders = list(filter(set(state.registry).__contains__, shuffle_nodes(candidates.nodes, "leader", seed)))
     leader = state.next_leader if state.next_leader in state.registry else leaders[-1]

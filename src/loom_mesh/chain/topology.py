@@ -6,6 +6,7 @@ second round averages the rows. Without rows, the exchange is direct: the delta 
 """
 
 from collections import Counter
+from collections.abc import Container
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask
 from loom_mesh.chain.records import Manifest, Record, list_merged_groups
@@ -94,4 +95,20 @@ class Topology(Record, frozen=True):
         for merge in sorted(merge for merge, count in miss_counts.items() if count >= MAX_MERGER_MISS_COUNT):
             others = [(groups[merge] + offset) % self.group_count for offset in range(1, self.group_count)]
             groups[merge] = min(others, key=Counter(groups).__getitem__, default=groups[merge])
+        return tuple(groups)
+
+    def rotate_mergers(
+        self, mergers: tuple[int, ...], miss_counts: dict[int, int], omitted_groups: Container[int]
+    ) -> tuple[int, ...]:
+        """Protocol 2's `replace_mergers`. It skips `omitted_groups`, whose updates the latest blocks lack.
+
+        Only a merge's first move considers the load, since the group that it has just left has the fewest merges.
+        """
+        groups, initial_groups = list(mergers), self.list_initial_mergers()
+        for merge in sorted(merge for merge, count in miss_counts.items() if count >= MAX_MERGER_MISS_COUNT):
+            others = [(groups[merge] + offset) % self.group_count for offset in range(1, self.group_count)]
+            others = [group for group in others if group not in omitted_groups] or others
+            is_first_move = groups[merge] == initial_groups[merge]
+            penalties = Counter(groups if is_first_move else [initial_groups[merge]])
+            groups[merge] = min(others, key=penalties.__getitem__, default=groups[merge])
         return tuple(groups)
