@@ -6,7 +6,8 @@
 
 **Cause.** An empty peer list was accepted.
 
-**Fix.** `invite` and `admit` fail, and name the sources that know peers.
+**Fix.** `invite` and `admit` fail, and name the sources that know peers. That also refused the directory of a node that
+had just joined and had not stored its address book, so they read `known-mesh.json` too.
 
 **Cost.** None.
 

@@ -192,3 +192,10 @@ def test_no_ticket_is_issued_without_a_registered_peer(stored_chain):
 def test_invitation_file_in_utf_16_is_refused_with_the_cause(run_loom):
     Path("invitation.txt").write_text("loom1-abc", encoding="utf-16")
     assert "save it as UTF-8" in run_loom("node --invitation invitation.txt").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node serves only its current run")
+def test_successor_node_serves_the_retired_run(stored_chain, run_loom, continue_chain, start_api):
+    url = start_api(continue_chain(stored_chain))
+    result = run_loom(f"export {url} --run-id {stored_chain.run_id} --epoch 3 --output-directory model --device numpy")
+    assert result.exit_status == 0, result.stderr

@@ -26,6 +26,7 @@ from loom_mesh.network.addresses import AddressPolicy
 from loom_mesh.network.interface import Address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.known_mesh import read_known_mesh
 from loom_mesh.node.network_setup import read_network_state
 
 MAX_TICKET_PEER_COUNT = 64
@@ -91,9 +92,11 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
         entries = [(key, address) for key in keys for address in status.network.public_addresses]
     elif location:
         policy = AddressPolicy(genesis.founder_addresses.values())
-        with DataDirectory(parse_path(location)).open_store(read_only=True) as store:
+        with (directory := DataDirectory(parse_path(location))).open_store(read_only=True) as store:
             records = reversed(read_network_state(store).records.items())
         entries = [(key, item) for key, record in records for item in list_recorded_public_addresses(record, policy)]
+        if known := read_known_mesh(directory):  # A node that has just joined has not stored its address book yet.
+            entries = list(dict.fromkeys([*known.peers, *entries]))
     recorded_keys = {key for key, _ in entries}
     entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
     if not (registered := tuple(entry for entry in entries if entry[0] in state.peer_table.entries)):
