@@ -66,6 +66,28 @@ def test_other_group_takes_over_a_merge_that_keeps_failing(start_mesh):
     assert list_contributor_masks(simulation, 9) == [0b1111] * 2
 
 
+@pytest.mark.parametrize("can_train", [False, True])
+def test_merge_does_not_alternate_between_failed_groups(start_mesh, can_train):
+    def is_dropped(assignment, receiver, message):
+        if isinstance(message, ResultVote):
+            return not can_train and 0 < message.role < 4
+        is_input = isinstance(message, Chunk) and message.key.stream in map(get_output_stream, range(8))
+        return is_input and receiver not in assignment.era.groups[0]
+
+    simulation = start_mesh(is_dropped, max_hostile_fraction=0.1)
+    assert list_contributor_masks(simulation, 20) == [0b1111 if can_train else 1] * 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_mergers_behind_symmetric_nat_get_the_inputs_of_groups_without_a_public_member(seed):
+    mesh_settings = {"group_count": 3, "max_direct_group_count": 0, "era_epochs": 64, "traffic_fraction": 0.2}
+    links = {"outbound_only_fraction": 11 / 12, "symmetric_nat_fraction": 0.7}
+    simulation = Simulation(
+        create_small_config(mesh_settings | {"uplink_bits_per_second": 1e6}, node_count=12, seed=seed, **links)
+    )
+    assert {tuple(list_contributor_masks(simulation, epoch)) for epoch in range(22, 28)} == {(0b111, 0b111)}
+
+
 @pytest.mark.parametrize("max_hostile_fraction", [0.05, 0.15], ids=["both versions attested", "neither attested"])
 def test_mergers_that_sign_different_inputs_still_produce_one_slice(start_mesh, max_hostile_fraction):
     """Half of the mergers get a sketch only after they have signed without it. Nothing is attested earlier."""

@@ -26,6 +26,7 @@ ROOT_COUNT = 4
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
 MIN_USUAL_COLLECTOR_COUNT = 4
+INPUT_RELAY_COUNT = 2
 
 
 @dataclass
@@ -61,6 +62,7 @@ class TrafficSchedule:
         self._nodes = shuffle_nodes(list(self._links), "schedule", era.seed)
         self._output_trees: dict[int, Tree] = {}
         self._attestation_trees: dict[int, Tree] = {}
+        self._relayed_outputs: dict[int, list[int]] = {}  # By node.
 
     def get_group(self, role: int) -> int:
         return self._role_groups[role]
@@ -117,13 +119,29 @@ class TrafficSchedule:
             spare_count = self._plan.spare_bytes // self.get_part_bytes(output) if is_delta else 0
             trees = self._build_trees(sources, receivers, max_count, spare_count, is_delta)
             self._output_trees.update(zip(outputs, trees, strict=True))
+            for item in () if is_delta else outputs:
+                self._add_input_relays(self._output_trees[item], self._list_input_relays(item))
         return self._output_trees[output]
+
+    def list_relayed_outputs(self, node_id: int) -> list[int]:
+        """Return the inputs of other groups' merges that `node_id` forwards."""
+        if node_id not in self._relayed_outputs:
+            self._relayed_outputs[node_id] = [
+                output
+                for output in range(self._topology.delta_outputs.start if node_id in self._hubs else 0)
+                if node_id in self._list_input_relays(output)
+                and node_id not in self._list_members(self._topology.get_consumer(output))
+                and node_id in self.get_output_tree(output).parents
+            ]
+        return self._relayed_outputs[node_id]
 
     def count_traffic(self, node_id: int) -> NodeTraffic:
         topology = self._topology
         roles = self.list_roles(next((index for index, group in enumerate(self._era.groups) if node_id in group), None))
         outputs = set(topology.delta_outputs).union(
-            *map(topology.list_outputs, roles), *map(topology.list_inputs, roles[1:])
+            self.list_relayed_outputs(node_id),
+            *map(topology.list_outputs, roles),
+            *map(topology.list_inputs, roles[1:]),
         )
         outbound_bytes = inbound_bytes = 0
         for output in outputs:
@@ -165,6 +183,40 @@ class TrafficSchedule:
             for position, node in enumerate(nodes, 1)
         }
         return sorted(keys, key=keys.__getitem__)
+
+    def _list_input_relays(self, output: int) -> list[int]:
+        """Return the public nodes that may forward `output` to its mergers. Public mergers receive it anyway."""
+        members = self._list_members(self._topology.get_consumer(output))
+        nodes = list(filter(self._is_public, members)) or self._hubs
+        first = output + self._topology.get_role(output)
+        return [nodes[(first + offset) % len(nodes)] for offset in range(min(INPUT_RELAY_COUNT, len(nodes)))]
+
+    def _add_input_relays(self, tree: Tree, relays: list[int]) -> None:
+        """Attach the mergers that can connect to no source of `tree` to `relays`. All other edges stay."""
+
+        def list_reachable(node: int, others: Sequence[int]) -> list[int]:
+            reachability = get_reachability(self._links[node])
+            return [other for other in others if can_connect(reachability, get_reachability(self._links[other]))]
+
+        def attach_node(node: int, holders: Sequence[int]) -> None:
+            if holders := list_reachable(node, holders):
+                parent = tree.parents[node] = min(holders, key=tree.child_counts.__getitem__)
+                tree.child_counts[parent] += 1
+                delay = FORWARDING_DELAY + tree.child_counts[parent] * self._durations[self._links[parent]]
+                tree.arrival_times[node] = tree.arrival_times[parent] + delay
+
+        if isolated_nodes := [
+            node
+            for node in tree.receivers
+            if node not in tree.parents and node not in tree.sources and not list_reachable(node, tree.sources)
+        ]:
+            relays = [relay for relay in relays if list_reachable(relay, tree.sources)]
+            for relay in relays:
+                if relay not in tree.parents and relay not in tree.sources:
+                    attach_node(relay, tree.sources)
+            for node in isolated_nodes:
+                attach_node(node, relays)
+            tree.receivers = sorted({*tree.receivers, *relays})
 
     def _build_broadcast_tree(self, nodes: Sequence[int], max_child_count: int) -> Tree:
         """The sources are the roots, to which the origin of a chunk sends it."""

@@ -8,7 +8,7 @@ deadline, and signs again if more arrive while nothing is attested. If two versi
 import functools
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -99,14 +99,21 @@ class EpochExchange:
             for role in list(self._voters)[1:]
         }
         self._delta_inputs = self._create_input_set(self._topology.delta_outputs, self._handle_delta_due)
+        self._relayed_inputs = {
+            output: self._create_input_set(range(output, output + 1), lambda: None)
+            for output in schedule.list_relayed_outputs(channel.node_id)
+            if assignment.has_task
+        }
+        self._early_inputs = (*self._merge_inputs.values(), *self._relayed_inputs.values())  # They precede the delta.
         for role in self._merge_inputs:
             self._expect_outputs(self._topology.list_inputs(role))
+        self._expect_outputs(self._relayed_inputs)
 
     def close(self) -> None:
         """Stop all downloads and votes. What this node holds is still served."""
         self._timers.close()
         self.bodies.close()
-        for inputs in (self._delta_inputs, *self._merge_inputs.values()):
+        for inputs in (self._delta_inputs, *self._early_inputs):
             inputs.close()
         for voter in self._voters.values():
             voter.close()
@@ -163,13 +170,13 @@ class EpochExchange:
                     self._start_transfers(role)
 
     def resume_transfers(self) -> None:
-        for inputs in (self._delta_inputs, *self._merge_inputs.values()):
+        for inputs in (self._delta_inputs, *self._early_inputs):
             inputs.resume_transfers()
 
     def count_missing_bytes(self, delta_share: float) -> int:
         """Return the bytes of the parts and the body that this node has yet to receive."""
         body_bytes = self._channel.local.plan.body_bytes * (self.bodies.body is None)
-        merge_bytes = sum(inputs.count_missing_bytes() for inputs in self._merge_inputs.values())
+        merge_bytes = sum(inputs.count_missing_bytes() for inputs in self._early_inputs)
         return body_bytes + merge_bytes + int(delta_share * self._delta_inputs.count_missing_bytes())
 
     def handle_vote(self, sender: int, vote: ResultVote) -> None:
@@ -255,7 +262,7 @@ class EpochExchange:
         on_attested = functools.partial(self._handle_attestation, role)
         return RoleVoter(self._channel, self.assignment, self.schedule, role, on_vote, on_attested)
 
-    def _expect_outputs(self, outputs: range) -> None:
+    def _expect_outputs(self, outputs: Iterable[int]) -> None:
         for output in outputs:
             self._channel.expect_chunk(self._get_route(output), functools.partial(self._accept_part, output, None))
 
@@ -397,6 +404,9 @@ class EpochExchange:
         for other, inputs in self._merge_inputs.items():
             if topology.get_stage(other) == stage + 1:
                 inputs.start_deadline()
+        for output, inputs in self._relayed_inputs.items():
+            if topology.get_stage(topology.get_role(output)) <= stage:
+                inputs.start_deadline()
         if stage == topology.round_count:
             self._delta_inputs.start_deadline()
         for output in topology.list_outputs(role):
@@ -408,7 +418,7 @@ class EpochExchange:
     def _find_input_set(self, output: int) -> InputSet | None:
         if output in self._topology.delta_outputs:
             return self._delta_inputs
-        return self._merge_inputs.get(self._topology.get_consumer(output))
+        return self._merge_inputs.get(self._topology.get_consumer(output), self._relayed_inputs.get(output))
 
     def _publish_result(self, role: int) -> None:
         attestation = self._voters[role].attestation
@@ -455,5 +465,5 @@ class EpochExchange:
         self._record_evidence()
         if inputs is self._delta_inputs:
             self._report_progress()
-        elif inputs.is_due:
+        elif inputs.is_due and output not in self._relayed_inputs:
             self._start_merge(self._topology.get_consumer(output))

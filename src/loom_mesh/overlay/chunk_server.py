@@ -6,7 +6,15 @@ from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
 
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkLease, ChunkRequest, ChunkStatus
+from loom_mesh.network.chunks import (
+    MAX_LEASE_LENGTH,
+    Chunk,
+    ChunkAction,
+    ChunkKey,
+    ChunkLease,
+    ChunkRequest,
+    ChunkStatus,
+)
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.effects import Outbox
 
@@ -46,7 +54,7 @@ class ChunkServer(Generic[PeerId]):
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
         self._count_reserved_bytes = count_reserved_bytes
         self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
-        self._leases: dict[int, dict[PeerId, tuple[float, range]]] = {}  # By stream: each peer's rank and indices.
+        self._leases: dict[int, dict[PeerId, tuple[float, list[int]]]] = {}  # By stream: each peer's rank and indices.
         self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
         self._served_bytes: Counter[PeerId] = Counter()
         self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
@@ -64,12 +72,12 @@ class ChunkServer(Generic[PeerId]):
         return [peer for peer, (_, indices) in self._leases.get(stream, {}).items() if indices and indices[-1] >= index]
 
     def add_lease(self, peer: PeerId, lease: ChunkLease, rank: float) -> None:
-        """Accept `lease`. Subscribers get each chunk in ascending order of `rank`."""
+        """Accept `lease`, which leaves earlier indices leased. Subscribers get a chunk in ascending order of `rank`."""
         stream, first = lease.key.stream, lease.key.index
         leases = self._leases.setdefault(stream, {})
-        _, previous = leases.get(peer, (rank, range(0)))
-        is_renewal = first - 1 in previous
-        leases[peer] = rank, range(previous.start if is_renewal else first, first + lease.length)
+        _, previous = leases.get(peer, (rank, []))
+        earlier_indices = [index for index in previous if index < first][-MAX_LEASE_LENGTH:]
+        leases[peer] = rank, [*earlier_indices, *range(first, first + lease.length)]
         indices = (index for index in range(first, first + lease.length) if index not in previous)
         for key in (ChunkKey(stream, index) for index in indices):
             if (data := self._read_chunk(peer, key)) is not None:
@@ -83,7 +91,7 @@ class ChunkServer(Generic[PeerId]):
         self._leases = {
             stream: current
             for stream, leases in self._leases.items()
-            if (current := {peer: lease for peer, lease in leases.items() if lease[1].stop > first_index})
+            if (current := {peer: lease for peer, lease in leases.items() if lease[1] and lease[1][-1] >= first_index})
         }
 
     def publish_chunk(self, key: ChunkKey, holder: PeerId | None = None, first: PeerId | None = None) -> None:

@@ -216,7 +216,8 @@ class Poller:
             self._confirmations[key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._count_confirmations()
             if not ledger.is_caught_up or self._needs_observation():
-                self._continue_round(PROBE_COUNT if self._has_confirmed(key) else 1)
+                is_repeated = ledger.is_caught_up and ledger.state.epoch and self._round_count > 1
+                self._continue_round(PROBE_COUNT if self._has_confirmed(key) else int(not is_repeated))
         if is_confirming and self._may_end_catch_up_unconfirmed():
             self._was_partitioned = bool(ledger.state.epoch)
             self._end_catch_up()

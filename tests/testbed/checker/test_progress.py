@@ -25,6 +25,18 @@ def test_empty_block_is_excused_only_near_a_disturbed_epoch(
     assert (verdict.merged_share, bool(verdict.failures)) == (expected_share, expected_share not in (1, None))
 
 
+@pytest.mark.parametrize(
+    ("empty_epochs", "has_failed"), [(range(1, 31), True), (range(3, 31), True), (range(1, 19), False)]
+)
+def test_run_whose_faults_excuse_most_epochs_must_recover(create_stored_chain, empty_epochs, has_failed):
+    chain, epochs = create_stored_chain(), range(1, 31)
+    for epoch in epochs:
+        chain.append_epoch(contributors=[(), ()] if epoch in empty_epochs else None)
+    conditions = {epoch: EpochConditions(NODES, 10 * (epoch in empty_epochs), frozenset()) for epoch in epochs}
+    entries = [(chain.archive.read_entry(epoch), chain.tips[epoch].state) for epoch in epochs]
+    assert bool(judge_progress(chain.genesis, entries, conditions, ()).failures) == has_failed
+
+
 @pytest.mark.parametrize(("eviction_epochs", "has_failed"), [((9, 9), False), ((20, 40), False), ((9, 40), True)])
 def test_dead_nodes_must_keep_being_evicted(create_stored_chain, eviction_epochs, has_failed):
     conditions = {}

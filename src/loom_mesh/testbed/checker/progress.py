@@ -12,8 +12,10 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.testbed.checker.pauses import EpochConditions
 
 MIN_MERGED_SHARE = 0.9
+MIN_UNCHECKED_MERGED_SHARE = 0.5  # Of all epochs, if too few of them count.
 MAX_UNAVAILABLE_SHARE = 0.2
 REPAIR_EPOCHS = 3
+RECOVERY_EPOCH_COUNT = 10
 EVICTION_TIMEOUT_EPOCHS = 24  # Twice the misses that an eviction takes.
 
 
@@ -36,7 +38,11 @@ def judge_progress(
     conditions: dict[int, EpochConditions],
     hostile_nodes: Collection[str],
 ) -> ProgressVerdict:
-    """An epoch counts unless it or the two before it had too many hostile nodes, or over a fifth unavailable."""
+    """An epoch counts unless it or the two before it had too many hostile nodes, or over a fifth unavailable.
+
+    The counted epochs prove progress only if they are half of the run, or include its last `RECOVERY_EPOCH_COUNT`.
+    Otherwise most updates of the whole run must have merged too.
+    """
     disturbed_epochs = {
         epoch + offset
         for epoch, (registry, unavailable_count, _) in conditions.items()
@@ -47,11 +53,23 @@ def judge_progress(
     counts = [
         count_merged_updates(entry, state) for entry, state in entries if entry.block.epoch not in disturbed_epochs
     ]
-    share = sum(merged for merged, _ in counts) / sum(total for _, total in counts) if any(map(any, counts)) else None
+    share = _compute_merged_share(counts)
     failures = list(_check_evictions(conditions))[:1]
     if share is not None and share < MIN_MERGED_SHARE:
         failures.append(f"{share:.1%} of the updates merged in {len(counts)} epochs, expected {MIN_MERGED_SHARE:.0%}")
+    last_epochs = sorted(entry.block.epoch for entry, _ in entries)[-RECOVERY_EPOCH_COUNT:]
+    if 2 * len(counts) < len(entries) and disturbed_epochs.intersection(last_epochs):
+        total_share = _compute_merged_share([count_merged_updates(*item) for item in entries])
+        if total_share is not None and total_share <= MIN_UNCHECKED_MERGED_SHARE:
+            failures.append(
+                f"not checked: faults leave {len(counts)} of {len(entries)} epochs to count, "
+                f"and {total_share:.1%} of all updates merged"
+            )
     return ProgressVerdict(len(counts), share, failures)
+
+
+def _compute_merged_share(counts: Sequence[tuple[float, int]]) -> float | None:
+    return sum(merged for merged, _ in counts) / sum(total for _, total in counts) if any(map(any, counts)) else None
 
 
 def _check_evictions(conditions: dict[int, EpochConditions]) -> Iterator[str]:
