@@ -84,9 +84,9 @@ def test_case_with_unreadable_data_raises_an_alarm_and_blocks_no_later_case(monk
 
     monkeypatch.setattr(auditor, "replay_case", fail_in_first_era)
     settings = {"audit_fraction": 1.0, "era_epochs": 6, "group_count": 1}
-    simulation = run_simulation(create_small_config(settings, node_count=4, epoch_count=50, training_seconds=0.2))
+    simulation = run_simulation(create_small_config(settings, node_count=4, epoch_count=110, training_seconds=0.2))
     audits = simulation.monitor.latest_state.audits
-    assert audits.dropped_count == 1 and audits.passed_count >= 6
+    assert audits.dropped_count == 1 and audits.passed_count >= 16
     assert simulation.hosts[0].process.core.get_status().dropped_audit_count == 1
 
 

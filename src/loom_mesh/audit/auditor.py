@@ -90,6 +90,7 @@ class Auditor:
                 self._outbox.record_event("audit_error", epoch=case.epoch, group=case.group, reason=result)
                 _, delay_epochs = self._retries.get(key, (0, RETRY_EPOCHS))
                 self._retries[key] = self._local.state.epoch + delay_epochs, 2 * delay_epochs
+            self._start_next_case()
 
         self._is_running = True
         self._outbox.submit_job(JobQueue.AUDIT, run_job, handle_result)

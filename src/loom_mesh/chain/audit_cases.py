@@ -15,6 +15,7 @@ AUDITOR_COUNT = 2
 JURY_SIZE = 32
 MAX_PENDING_CASES = 32
 MAX_DRAW_COUNT = 3
+MIN_DEADLINE_EPOCHS = 32  # In short eras, the delay of a verdict would take much of the time for its replay.
 MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
 SAMPLING_RESOLUTION = 10**9
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
@@ -71,6 +72,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     order = _order_auditors(case, state, is_jury)
     auditors = tuple(filter(registry.__contains__, order[: JURY_SIZE if is_jury else AUDITOR_COUNT]))
     threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
+    replay_epochs = 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS)
     return replace(
         case,
         auditors=auditors,
@@ -79,7 +81,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         valid_count=0,
         mismatches=(),
         accusers=_list_unexpired_accusers(case, state),
-        deadline_epoch=state.epoch + 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS),
+        deadline_epoch=state.epoch + max(replay_epochs, MIN_DEADLINE_EPOCHS * (state.has_protocol_2 and not is_jury)),
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
     )
 
