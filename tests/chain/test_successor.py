@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
 from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
 from loom_mesh.chain.state import ChainState
@@ -11,7 +12,7 @@ from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_batch
-from loom_mesh.migration.successor import inherit_current_run, list_all_accounts, replace_config
+from loom_mesh.migration.successor import inherit_current_run, replace_config
 
 EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "upgrade"}
 CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit_periods", "pending_steering"}

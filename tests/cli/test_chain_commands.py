@@ -39,7 +39,12 @@ def test_intact_chain_verifies_replays_and_exports(run_loom, stored_chain, sourc
 
 
 def test_verify_names_the_epoch_of_a_changed_certificate(run_loom, stored_chain, source):
-    flip_stored_bit(stored_chain, "records", stored_chain.archive.read_entry(3).certificate.aggregate.signature)
+    store, signature = stored_chain.archive.store, stored_chain.archive.read_entry(3).certificate.aggregate.signature
+    if isinstance(source, Path):
+        flip_stored_bit(stored_chain, "records", signature)
+    else:  # An honest node does not serve a record with an invalid checksum.
+        changed = signature[:-1] + bytes([signature[-1] ^ 1])
+        store.write_batch({"entry/3": store.read_record("entry/3").replace(signature, changed)})
     result = run_loom("verify --device numpy", source)
     assert (result.exit_status, "error: epoch 3: " in result.stderr) == (1, True)
 

@@ -20,6 +20,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import create_member
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.transition import ChainRules
@@ -29,7 +30,6 @@ from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.migration.records import Attendance, LedgerEntry
-from loom_mesh.migration.successor import list_all_accounts
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis

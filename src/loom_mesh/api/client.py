@@ -10,7 +10,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from loom_mesh.api.http_client import ApiError, MissingDataError, fetch_json, stream_response
+from loom_mesh.api.http_client import ApiError, fetch_json, stream_response
 from loom_mesh.api.views import CheckpointView, CreditsView, describe_checkpoint, describe_credits
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.checkpoints import Tip
@@ -46,11 +46,10 @@ class RemoteArchive:
         return fetch_json(self.url, "/v1/checkpoints/latest", CheckpointView).epoch
 
     def read_entry(self, epoch: int) -> LedgerEntry:
-        try:
-            view = fetch_json(self.url, f"/v1/checkpoints/{epoch}", CheckpointView, WEIGHTS_TIMEOUT_SECONDS)
-            return msgspec.msgpack.decode(view.entry or b"", type=LedgerEntry)
-        except (MissingDataError, msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise ChainError(epoch, f"the block or its certificate is missing or corrupt: {error}") from None
+        view = fetch_json(self.url, f"/v1/checkpoints/{epoch}", CheckpointView, WEIGHTS_TIMEOUT_SECONDS)
+        if (entry := decode_value(view.entry or b"", LedgerEntry)) is None:
+            raise ChainError(epoch, "the block or its certificate is malformed")
+        return entry
 
     def read_parent_state(self, block: Block) -> ChainState:
         return decode_parent_state(block, self._fetch_bytes(block.epoch - 1, "state", MAX_STATE_BYTES))
@@ -60,10 +59,7 @@ class RemoteArchive:
 
     def _fetch_bytes(self, epoch: int, route: str, max_bytes: int) -> bytes:
         path = f"/v1/checkpoints/{epoch}/{route}"
-        try:
-            return b"".join(stream_response(self.url, path, max_bytes, WEIGHTS_TIMEOUT_SECONDS))
-        except MissingDataError as error:
-            raise ChainError(epoch, f"a delta slice, state or proof is missing or corrupt: {error}") from None
+        return b"".join(stream_response(self.url, path, max_bytes, WEIGHTS_TIMEOUT_SECONDS))
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         plan = self.rules.genesis.plan
@@ -127,8 +123,9 @@ class MeshClient:
         self._client = LightClient(self._archive)
 
     def fetch_checkpoint(self, epoch: int | None = None) -> CheckpointView:
-        """Return a verified checkpoint, by default the node's latest."""
-        epoch = self._archive.read_latest_epoch() if epoch is None else epoch
+        """Return a verified checkpoint, by default the node's latest, which never precedes a verified one."""
+        if epoch is None:
+            epoch = max(self._archive.read_latest_epoch(), self._client.verified_epoch)
         if epoch < 0:
             raise ValueError(f"{epoch=} must not be negative")
         if epoch == 0:

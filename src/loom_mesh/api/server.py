@@ -82,17 +82,17 @@ class _Routes:
             case ["v1", "genesis"]:
                 return await self._run_job(lambda: create_json_response(self._genesis))
             case ["v1", "checkpoints", epoch]:
-                return await self._read_checkpoint(_parse_epoch(epoch, state))
+                return await self._read_checkpoint(self._parse_epoch(epoch, state))
             case ["v1", "checkpoints", epoch, "weights", offset]:
-                return await self._load_weights(_parse_epoch(epoch, state), offset, resources)
+                return await self._load_weights(self._parse_epoch(epoch, state), offset, resources)
             case ["v1", "checkpoints", epoch, "state"]:
-                old_state = await self._load_state(_parse_epoch(epoch, state), state, resources)
+                old_state = await self._load_state(self._parse_epoch(epoch, state), state, resources)
                 return await self._run_job(lambda: Response(old_state.encode_fields()))
-            case ["v1", "checkpoints", epoch, "proof"] if number := _parse_epoch(epoch, state):
+            case ["v1", "checkpoints", epoch, "proof"] if number := self._parse_epoch(epoch, state):
                 read_path = functools.partial(self._node.archive.read_history_path, number, state)
                 return Response(msgspec.msgpack.encode(await self._history.read_restored(number, read_path)))
-            case ["v1", "checkpoints", epoch, "parts", digest] if _parse_epoch(epoch, state):
-                entry = await self._history.restore_entry(_parse_epoch(epoch, state))
+            case ["v1", "checkpoints", epoch, "parts", digest] if self._parse_epoch(epoch, state):
+                entry = await self._history.restore_entry(self._parse_epoch(epoch, state))
                 if digest in map(bytes.hex, await self._run_job(lambda: self._node.archive.list_missing_parts(entry))):
                     await self._admit_history_request(resources)
                     await self._history.restore_delta(entry)
@@ -100,7 +100,7 @@ class _Routes:
             case ["v1", "blobs", digest]:
                 return await self._run_job(lambda: self._read_blob(digest))
             case ["v1", "credits", epoch]:
-                old_state = await self._load_state(_parse_epoch(epoch, state), state, resources)
+                old_state = await self._load_state(self._parse_epoch(epoch, state), state, resources)
                 return await self._run_job(lambda: create_json_response(views.describe_credits(old_state)))
             case ["v1", "overview"]:
                 node_id = self._node.get_status().node_id
@@ -112,6 +112,19 @@ class _Routes:
             case [name] if name in _DASHBOARD_FILES:
                 return await self._run_job(lambda: _read_dashboard_file(*_DASHBOARD_FILES[name]))
         raise HttpError(HTTPStatus.NOT_FOUND, f"path={path[:100]!r} is not a route of this API")
+
+    def _parse_epoch(self, text: str, state: ChainState) -> int:
+        if text == "latest":
+            return state.epoch
+        if not re.fullmatch("[0-9]{1,12}", text):
+            raise HttpError(HTTPStatus.BAD_REQUEST, f"epoch={text[:100]!r} is neither an epoch number nor 'latest'")
+        if int(text) > state.epoch:
+            message = f"epoch={text} is after this node's finalized_epoch={state.epoch}"
+            if self._node.get_status().is_caught_up:
+                raise HttpError(HTTPStatus.NOT_FOUND, message)
+            message += ", but the node is catching up; retry or ask another node"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, is_temporary=True)
+        return int(text)
 
     async def _run_job(self, job: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job)
@@ -178,16 +191,6 @@ def _parse_query(path: str, query: str) -> list[str]:
         expected = f"at most one of each of {sorted(defaults)}" if defaults else "no parameters"
         raise HttpError(HTTPStatus.BAD_REQUEST, f"query={query[:100]!r} is invalid; this route takes {expected}")
     return [dict(pairs).get(name, default) for name, default in defaults.items()]
-
-
-def _parse_epoch(text: str, state: ChainState) -> int:
-    if text == "latest":
-        return state.epoch
-    if not re.fullmatch("[0-9]{1,12}", text):
-        raise HttpError(HTTPStatus.BAD_REQUEST, f"epoch={text[:100]!r} is neither an epoch number nor 'latest'")
-    if int(text) > state.epoch:
-        raise HttpError(HTTPStatus.NOT_FOUND, f"epoch={text} is after this node's finalized_epoch={state.epoch}")
-    return int(text)
 
 
 def _read_dashboard_file(name: str, content_type: str) -> Response:

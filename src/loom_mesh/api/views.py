@@ -4,9 +4,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import asdict
 
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.bitmaps import decode_mask, encode_plain_mask
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import LedgerEntry, hash_block, list_merged_groups, list_part_digests
+from loom_mesh.chain.records import Index, LedgerEntry, hash_block, list_merged_groups, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 
@@ -23,7 +24,7 @@ class CertificateView(Struct, frozen=True):
 class CheckpointView(Struct, frozen=True):
     """Epoch 0 has a hash, the run id, and no block."""
 
-    epoch: int
+    epoch: Index
     hash: str
     parent: str | None = None
     weights_root: str | None = None
@@ -34,12 +35,15 @@ class CheckpointView(Struct, frozen=True):
 
 
 class CreditView(Struct, frozen=True):
-    node_id: int
+    """The chain keeps only the `key_hash` of an expired account, so its `name` and `public_key` are empty."""
+
+    node_id: int | None
     name: str  # Chosen by the node, and not unique.
     public_key: str
     credit: int
     is_registered: bool
     is_banned: bool
+    key_hash: str
 
 
 class CreditsView(Struct, frozen=True):
@@ -65,18 +69,12 @@ def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
 
 
 def describe_credits(state: ChainState) -> CreditsView:
-    registry, banned = set(state.registry), set(state.banned)
-    nodes = [
-        CreditView(
-            node_id,
-            account.identity.name,
-            account.identity.public_key.hex(),
-            state.credits[node_id],
-            node_id in registry,
-            node_id in banned,
-        )
-        for node_id, account in enumerate(state.accounts)
-    ]
+    registry, nodes = set(state.registry), []
+    for index, account in enumerate(list_all_accounts(state)):
+        identity = state.accounts[index].identity if index < len(state.accounts) else None
+        node_id, name, key = (index, identity.name, identity.public_key.hex()) if identity else (None, "", "")
+        key_hash = account.key_hash.hex()
+        nodes.append(CreditView(node_id, name, key, account.credit, index in registry, account.is_banned, key_hash))
     return CreditsView(state.epoch, nodes)
 
 
@@ -84,9 +82,12 @@ def describe_overview(
     genesis: Genesis, state: ChainState, recent_entries: list[LedgerEntry], own_id: int | None
 ) -> dict[str, object]:
     """Summarize the mesh for the dashboard, with at most `MAX_OVERVIEW_ROW_COUNT` other nodes in each list."""
-    ranking = sorted(range(len(state.credits)), key=state.credits.__getitem__, reverse=True)
-    listed_ids = dict.fromkeys([*ranking[:MAX_OVERVIEW_ROW_COUNT], *([] if own_id is None else [own_id])])
     nodes, registry, era = describe_credits(state).nodes, set(state.registry), state.assignments[0].era
+    ranking = sorted(range(len(nodes)), key=lambda index: nodes[index].credit, reverse=True)
+    listed_ids = dict.fromkeys([*ranking[:MAX_OVERVIEW_ROW_COUNT], *([] if own_id is None else [own_id])])
+    bans = [(node, None) for node in nodes if node.is_banned and node.node_id is None] + [
+        (nodes[node_id], ban) for node_id, ban in state.banned.items()
+    ]
     return {
         "run_name": genesis.config.name,
         "parameter_count": genesis.config.model.parameter_count,
@@ -100,7 +101,7 @@ def describe_overview(
             "quorum": compute_quorum(len(registry)),
             "outbound_only_count": len(registry) - len(state.roster.public_nodes),
             "absent_count": len(state.missed_heartbeats),
-            "banned_count": len(state.banned),
+            "banned_count": len(bans),
         },
         "era": {
             "start_epoch": era.start_epoch,
@@ -114,11 +115,11 @@ def describe_overview(
             "alarms": [{"epoch": case.epoch, "group": case.group} for case in state.audits.alarms],
         },
         "banned": [
-            asdict(nodes[node_id]) | {"offence": ban.offence, "ban_epoch": ban.epoch}
-            for node_id, ban in list(state.banned.items())[-MAX_OVERVIEW_ROW_COUNT:]
+            asdict(node) | {"offence": ban.offence if ban else None, "ban_epoch": ban.epoch if ban else None}
+            for node, ban in bans[-MAX_OVERVIEW_ROW_COUNT:]
         ],
         "leaderboard": [
-            asdict(nodes[node_id]) | {"rank": 1 + sum(credit > state.credits[node_id] for credit in state.credits)}
+            asdict(nodes[node_id]) | {"rank": 1 + sum(node.credit > nodes[node_id].credit for node in nodes)}
             for node_id in listed_ids
         ],
     }

@@ -26,7 +26,7 @@ class ChainSource(LedgerSource, Protocol):
         """Return the bytes that hash to `digest`."""
 
     def read_nearest_snapshot(self, learner: Learner, epoch: int) -> Tip:
-        """Return the initial tip, or one up to `epoch` whose checkpoint hashes to its block's `weights_root`."""
+        """Return the initial tip, or an unverified one up to `epoch`."""
 
 
 def iterate_ledger(
@@ -57,11 +57,14 @@ def iterate_checkpoints(
             lambda change: load_verified_tip(source, learner, change.source_epoch, lambda _, epochs: epochs).checkpoint,
         )
         tip = Tip(state, apply_manifest(learner, tip, entry.manifest, payloads))
-        root = source.rules.hash_checkpoint(learner, tip.checkpoint)
-        if root != entry.block.weights_root:
-            reason = f"the weights have root {root.hex()}, but the block has {entry.block.weights_root.hex()}"
-            raise ChainError(state.epoch, reason)
+        _check_weights_root(source, learner, entry, tip)
         yield entry, tip
+
+
+def _check_weights_root(source: ChainSource, learner: Learner, entry: LedgerEntry, tip: Tip) -> None:
+    if (root := source.rules.hash_checkpoint(learner, tip.checkpoint)) != entry.block.weights_root:
+        reason = f"the weights have root {root.hex()}, but the block has {entry.block.weights_root.hex()}"
+        raise ChainError(tip.state.epoch, reason)
 
 
 def load_verified_tip(
@@ -71,7 +74,11 @@ def load_verified_tip(
     snapshot = source.read_nearest_snapshot(learner, epoch)
     client = LightClient(source)
     block_hash = client.read_state(epoch).block_hash
-    tip = Tip(client.read_state(snapshot.state.epoch), snapshot.checkpoint)
+    tip = Tip(source.rules.create_initial_state(), snapshot.checkpoint)
+    if snapshot.state.epoch:
+        entry, state = client.read_epoch(snapshot.state.epoch)
+        tip = Tip(state, snapshot.checkpoint)
+        _check_weights_root(source, learner, entry, tip)
     epochs = track_progress("Applying deltas", range(tip.state.epoch, epoch))
     with contextlib.ExitStack() as resources:
         restorer = DeltaRestorer(source, learner, resources) if may_restore and isinstance(source, Archive) else None

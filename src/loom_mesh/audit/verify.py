@@ -46,6 +46,7 @@ class Verification:
     update_count: int = 0  # Merged updates replayed.
     slice_count: int = 0
     failures: list[Failure] = field(default_factory=list)
+    record_error: ChainError | None = None  # The cause of the failure without a group.
 
 
 class _PendingEpoch(NamedTuple):
@@ -99,6 +100,7 @@ def verify_chain(
             result.failures += _compare_credit(parent, state, epochs, change_hashes)
             parent = state
     except ChainError as error:
+        result.record_error = error
         result.failures.append(Failure(error.epoch, None, error.reason))
     return result
 
@@ -144,7 +146,11 @@ def check_snapshots(archive: Archive, last_epoch: int) -> None:
 
 def _check_records(source: ChainSource, last_epoch: int) -> None:
     """Find damaged records at once, not after replaying all epochs before them."""
+    parent = source.rules.create_initial_state()
     for entry, state in iterate_ledger(source, last_epoch):
+        if entry.block.beacon_signature and not source.rules.is_valid_header(parent, entry.block):
+            raise ChainError(state.epoch, "the beacon_signature is not that of the block's leader")
+        parent = state
         for digest in list_part_digests(entry.manifest):
             source.read_blob(state.epoch, digest)
 

@@ -5,12 +5,12 @@ import csv
 import re
 import sys
 
+from loom_mesh.api.views import describe_credits
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.formatting import escape_text
 from loom_mesh.cli.options import add_source_options, parse_count
-from loom_mesh.cli.sources import open_source, select_epoch
-from loom_mesh.migration.successor import list_all_accounts
+from loom_mesh.cli.sources import open_untrusted_source, require_current_run, select_epoch
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")  # A spreadsheet would evaluate a name that starts with one.
 
@@ -23,28 +23,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+    with open_untrusted_source(arguments) as run:
+        source = require_current_run(run, arguments.source)
         client, first_epoch = LightClient(source), arguments.first_epoch
         last_epoch = select_epoch(source, arguments.last_epoch)
         if first_epoch and first_epoch > last_epoch:
             raise ValueError(f"{first_epoch=} is after {last_epoch=}")
         state = client.read_state(last_epoch)
-        earlier_accounts = list_all_accounts(client.read_state(first_epoch - 1)) if first_epoch else []
+        earlier_accounts = describe_credits(client.read_state(first_epoch - 1)).nodes if first_epoch else []
     earlier_credits = {account.key_hash: account.credit for account in earlier_accounts}
-    identities = {hash_public_key(account.identity.public_key): account.identity for account in state.accounts}
-    accounts = list_all_accounts(state)
+    accounts = describe_credits(state).nodes
     if arguments.key and not (
-        accounts := [item for item in accounts if item.key_hash == hash_public_key(arguments.key)]
+        accounts := [item for item in accounts if item.key_hash == hash_public_key(arguments.key).hex()]
     ):
         raise ValueError(f"--key {arguments.key[:8].hex()}... has no account at {last_epoch=}")
+    print(f"Credit at epoch {last_epoch}, hash {state.block_hash.hex()}", file=sys.stderr)
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["key_hash", "public_key", "name", "credit", "is_banned"])
     for account in accounts:
-        identity = identities.get(account.key_hash)
-        public_key, name = (identity.public_key.hex(), escape_text(identity.name)) if identity else ("", "")
+        name = escape_text(account.name)
         credit = account.credit - earlier_credits.get(account.key_hash, 0)
         name = "'" * name.lstrip().startswith(_FORMULA_PREFIXES) + name
-        writer.writerow([account.key_hash.hex(), public_key, name, credit, str(account.is_banned).lower()])
+        writer.writerow([account.key_hash, account.public_key, name, credit, str(account.is_banned).lower()])
     return 0
 
 

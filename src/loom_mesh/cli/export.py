@@ -11,7 +11,7 @@ from loom_mesh.audit.light_client import LightClient
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
-from loom_mesh.cli.sources import open_any_source, select_epoch
+from loom_mesh.cli.sources import open_untrusted_source, select_epoch
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model, hash_weights_file
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.weights import view_weights
@@ -27,7 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+    with open_untrusted_source(arguments) as source:
         epoch = select_epoch(source, arguments.epoch)
         genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
         config, certificate = genesis.config, None

@@ -6,7 +6,7 @@ import functools
 from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
-from loom_mesh.audit.ledger import ChainSource
+from loom_mesh.audit.ledger import ChainSource, load_verified_state
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import hash_block
@@ -19,7 +19,7 @@ from loom_mesh.migration.records import Genesis as ReleasedGenesis
 from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.learner_setup import create_learner
-from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
 
 
@@ -41,13 +41,53 @@ def open_any_source(
 
 
 @contextlib.contextmanager
+def open_untrusted_source(arguments: argparse.Namespace) -> Iterator[ChainSource | ReleasedRun]:
+    """Trust only the options. Within the context, data that a directory does not hold raises FileNotFoundError."""
+    with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+        try:
+            if isinstance(source, Archive) and not arguments.trusted_checkpoint:
+                _verify_skipped_checkpoint(source)
+            yield source
+        except (MissingBlobError, MissingRecordError) as error:
+            advice = "if this node is catching up or holds only part of the history, verify its URL or name an epoch"
+            if isinstance(source, Archive | ReleasedRun) and _is_absent(source, error):
+                raise FileNotFoundError(f"{arguments.source} lacks the data of epoch {error.epoch}; {advice}") from None
+            raise ChainError(error.epoch, f"{error.reason}; verify its URL or another node's directory") from None
+
+
+def _is_absent(run: Archive | ReleasedRun, error: MissingBlobError | MissingRecordError) -> bool:
+    """Return whether an intact directory can lack the data."""
+    if isinstance(error, MissingBlobError):
+        return not run.store.has_blob(error.digest)
+    return isinstance(run, Archive) and not run.read_first_epoch() < error.epoch <= run.read_latest_epoch()
+
+
+def _verify_skipped_checkpoint(archive: Archive) -> None:
+    """Start from the first stored entry only if certificates link it to the genesis."""
+    archive.trusted_checkpoint = None
+    if checkpoint := _find_skipped_checkpoint(archive, None):
+        epoch, block_hash = checkpoint
+        try:
+            archive.trusted_checkpoint = epoch, load_verified_state(archive, epoch).block_hash
+        except MissingRecordError:
+            raise FileNotFoundError(
+                f"the directory lacks the entries that link {epoch=} to the genesis; use the node's URL or pass "
+                f"--trusted-checkpoint, which is {epoch}:{block_hash.hex()} if only your own node wrote the directory"
+            ) from None
+
+
+def require_current_run(source: ChainSource | ReleasedRun, location: str) -> ChainSource:
+    if isinstance(source, ReleasedRun):
+        raise ValueError(f"{location} holds a run of genesis version {RELEASED_VERSION}; `loom verify` replays it")
+    return source
+
+
+@contextlib.contextmanager
 def open_source(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
 ) -> Iterator[ChainSource]:
     with open_any_source(location, run_id, trusted_checkpoint) as source:
-        if isinstance(source, ReleasedRun):
-            raise ValueError(f"{location} holds a run of genesis version {RELEASED_VERSION}; `loom verify` replays it")
-        yield source
+        yield require_current_run(source, location)
 
 
 @contextlib.contextmanager
@@ -58,7 +98,8 @@ def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]
             run = ReleasedRun(read_json(directory.genesis_path, ReleasedGenesis), store)
         else:
             run = Archive(ChainRules(read_json(directory.genesis_path, Genesis)), store)
-        if run.read_latest_epoch() == 0 and store.is_corrupt:
+        run.read_latest_epoch()
+        if store.is_corrupt:  # A failed query may have hidden later entries.
             raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
         if isinstance(run, Archive):
             run.trusted_checkpoint = _find_skipped_checkpoint(run, None)
@@ -84,7 +125,8 @@ def _find_skipped_checkpoint(source: ChainSource, run_id: str | None) -> tuple[i
     """A node that skipped old entries has verified its first one. With `run_id`, the directory is not trusted."""
     if not isinstance(source, Archive) or run_id or not (first_epoch := source.read_first_epoch()):
         return None
-    return first_epoch + 1, hash_block(source.read_entry(first_epoch + 1).block)
+    entry = source.find_entry(first_epoch + 1)
+    return (first_epoch + 1, hash_block(entry.block)) if entry else None
 
 
 def get_run_id(source: ChainSource | ReleasedRun) -> bytes:
@@ -100,7 +142,13 @@ def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_coun
 
 def select_epoch(source: ChainSource | ReleasedRun, epoch: int | None) -> int:
     """Return `epoch` if the source has finalized it, or the latest epoch for None."""
+    if isinstance(source, RemoteArchive) and epoch is not None:  # A node that is catching up names no latest epoch.
+        if epoch:
+            source.read_entry(epoch)
+        return epoch
     finalized_epoch = source.read_latest_epoch()
+    if not isinstance(source, ReleasedRun) and source.trusted_checkpoint:
+        finalized_epoch = max(finalized_epoch, source.trusted_checkpoint[0])
     if epoch is not None and epoch > finalized_epoch:
         raise ValueError(f"{epoch=} is after the source's {finalized_epoch=}")
     return finalized_epoch if epoch is None else epoch

@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from loom_mesh.audit.ledger import iterate_ledger, load_verified_state
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import (
     AdoptWeights,
@@ -33,7 +34,6 @@ from loom_mesh.cli.sources import open_source
 from loom_mesh.cli.steering_changes import add_change_parsers, describe_change, describe_steering
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
-from loom_mesh.migration.successor import list_all_accounts
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file, read_key_file
 

@@ -9,13 +9,13 @@ import msgspec
 from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, ExportCertificate, compute_exported_root
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.light_client import LightClient
-from loom_mesh.audit.verify import Failure, Verification, check_snapshots, verify_chain
+from loom_mesh.audit.verify import Verification, check_snapshots, verify_chain
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count, parse_path
 from loom_mesh.cli.resources import select_worker_count
-from loom_mesh.cli.sources import bind_learner, open_any_source, open_source, select_epoch
+from loom_mesh.cli.sources import bind_learner, open_untrusted_source, require_current_run, select_epoch
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file
 from loom_mesh.learning.exported_weights import load_exported_weights
@@ -34,7 +34,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     if arguments.model:
         return _verify_model(arguments)
     start_time, worker_count = time.monotonic(), 1
-    with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+    with open_untrusted_source(arguments) as source:
         last_epoch = select_epoch(source, arguments.last_epoch)
         if last_epoch == 0:
             raise ValueError(f"{arguments.source} has no finalized epoch to verify")
@@ -69,7 +69,8 @@ def _verify_run(source: ChainSource, arguments: argparse.Namespace, last_epoch: 
             on_epoch=lambda _: progress_bar.update(),
         )
     if result.failures:
-        raise _create_error(source, result.failures)
+        reason = "; ".join(failure.reason for failure in result.failures)
+        raise (result.failures[0].group is None and result.record_error) or ChainError(result.failures[0].epoch, reason)
     if arguments.trusted_checkpoint and LightClient(source).read_state(last_epoch).block_hash != result.last_hash:
         raise ChainError(last_epoch, f"hash {result.last_hash.hex()} is not on the chain of --trusted-checkpoint")
     return result
@@ -77,7 +78,8 @@ def _verify_run(source: ChainSource, arguments: argparse.Namespace, last_epoch: 
 
 def _verify_model(arguments: argparse.Namespace) -> int:
     certificate = read_json(arguments.model / CERTIFICATE_FILE_NAME, ExportCertificate)
-    with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+    with open_untrusted_source(arguments) as run:
+        source = require_current_run(run, arguments.source)
         genesis, epoch = source.rules.genesis, select_epoch(source, max(1, certificate.epoch))
         entry, state = LightClient(source).read_epoch(epoch)
     if (certificate.run_id, certificate.epoch, certificate.hash) != (
@@ -109,10 +111,3 @@ def _verify_released_run(run: ReleasedRun, arguments: argparse.Namespace, last_e
         result.update_count += replayed.update_count
         result.slice_count += replayed.slice_count
     return result
-
-
-def _create_error(source: ChainSource, failures: list[Failure]) -> ChainError:
-    epoch, reasons = failures[0].epoch, [failure.reason for failure in failures]
-    if isinstance(source, Archive) and source.list_missing_parts(source.read_entry(epoch)):
-        reasons.append("if this node synced from a later snapshot, verify its URL or another node's directory")
-    return ChainError(epoch, "; ".join(reasons))

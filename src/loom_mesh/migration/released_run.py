@@ -21,6 +21,7 @@ from loom_mesh.migration.learner.interface import SketchLayout, Task, WeightedSl
 from loom_mesh.migration.learner.learner import SketchLearner, Update
 from loom_mesh.migration.ledger import Ledger
 from loom_mesh.migration.records import Commitment, Genesis, LedgerEntry
+from loom_mesh.storage.archive import MissingBlobError, find_latest_epoch
 from loom_mesh.storage.interface import Store
 
 
@@ -37,7 +38,7 @@ class ReleasedRun:
         self.genesis, self.store = genesis, store
 
     def read_latest_epoch(self) -> int:
-        return msgspec.msgpack.decode(self.store.read_record("latest_epoch") or b"\0", type=int)
+        return find_latest_epoch(self.store)
 
     def read_entry(self, epoch: int) -> LedgerEntry:
         try:
@@ -47,8 +48,9 @@ class ReleasedRun:
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         if (blob := self.store.read_blob(digest)) is None:
-            advice = "if this node synced from a later snapshot, use another node's directory"
-            raise ChainError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt; {advice}")
+            error = MissingBlobError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt")
+            error.digest = digest
+            raise error
         return blob
 
     def read_snapshot(self, epoch: int) -> Iterator[bytes]:
@@ -71,7 +73,8 @@ class ReleasedReplayer:
         self._learner = SketchLearner(config.model, config.training, layout, dataset, select_backend(device))
 
     def load_weights(self, epoch: int) -> Mapping[str, FloatArray]:
-        """Return the weights that the stored block of `epoch` names. `load_ledger` verifies that block."""
+        """Return the certified weights of `epoch`."""
+        self._run.load_ledger(epoch)  # Verifies the blocks that name the roots of the snapshots and deltas.
         checkpoint = next(self._iterate_intact_snapshots(epoch), None) or self._create_initial_checkpoint()
         while checkpoint.epoch < epoch:
             checkpoint = self._apply_delta(checkpoint, self._run.read_entry(checkpoint.epoch + 1))
@@ -113,7 +116,7 @@ class ReleasedReplayer:
     def _iterate_intact_snapshots(self, last_epoch: int) -> Iterator[SketchCheckpoint]:
         for epoch in reversed(self._run.store.list_snapshots()):
             try:
-                if epoch <= last_epoch:
+                if 0 < epoch <= last_epoch:
                     yield self._learner.codec.decode_checkpoint(b"".join(self._run.read_snapshot(epoch)))
             except ChainError:
                 continue

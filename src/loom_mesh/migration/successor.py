@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.credit import locate_attempt
 from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
@@ -114,14 +115,6 @@ def replace_config(inheritance: Inheritance, config: RunConfig) -> Inheritance:
         changes["final_epoch"] = new.final_epoch
     state = replace(state, controls=tuple(replace(controls, **changes) for controls in state.controls))
     return inheritance._replace(config=replace(config, initial_weights_hash=None), state=state)
-
-
-def list_all_accounts(state: ChainState) -> list[ExpiredAccount]:
-    accounts = [
-        ExpiredAccount(hash_public_key(account.identity.public_key), state.credits[node_id], node_id in state.banned)
-        for node_id, account in enumerate(state.accounts)
-    ]
-    return accounts + [account for bucket in state.expired_accounts.values() for account in bucket]
 
 
 def _count_open_credits(state: ChainState) -> Counter[int]:

@@ -26,6 +26,10 @@ MAX_REQUESTED_SNAPSHOT_COUNT = 2  # Older snapshots that are retained while peer
 Value = TypeVar("Value")
 
 
+class MissingRecordError(ChainError):
+    """An entry or a state is not stored, or is corrupt."""
+
+
 class MissingBlobError(ChainError):
     digest: bytes
 
@@ -35,6 +39,17 @@ def decode_value(data: bytes, value_type: type[Value]) -> Value | None:
         return msgspec.msgpack.decode(data, type=value_type)
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None
+
+
+def find_latest_epoch(store: Store) -> int:
+    """Return the epoch of the last stored entry. The record `latest_epoch` may be corrupt, so it is only a hint."""
+    epoch = decode_value(store.read_record("latest_epoch") or b"", int) or 0
+    if epoch <= 0:
+        first_epoch = decode_value(store.read_record("first_epoch") or b"", int) or 0
+        epoch = max(0, first_epoch, *(item for item in store.list_snapshots() if store.read_record(f"entry/{item}")))
+    while store.read_record(f"entry/{epoch + 1}"):
+        epoch += 1
+    return epoch
 
 
 class Archive:
@@ -52,7 +67,7 @@ class Archive:
 
     def read_latest_epoch(self) -> int:
         """Return the epoch of the last stored entry. During a resync, its slices may not be stored yet."""
-        return self.read_value("latest_epoch", int) or 0
+        return find_latest_epoch(self.store)
 
     def read_first_epoch(self) -> int:
         """Return the epoch to which the ledger last skipped. Earlier entries are stored only in part."""
@@ -81,11 +96,12 @@ class Archive:
         return self.encode_state(state) | {"first_epoch": state.epoch, "latest_epoch": state.epoch}
 
     def find_entry(self, epoch: int) -> LedgerEntry | None:
-        return self.read_value(f"entry/{epoch}", LedgerEntry)
+        entry = self.read_value(f"entry/{epoch}", LedgerEntry)
+        return entry if entry and 0 < epoch == entry.block.epoch else None
 
     def read_entry(self, epoch: int) -> LedgerEntry:
         if (entry := self.find_entry(epoch)) is None:
-            raise ChainError(epoch, "the block or its certificate is missing or corrupt")
+            raise MissingRecordError(epoch, "the block or its certificate is missing or corrupt")
         return entry
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
@@ -124,24 +140,25 @@ class Archive:
 
     def read_encoded_state(self, epoch: int) -> bytes:
         if len(data := self.store.read_record(f"state/{epoch}") or b"") <= 1:  # A pruned state is stored as nil.
-            raise ChainError(epoch, "the chain state is missing or corrupt")
+            raise MissingRecordError(epoch, "the chain state is missing or corrupt")
         return data
 
     def find_stored_state(self, epoch: int) -> ChainState | None:
-        return self.read_value(f"state/{epoch}", ChainState) if epoch else self.rules.create_initial_state()
+        state = self.read_value(f"state/{epoch}", ChainState) if epoch else self.rules.create_initial_state()
+        return state if state and state.epoch == epoch else None
 
     def read_nearest_state(self, epoch: int) -> ChainState:
         """Return the state of `epoch`, or the one before the first missing entry that it depends on."""
         starts = self.layout.list_state_epochs(epoch)
         if (state := next(filter(None, map(self.find_stored_state, starts)), None)) is None:
-            raise ChainError(epoch, "the chain state is missing or corrupt")
+            raise MissingRecordError(epoch, "the chain state is missing or corrupt")
         while state.epoch < epoch and (entry := self.find_entry(state.epoch + 1)):
             state = self.rules.apply_entry(state, entry)
         return state
 
     def read_state(self, epoch: int) -> ChainState:
         if (state := self.read_nearest_state(epoch)).epoch < epoch:
-            raise ChainError(state.epoch + 1, "the block or its certificate is missing or corrupt")
+            raise MissingRecordError(state.epoch + 1, "the block or its certificate is missing or corrupt")
         return state
 
     def advance_tip(self, learner: Learner, tip: Tip, adopted: Checkpoint | None = None) -> Tip:

@@ -28,9 +28,9 @@ function formatBytes(byteCount) {
 const createNodeLabel = (node, suffix = "") =>
   createElement(
     "span",
-    { title: node.public_key },
-    createElement("bdi", {}, node.name),
-    createElement("small", {}, ` ${node.public_key.slice(0, 8)}${suffix}`),
+    { title: node.public_key || node.key_hash },
+    createElement("bdi", {}, node.public_key ? node.name : "Expired account"),
+    createElement("small", {}, ` ${(node.public_key || node.key_hash).slice(0, 8)}${suffix}`),
   );
 
 const createHashLink = ({ epoch, hash }, length) =>
@@ -114,7 +114,8 @@ function renderOverview({ checkpoints, membership, era, audits, banned, leaderbo
     era.threshold,
   ]));
   setContent("ban-note", membership.banned_count > banned.length ? `${banned.length} of ${membership.banned_count}` : "");
-  setRows("bans", banned.map((node) => [createNodeLabel(node), `${OFFENCES[node.offence]}, epoch ${node.ban_epoch}`]));
+  const describeBan = (node) => (node.public_key ? `${OFFENCES[node.offence]}, epoch ${node.ban_epoch}` : "unknown");
+  setRows("bans", banned.map((node) => [createNodeLabel(node), describeBan(node)]));
   setRows("leaderboard", leaderboard.map((node) => [
     createNodeLabel(node, node.public_key === status.public_key ? " (this node)" : ""),
     node.rank,
