@@ -4,6 +4,7 @@ import collections
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.records import ChangeTraining
@@ -12,6 +13,7 @@ from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.data.prepare import prepare_shards
 from loom_mesh.learning.data.sampling import permute_index
 from loom_mesh.learning.data.shards import ShardDataset
+from loom_mesh.migration.successor import inherit_current_run, replace_config
 from loom_mesh.node.learner_setup import create_learner
 from tests.chain.test_steering import create_steering
 
@@ -44,3 +46,20 @@ def test_trained_windows_are_the_start_of_each_pass(create_chain, tmp_path, monk
     for trained in windows.values():
         expected = [permute_index(index, window_count, b"loom-data-v1/pass/0") for index in range(len(trained))]
         assert sorted(trained) == sorted(expected)
+
+
+def test_successor_with_other_weights_continues_each_pass(create_chain):
+    def create_data(*weights):
+        mixture = tuple(MixtureComponent(name, weight, name * 64) for name, weight in zip("ab", weights, strict=False))
+        return DataConfig("shards", "data", mixture=mixture)
+
+    chain = create_chain()
+    inheritance = inherit_current_run(chain.genesis, chain.state)
+    config, state = (
+        replace(inheritance.config, data=create_data(1)),
+        replace(inheritance.state, first_sequence_index=100),
+    )
+    successor = replace_config(
+        inheritance._replace(config=config, state=state), replace(config, data=create_data(1, 3))
+    )
+    assert successor.state.controls[0].data.row_offsets == (("a" * 64, 75), ("b" * 64, -75))

@@ -201,7 +201,6 @@ def test_successor_node_serves_the_retired_run(stored_chain, run_loom, continue_
     assert result.exit_status == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steer show ignores the option")
 def test_steer_show_checks_the_trusted_checkpoint(stored_chain, run_loom):
     command = f"steer show --trusted-checkpoint 3:{stored_chain.tips[2].state.block_hash.hex()}"
     assert run_loom(command, stored_chain.directory.path).exit_status == 1

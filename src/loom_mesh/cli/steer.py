@@ -25,7 +25,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message, count_ready_nodes, explain_refusal, is_due
 from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change, explain_futile_schedule
-from loom_mesh.cli.admit import add_run_directory_option, read_latest_state
+from loom_mesh.cli.admit import add_run_directory_option, open_operator_source, read_latest_state
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
@@ -89,7 +89,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _show_state(arguments: argparse.Namespace) -> None:
-    with open_source(arguments.source, arguments.run_id) as source:
+    with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
         _print_state(load_verified_state(source, source.read_latest_epoch()))
 
 
@@ -131,7 +131,7 @@ def _submit_file(arguments: argparse.Namespace) -> None:
     if reason := explain_futile_change(state, steering):
         raise ValueError(f"{arguments.file} was not submitted: {reason}")
     _wait_for_number(directory, steering, file.run_id, arguments.timeout)
-    with open_source(*location) as source:
+    with open_operator_source(*location) as source:
         for entry, next_state in iterate_ledger(source, source.read_latest_epoch(), state):
             parent, body, state = state, entry.body, next_state
             if state.steering_count >= steering.number:

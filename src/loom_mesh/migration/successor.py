@@ -17,6 +17,7 @@ from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.crypto.signatures import SIGNATURE_BYTES
 from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.position import continue_reading
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.migration import records
 from loom_mesh.migration.ledger import Ledger
@@ -103,7 +104,8 @@ def replace_config(inheritance: Inheritance, config: RunConfig) -> Inheritance:
     if config.training.learning_rate_scale != old_config.training.learning_rate_scale:
         changes["learning_rate_scale"] = 1.0
     if not has_same_content(config.data, old_config.data):
-        changes["data"] = None
+        data = continue_reading(state.controls[0].data or old_config.data, config.data, state.first_sequence_index)
+        changes["data"] = data if data != config.data else None
     if new.final_epoch != old.final_epoch:
         if new.final_epoch != state.controls[-1].final_epoch:
             if 0 < new.final_epoch <= state.trained_epoch_count:
