@@ -4,12 +4,14 @@ import dataclasses
 from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
 
-from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task
+from loom_mesh.chain.audit_cases import find_replay_start
+from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task, list_slice_digests
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Mismatch, get_commitments
-from loom_mesh.chain.state import AuditCase
+from loom_mesh.chain.records import Commitment, Forgery, Manifest, Mismatch, get_commitments
+from loom_mesh.chain.result_proofs import verify_attested_commitment
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment, AuditCase, ChainState
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
-from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.archive import Archive
 
 Result = TypeVar("Result")  # An update, or the future of one.
@@ -68,16 +70,43 @@ def compute_next_update(
     return learner.compute_update(base, task, previous.residual if previous else None)
 
 
+def _find_attested_commitment(archive: Archive, base: ChainState, epoch: int, group: int) -> Commitment | None:
+    """Search the later bodies for a commitment that the manifest of `epoch` lacks."""
+    verifier, assignment = archive.rules.create_verifier(base), base.get_assignment(epoch)
+    for entry in filter(None, map(archive.find_entry, range(epoch + 1, epoch + 1 + RECENT_EPOCH_COUNT))):
+        for item in entry.body:
+            if (
+                isinstance(item, Forgery)
+                and item.attestation.topic.group == group
+                and verify_attested_commitment(verifier, assignment, item)
+            ):
+                return item.statement.commitments
+    return None
+
+
+def _has_other_slice(assignment: Assignment, manifest: Manifest, group: int, update: Update) -> bool:
+    """A captured group can attest the true commitment with a forged sketch. Gossip rounds store only averages."""
+    digests = list_slice_digests(update)
+    return not assignment.era.exchange.topology.row_count and any(
+        item.digest != digests[item.slice_index] for item in manifest if decode_mask(item.contributors) == 1 << group
+    )
+
+
 def replay_case(
     archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]
 ) -> Mismatch | None:
     """Return the earliest update of `case` that fails replay. Raises ChainError if the archive lacks a base."""
     genesis, cursor, residual = archive.rules.genesis, TipCursor(archive, learner), None
-    for epoch in range(find_sketch_start(case.first_epoch, case.group, case.residual_start_epoch), case.epoch + 1):
+    for epoch in range(find_replay_start(case), case.epoch + 1):
         state, checkpoint = cursor.read_tip(get_base_epoch(genesis, epoch))
         update = learner.compute_update(checkpoint, create_task(state, epoch, case.group, is_cancelled), residual)
         assignment, residual = state.get_assignment(epoch), update.residual
-        commitment = get_commitments(archive.read_entry(epoch).manifest).get(case.group)
-        if epoch in case.epochs and commitment and commitment != create_commitment(update):
+        if epoch not in case.epochs:
+            continue
+        group, manifest = case.group, archive.read_entry(epoch).manifest
+        commitment = get_commitments(manifest).get(group) or _find_attested_commitment(archive, state, epoch, group)
+        if commitment and (
+            commitment != create_commitment(update) or _has_other_slice(assignment, manifest, group, update)
+        ):
             return Mismatch(epoch, assignment.task_id, commitment)
     return None

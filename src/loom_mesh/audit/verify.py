@@ -28,6 +28,7 @@ from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_me
 from loom_mesh.chain.state import Assignment, ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import read_chunks
+from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.archive import Archive
@@ -114,23 +115,32 @@ def replay_update(
     worker_count: int = 1,
     track_progress: ProgressTracker = lambda description, epochs: epochs,
 ) -> tuple[Commitment, Commitment]:
-    """Return the chain's commitment to an update, and the replayed one."""
-    state = load_verified_state(source, epoch)
+    """Return the chain's commitment to an update, and the replayed one.
+
+    If the block lacks the slice with the commitment, return instead the digests of a slice that averages the update.
+    """
+    ((entry, state),) = iterate_ledger(source, epoch, load_verified_state(source, epoch - 1))
     merged = state.recent[-1]
     if group >= (group_count := len(merged.commitments)):
         raise ValueError(f"{group=} must be below the {group_count=} of {epoch=}")
-    if (commitment := merged.commitments[group]) is None:
-        merged_groups = [index for index, item in enumerate(merged.commitments) if item]
+    if group not in (merged_groups := list(list_merged_groups(entry.manifest))):
         raise ValueError(f"{epoch=} has no merged update of {group=}; it has those of groups {merged_groups}")
-    epochs = range(find_sketch_start(epoch, group, merged.assignment.residual_start_epochs[group]), epoch + 1)
+    commitment, start_epochs = merged.commitments[group], merged.assignment.residual_start_epochs
+    only_group, groups = (group, [group]) if commitment else (None, merged_groups)
+    epochs = range(min(find_sketch_start(epoch, item, start_epochs[item]) for item in groups), epoch + 1)
     learner = create_learner()
     base_epoch = get_base_epoch(source.rules.genesis, epochs[0])
     tip = load_verified_tip(source, learner, base_epoch, track_progress)
     with open_update_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_update:
-        pending_epochs = _read_ahead(_submit_epochs(source, learner, tip, epochs, submit_update, group), worker_count)
+        pending_epochs = _read_ahead(
+            _submit_epochs(source, learner, tip, epochs, submit_update, only_group), worker_count
+        )
         for _, pending in zip(track_progress("Replaying", epochs), pending_epochs, strict=True):
             updates = pending.wait_for_updates()
-    return commitment, create_commitment(updates[group])
+    if commitment:
+        return commitment, create_commitment(updates[group])
+    part = next(item for item in entry.manifest if decode_mask(item.contributors) >> group & 1)
+    return part.digest, hash_bytes(recompute_part(learner, merged.assignment, part, updates) or b"")
 
 
 def check_snapshots(archive: Archive, last_epoch: int) -> None:

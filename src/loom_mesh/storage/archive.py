@@ -8,6 +8,7 @@ from typing import TypeVar
 
 import msgspec
 
+from loom_mesh.chain.audit_cases import list_audit_base_epochs
 from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
 from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import AdoptWeights, Block, LedgerEntry, list_part_digests
@@ -219,7 +220,7 @@ class Archive:
         stored = self.store.list_snapshots()
         retained = {0, *stored[-self.layout.retained_snapshot_count :]}
         depth = self.rules.genesis.config.mesh.pipeline_depth
-        for base_epoch in sorted(case.residual_start_epoch - depth for case in tip.state.audits.pending)[:1]:
+        for base_epoch in list_audit_base_epochs(tip.state, self.rules.genesis.config.mesh):
             retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])
         assignment = tip.state.assignments[0]  # After a restart, the trainer replays its group's residual.
         starts = [find_sketch_start(assignment.epoch, *item) for item in enumerate(assignment.residual_start_epochs)]
