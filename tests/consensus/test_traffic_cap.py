@@ -27,9 +27,13 @@ EXCEEDS_CAP = pytest.mark.xfail(strict=True, reason="votes continue in a full wi
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
-@pytest.fixture(params=[0, 0.8], ids=["public links", "home links"])
+@pytest.fixture
 def simulation(request):
-    settings = HOME_LINK_SETTINGS | {"outbound_only_fraction": request.param}
+    return start_mesh(request.param)
+
+
+def start_mesh(outbound_only_fraction, seed=0):
+    settings = HOME_LINK_SETTINGS | {"outbound_only_fraction": outbound_only_fraction, "seed": seed}
     run = RunConfig(mesh=MeshConfig(payload_bytes=8000))
     simulation = Simulation(SimulationConfig(node_count=24, run=run, **settings))
     assert simulation.run_to_epoch(6)
@@ -52,15 +56,20 @@ def test_only_the_budget_and_the_planner_act_on_the_cap():
 
 
 @pytest.mark.parametrize("action", ["partition", "crash"])
-def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(simulation, action, request):
-    chain = simulation.monitor.chain
-    duration_seconds = 10 * (chain[6].time - chain[2].time) / 4
-    simulation.faults.schedule_fault(Fault(simulation.scheduler.now, action, tuple(range(15)), duration_seconds))
-    assert simulation.run_to_epoch(10)
-    assert chain[9].time - chain[6].time > duration_seconds
-    if simulation.config.outbound_only_fraction:
+@pytest.mark.parametrize("outbound_only_fraction", [0, 0.8], ids=["public links", "home links"])
+def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_fraction, action, request):
+    window_bytes = []
+    for seed in range(4 if outbound_only_fraction else 1):  # On home links, the draws change the result by a third.
+        simulation = start_mesh(outbound_only_fraction, seed)
+        chain = simulation.monitor.chain
+        duration_seconds = 10 * (chain[6].time - chain[2].time) / 4
+        simulation.faults.schedule_fault(Fault(simulation.scheduler.now, action, tuple(range(15)), duration_seconds))
+        assert simulation.run_to_epoch(10)
+        assert chain[9].time - chain[6].time > duration_seconds
+        window_bytes += simulation.monitor.records.window_bytes
+    if outbound_only_fraction:
         request.applymarker(EXCEEDS_CAP)
-    assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
+    assert max(window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
 @pytest.mark.parametrize(

@@ -117,6 +117,8 @@ class Consensus:
         self._timeout_exponent = aggregators.failed_round_count // 2
         self.min_commit_time = -math.inf  # No commit vote is cast earlier.
         self.quorum = compute_quorum(len(self._registry))
+        self._newcomer_count = len(set(self._registry).difference(*self._assignment.era.groups))
+        self._needs_newcomers = self._newcomer_count > (len(self._registry) - self.quorum) // 2
         self.commit_certificate: Certificate | None = None
 
     def close(self) -> None:
@@ -351,6 +353,9 @@ class Consensus:
         if active_view == self.log.lock_view:
             return max(deadline, max(self._block_time, self.min_commit_time) + 5 * phase_seconds)
         if active_view is not None:
+            if self._needs_newcomers:  # They request the data only once they have the proposal.
+                byte_count = self._assignment.era.exchange.delta_inbound_bytes + self.local.plan.body_bytes
+                spread_seconds += 2 * (phase_seconds + timing.estimate_transfer_seconds(byte_count))
             return max(deadline, self._block_time + 1.5 * spread_seconds + 3.5 * phase_seconds)
         return deadline
 
@@ -398,8 +403,7 @@ class Consensus:
 
     def _has_many_newcomers(self) -> bool:
         """Nodes that joined during the era have no scheduled parents. A proposal makes them request the delta."""
-        newcomers = set(self._registry).difference(*self._assignment.era.groups)
-        return len(newcomers) > MAX_NEWCOMER_SHARE * len(self._registry)
+        return self._newcomer_count > MAX_NEWCOMER_SHARE * len(self._registry)
 
     def _send_proposal(self, view: int, block: Block | None) -> None:
         if block and self._is_current(view) and self.log.proposed_view < view:
