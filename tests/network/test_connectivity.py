@@ -9,7 +9,7 @@ import pytest
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect, combine_levels
 from loom_mesh.network.addresses import AddressPolicy, pack_address
 from loom_mesh.network.interface import Priority
-from loom_mesh.network.path_messages import NodeAddresses
+from loom_mesh.network.path_messages import AddressRecord, NodeAddresses
 from loom_mesh.network.paths import AMPLIFICATION_FACTOR, MAX_WAIT_SECONDS
 
 BYSTANDER_ADDRESS = ("10.9.9.9", 9)
@@ -234,3 +234,47 @@ def test_mutated_path_messages_raise_nothing_and_leave_other_pairs_connected(net
         send_message(session, session.path.address, message)
         network.advance_time(0.05)
     assert is_delivered(first, second, timeout_seconds=MAX_WAIT_SECONDS)
+
+
+def test_report_of_a_second_process_ends_after_it_has_stopped(network):
+    test_second_process_with_the_same_key_is_reported_but_a_clock_that_was_set_back_is_not(network, has_twin=True)
+    network.advance_time(125)
+    assert not any(host.endpoint.get_network_status().warnings for host in network.hosts.values())
+
+
+def test_datagrams_shrink_whenever_the_mtu_of_a_confirmed_path_falls(network):
+    limits = {"datagram_bytes": 1400, "window_seconds": 5}
+    sender, receiver = (network.add_node(PUBLIC, is_founder=True, limits=limits) for _ in range(2))
+    finalize_epochs(network)
+    for mtu_bytes in (1500, 1000, 1500, 600):
+        network.get_delays = lambda packet, mtu_bytes=mtu_bytes: [0.05] * (len(packet.data) + 28 <= mtu_bytes)
+        results = [is_delivered(sender, receiver, byte_count=3900) for _ in range(10)]
+        assert all(results[5 * (mtu_bytes < 1500) :])
+        network.advance_time(600)
+
+
+@pytest.mark.parametrize("evidence", [None, "advertised", "stored"])
+def test_dial_back_from_a_contacted_host_confirms_only_an_expected_address(network, monkeypatch, evidence):
+    founder = add_founders(network, 3)[0]
+    host, route_inbound = add_home_node(network), network.routes.route_inbound
+    _, address = network.routes.route_outbound(host.index, host.address[1], founder.address, 0)
+
+    def admit_contacted_hosts(slot, source, destination, now):
+        if slot == host.index and any(packet.destination[0] == source[0] for packet in host.get_sent_packets()):
+            return host.address
+        return route_inbound(slot, source, destination, now)
+
+    monkeypatch.setattr(network.routes, "route_inbound", admit_contacted_hosts)
+    if evidence == "stored":
+        record = AddressRecord(host.key[:4], 1, PUBLIC, NodeAddresses(pack_address(address)))
+        host.endpoint.address_book.stored_own_record = record
+    host.endpoint.start(address if evidence == "advertised" else None, is_outbound_only=False)
+    network.advance_time(30)
+    assert host.endpoint.get_reachability() == (PUBLIC if evidence else PUNCHABLE)
+
+
+def test_node_with_a_clock_past_2106_publishes_its_record(network):
+    founder, host = add_founders(network, 2)[0], network.add_node(PUBLIC)
+    host.restart_endpoint(clock_offset_seconds=5e9)
+    start_hosts(network)
+    assert founder.endpoint.address_book.records.get(host.key) == host.endpoint.address_book.own_record

@@ -202,3 +202,80 @@ def test_random_authenticated_datagrams_leave_no_state_behind(network, seed):
     network.advance_time(300)
     assert receiver.endpoint.get_queued_bytes(Priority.BACKGROUND) == 0
     assert receiver.get_counter("partial_messages") == network.clock.count_timers() == 0
+
+
+def list_available_bytes(host):
+    return [host.endpoint.budget.get_available_bytes(account) for account in TrafficAccount]
+
+
+def capture_messages(network, sender, receiver, count=3):
+    for _ in range(count):
+        sender.endpoint.send_message(receiver.peer, b"old", Priority.CONTROL)
+    network.advance_time(5)
+    receiver.payloads.clear()
+    return [packet.data for packet in sender.get_sent_packets()]
+
+
+@pytest.mark.parametrize("has_forged_source", [False, True])
+@pytest.mark.parametrize("clock_offset_seconds", [-3600, 0, 3600])
+def test_restarted_receiver_drops_replays_of_a_stopped_sender(network, clock_offset_seconds, has_forged_source):
+    client, server = network.add_host(), network.add_node(PUBLIC)
+    client.restart_endpoint(clock_offset_seconds)
+    datagrams = capture_messages(network, client, server)
+    client.endpoint.close()
+    sequences = server.endpoint.list_leading_sequences() if clock_offset_seconds > 0 else None
+    server.restart_endpoint()
+    if sequences:
+        server.endpoint.restore_leading_sequences(sequences)
+    for data in datagrams:
+        server.endpoint.receive_datagram(data, client.address if has_forged_source else OTHER_ADDRESS)
+    network.advance_time(5)
+    assert (server.payloads, server.endpoint.is_connected(client.key)) == ([], False)
+
+
+@pytest.mark.parametrize("is_registered", [False, True])
+def test_restarted_receiver_delivers_current_messages_and_no_replay_before_or_after_them(network, is_registered):
+    client, server = network.add_host(is_registered), network.add_host()
+    datagrams = capture_messages(network, client, server, 6)
+    server.restart_endpoint()
+    for data in datagrams[:3] * 20:
+        server.endpoint.receive_datagram(data, OTHER_ADDRESS)
+    for payload in (b"vote", bytes(1500)):
+        client.endpoint.send_message(server.peer, payload, Priority.BULK, introduce=not is_registered)
+    network.advance_time(5)
+    for data in datagrams:
+        server.endpoint.receive_datagram(data, client.address)
+    assert server.payloads == [b"vote", bytes(1500)]
+
+
+def test_peers_that_hold_each_others_datagrams_connect(network):
+    first, second = network.add_host(), network.add_host()
+    for host, other in ((first, second), (second, first)):
+        host.endpoint.restore_leading_sequences({other.key: 0})
+        host.endpoint.send_message(other.peer, b"vote", Priority.CONTROL)
+    network.advance_time(1)
+    assert first.payloads == second.payloads == [b"vote"]
+
+
+@pytest.mark.parametrize("flood", ["stranger", "reports", "replay", "malformed", "keepalive"])
+def test_dropped_bytes_close_no_account(network, flood):
+    receiver = network.add_host(peer_quota_bytes=7000, window_seconds=600)
+    sender = network.add_host(is_registered=flood not in ("stranger", "reports"))
+    datagram = capture_messages(network, sender, receiver)[0]
+    cipher, _ = derive_ciphers(sender.node_key.transport_secret, receiver.key, sender.run_id)
+    report_header = wire.encode_header(Kind.SHORT_FRAGMENT, sender.key, True, True)
+    initial_bytes, network.get_delays = list_available_bytes(receiver), lambda packet: []
+    for sequence in range(10, 3010):
+        if flood == "stranger":
+            inject_datagram(sender, receiver, Kind.MESSAGE, sequence, bytes(400))
+        elif flood == "malformed":
+            inject_datagram(sender, receiver, Kind.SHORT_FRAGMENT, sequence, bytes([5, 3]) + bytes(100))
+        elif flood == "reports":
+            plaintext = sequence.to_bytes(wire.SEQUENCE_BYTES) + bytes([0, 200]) + bytes(100)
+            receiver.endpoint.receive_datagram(wire.encrypt_datagram(cipher, report_header, plaintext), sender.address)
+        else:
+            receiver.endpoint.receive_datagram(datagram if flood == "replay" else b"", sender.address)
+        network.advance_time(0.1)
+    assert receiver.endpoint.budget.find_closed_account() is None
+    for initial, remaining in zip(initial_bytes, list_available_bytes(receiver), strict=True):
+        assert initial - remaining <= receiver.limits.unregistered_quota_bytes

@@ -36,6 +36,7 @@ class AddressBook:
         self.hints: dict[bytes, list[Address]] = {}
         self.records: OrderedDict[bytes, AddressRecord] = OrderedDict()  # By transport key, oldest first.
         self.own_record: AddressRecord | None = None  # None until peers have tested this node's reachability.
+        self.stored_own_record: AddressRecord | None = None  # Of the previous process, if that was public.
         self._founder_addresses = founder_addresses
 
     def set_hints(self, peers: Iterable[Contact]) -> None:

@@ -79,6 +79,7 @@ class TrafficBudget:
         self.window_index, self.epoch = self.window_index + 1, epoch
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._requested_bytes = self._lag_epoch_count = self._flood_bytes = self._renewed_bytes = 0
+        self._dropped_bytes = 0
         self._repair_quotas: dict[TrafficAccount, int] = {}
         self._scale = 1.0
         self._upkeep_bytes: Counter[TrafficAccount] = Counter()
@@ -112,6 +113,10 @@ class TrafficBudget:
     def exclude_flood(self, byte_count: int) -> None:
         """A peer has sent `byte_count` bytes that no honest one would, so P5 does not cover them."""
         self._flood_bytes += byte_count
+
+    def exclude_dropped(self, byte_count: int) -> None:
+        """The endpoint has dropped `byte_count` received bytes. Anyone can send such bytes, so no account pays."""
+        self._dropped_bytes += byte_count
 
     def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
         """Set what `account` is guaranteed in this window and in later ones."""
@@ -158,9 +163,12 @@ class TrafficBudget:
         margin_bytes = min(2 * self._headroom_bytes, MAX_MARGIN_SHARE * self._limit_bytes)
         return int(_MARGIN_SHARES[account] * margin_bytes) + self._renewed_bytes * (account is TrafficAccount.EXCHANGE)
 
+    def _count_accepted_bytes(self) -> int:
+        return self._counters.received_bytes - self._start_received_bytes - self._dropped_bytes
+
     def _count_received_bytes(self) -> int:
         """Include the open reservations, and leave out what the epochs of a resync pay for."""
-        byte_count = self._counters.received_bytes - self._start_received_bytes + self._reserved_bytes
+        byte_count = self._count_accepted_bytes() + self._reserved_bytes
         return byte_count - self._flood_bytes - min(self._get_lag_bytes(), self._spent_bytes[TrafficAccount.RESYNC])
 
     def _count_free_bytes(self) -> int:
@@ -175,7 +183,7 @@ class TrafficBudget:
             return int(_MAX_SHARES.get(account, 1) * self.get_limit_bytes()) - self._spent_bytes[account]
         if account is TrafficAccount.RESYNC and self.is_resyncing:
             return free_bytes
-        received_bytes = self._counters.received_bytes - self._start_received_bytes - self._requested_bytes
+        received_bytes = self._count_accepted_bytes() - self._requested_bytes
         free_bytes -= max(0, sum(quota.inbound_bytes for quota in self._quotas.values()) - received_bytes)
         free_bytes -= sum(map(self._get_unspent_bytes, self._quotas.keys() - {account, TrafficAccount.SYNC}))
         return max(self._get_unspent_bytes(account), free_bytes - self._headroom_bytes - self._flood_bytes)

@@ -23,6 +23,7 @@ from loom_mesh.network.reachability_tester import ReachabilityTester
 from loom_mesh.network.sessions import Session
 
 _MAINTENANCE_INTERVAL_SECONDS = 1.0
+_DUPLICATE_KEY_WARNING_SECONDS = 120.0  # After the latest RESYNC.
 
 
 class Connectivity:
@@ -53,7 +54,8 @@ class Connectivity:
         ipv4, ipv6 = (get_args(LevelName)[levels[book.policy.get_family((host, 0))]] for host in ("0.0.0.0", "::"))
         public_addresses = list_recorded_public_addresses(record, book.policy) if record else []
         # A clock that was set back causes one RESYNC from each peer. Only a second process causes more.
-        witness_count = sum(session.resync_count > 1 for session in self._paths.sessions)
+        start_time = self._paths.clock.time() - _DUPLICATE_KEY_WARNING_SECONDS
+        witness_count = sum(item.resync_count > 1 and item.resync_time > start_time for item in self._paths.sessions)
         if witness_count >= (2 if len(book.get_peer_table().public_node_keys) > 2 else 1):
             warnings.append("peers see this node's key in use by another process; stop one of the two")
         if record and advertised_address and advertised_address not in public_addresses:
@@ -63,10 +65,6 @@ class Connectivity:
         if limit_bytes := self._paths.mtu.get_limit(self._paths.clock.time()):
             warnings.append(f"this link drops large datagrams, so peers send at most {limit_bytes} bytes in one")
         return NetworkStatus(ipv4, ipv6, tuple(public_addresses), round(uplink_bytes_per_second), tuple(warnings))
-
-    def handle_plain_datagram(self, data: bytes, source: Address) -> bool:
-        """Return whether a datagram without authentication is an expected dial-back or keepalive."""
-        return self.tester.handle_dial(data, source) if data else self._paths.handle_keepalive(source)
 
     def handle_message(self, session: Session, is_registered: bool, source: Address, message: PathMessage) -> None:
         paths = self._paths

@@ -1,6 +1,6 @@
 """The `Transport` of real sockets and of the simulator: datagrams and time in, datagrams and messages out.
 
-There is no handshake and no acknowledgement. The endpoint does no I/O. It is not
+There is no acknowledgement, and a handshake only for possible replays. The endpoint does no I/O. It is not
 thread-safe. docs/transport.md gives the rules and their limits.
 """
 
@@ -34,10 +34,12 @@ from loom_mesh.network.path_messages import (
 from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
 from loom_mesh.network.repair import RepairBuffer, select_repairs
+from loom_mesh.network.replay_guard import ReplayGuard
 from loom_mesh.network.sessions import Session, SessionTable
 from loom_mesh.network.wire import Kind
 
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
+_MAX_EXPECTED_DUPLICATES = 64
 _MAX_PATH_QUEUE_SECONDS = 4.0
 _RESYNC_INTERVAL_SECONDS = 1.0
 
@@ -83,6 +85,7 @@ class Endpoint:
         self._reassembler = Reassembler(clock, limits, self._send_nack)
         self._paths = PathManager(clock, limits, address_book, self._sessions, self)
         self._connectivity = Connectivity(self._paths)
+        self._replay_guard = ReplayGuard(self._paths, self._meter, limits)
 
     def start(self, advertised_address: Address | None, is_outbound_only: bool) -> None:
         """Start to test this node's reachability and to publish its address record."""
@@ -193,6 +196,12 @@ class Endpoint:
     def get_sequence_time(self) -> float:
         return self._clock.time() + self._sequence_offset_seconds
 
+    def list_leading_sequences(self) -> dict[bytes, int]:
+        return self._sessions.list_leading_sequences()
+
+    def restore_leading_sequences(self, sequences: dict[bytes, int]) -> None:
+        self._sessions.stored_sequences = sequences
+
     def get_statistics(self) -> dict[str, int]:
         """Return the event counters that are not zero, and the sizes of the endpoint's tables."""
         return {
@@ -212,35 +221,56 @@ class Endpoint:
         self._connectivity.close()
 
     def receive_datagram(self, data: bytes, address: Address) -> None:
-        byte_count = len(data) + wire.get_ip_header_bytes(address)
+        byte_count = wire.count_ip_bytes(data, address)
         decrypted = self._sessions.decrypt_datagram(data, address[0])
         if decrypted is None:
-            if self._connectivity.handle_plain_datagram(data, address):
-                self.received_bytes += byte_count
-            else:
-                self._counters["unauthenticated_bytes"] += byte_count
+            self._receive_plain_datagram(data, address, byte_count)
             return
         self.received_bytes += byte_count
         session, is_registered, plaintext = decrypted
-        kind = data[0] & wire.KIND_MASK
-        sequence, body = wire.decode_sequence(plaintext), plaintext[wire.SEQUENCE_BYTES :]
-        if kind == Kind.RESYNC:
+        if data[0] & wire.KIND_MASK == Kind.RESYNC:
             # It is idempotent, and has to work when both sides' sequence numbers look like replays.
-            session.advance_sequence(wire.decode_sequence(body))
+            session.advance_sequence(wire.decode_sequence(plaintext[wire.SEQUENCE_BYTES :]), self._clock.time())
+        if session.received_mask:
+            self._receive_plaintext(session, is_registered, data, address, plaintext)
+            return
+        is_fresh = self._sessions.is_fresh(session, is_registered, wire.decode_sequence(plaintext))
+        if not is_fresh and self._replay_guard.try_hold_datagram(session, data, address, plaintext):
+            return
+        self._receive_plaintext(session, is_registered, data, address, plaintext)
+        held_datagrams, session.held_datagrams = session.held_datagrams, {}
+        for (held_data, source), held_plaintext in held_datagrams.items():
+            if source == address:
+                self._receive_plaintext(session, is_registered, held_data, source, held_plaintext)
+        if not is_fresh:
+            session.reject_earlier_sequences()
+
+    def _receive_plain_datagram(self, data: bytes, address: Address, byte_count: int) -> None:
+        if not data and (session := self._paths.handle_keepalive(address)):
+            self.received_bytes += byte_count
+            self._meter.count_keepalive(session, byte_count)
+        elif self._connectivity.tester.handle_dial(data, address):
+            self.received_bytes += byte_count
+        else:
+            self._counters["unauthenticated_bytes"] += byte_count
+
+    def _receive_plaintext(
+        self, session: Session, is_registered: bool, data: bytes, address: Address, plaintext: bytes
+    ) -> None:
+        kind, byte_count = data[0] & wire.KIND_MASK, wire.count_ip_bytes(data, address)
+        sequence, body = wire.decode_sequence(plaintext), plaintext[wire.SEQUENCE_BYTES :]
         is_fragment = kind in (Kind.SHORT_FRAGMENT, Kind.LONG_FRAGMENT)
-        payload = None
+        payload, previous_progress_bytes = None, session.inbound_progress_bytes
         try:
             fragment = wire.decode_fragment(kind, body) if is_fragment else None
-            if fragment and not fragment.is_repair:
-                self._count_fragment(session, address, sequence, fragment, bool(data[0] & wire.REPORT_FLAG))
             if fragment and (message := self._reassembler.get_message(session, sequence)):
                 if message.is_missing(fragment):
                     self._paths.record_arrival(session, address, len(data), is_newest=False)
                 payload = self._add_fragment(message, fragment, byte_count)
             elif not session.accept_sequence(sequence):
-                self._counters["discarded_bytes"] += byte_count
+                self._discard_duplicate(session, is_fragment, byte_count)
                 if kind != Kind.RESYNC and not (fragment and fragment.fragment_index):
-                    self._send_resync(session, address)
+                    self._send_resync(session, address, sequence)
             else:
                 self._paths.record_arrival(session, address, len(data), sequence == session.highest_sequence)
                 if fragment:
@@ -249,17 +279,31 @@ class Endpoint:
                     payload = self._receive_whole_message(session, is_registered, body, byte_count)
                 else:
                     self._receive_maintenance(session, is_registered, kind, body, address, byte_count)
+            if fragment and not fragment.is_repair:
+                session.received_fragment_count += 1
+                if data[0] & wire.REPORT_FLAG and session.inbound_progress_bytes > previous_progress_bytes:
+                    self._send_report(session, address, sequence, fragment)  # A dropped fragment gets none.
         except wire.MalformedDatagramError:
             self._counters["malformed_bytes"] += byte_count
+            self.budget.exclude_dropped(byte_count)
         self._paths.release_messages(session)
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
             self._on_message(Peer(session.transport_key), payload)
 
-    def _count_fragment(
-        self, session: Session, address: Address, sequence: int, fragment: wire.Fragment, requests_report: bool
-    ) -> None:
-        session.received_fragment_count += 1
-        if requests_report and (sequence, fragment.fragment_index) > session.reported_fragment:  # A replay gets none.
+    def _discard_duplicate(self, session: Session, is_fragment: bool, byte_count: int) -> None:
+        """The budget counts only the duplicates that this node's own NACKs can have caused."""
+        self._counters["discarded_bytes"] += byte_count
+        if is_fragment and session.expected_duplicate_count:
+            session.expected_duplicate_count -= 1
+        else:
+            self.budget.exclude_dropped(byte_count)
+
+    def _refuse_message(self, byte_count: int) -> None:
+        self._counters["over_quota_messages"] += 1
+        self.budget.exclude_dropped(byte_count)
+
+    def _send_report(self, session: Session, address: Address, sequence: int, fragment: wire.Fragment) -> None:
+        if (sequence, fragment.fragment_index) > session.reported_fragment:
             session.reported_fragment = sequence, fragment.fragment_index
             fragment_id = wire.compute_fragment_id(*session.reported_fragment)
             report = wire.Report(fragment_id, session.received_fragment_count, self._clock.time())
@@ -270,7 +314,7 @@ class Endpoint:
     ) -> bytes | None:
         admission = self._meter.admit_message(session, is_registered, byte_count)
         if admission is Admission.REFUSED:
-            self._counters["over_quota_messages"] += 1
+            self._refuse_message(byte_count)
             if not is_registered:
                 self._on_over_quota_message(Peer(session.transport_key), payload)
             return None
@@ -283,14 +327,14 @@ class Endpoint:
             raise wire.MalformedDatagramError(f"message exceeds max_message_bytes={self._limits.max_message_bytes}")
         admission = self._meter.admit_message(session, is_registered, fragment.fragment_count * byte_count)
         if admission is Admission.REFUSED:
-            self._counters["over_quota_messages"] += 1
+            self._refuse_message(byte_count)
             return None
         message = self._reassembler.open_message(session, sequence, fragment, admission)
         return self._add_fragment(message, fragment, byte_count)
 
     def _add_fragment(self, message: PartialMessage, fragment: wire.Fragment, byte_count: int) -> bytes | None:
         if not message.is_missing(fragment):
-            self._counters["discarded_bytes"] += byte_count
+            self._discard_duplicate(message.session, True, byte_count)
             return None
         return self._reassembler.add_fragment(message, fragment)
 
@@ -299,6 +343,8 @@ class Endpoint:
     ) -> None:
         """Handle the transport's own datagrams. Beyond the peer's quota they still take effect but get no reply."""
         is_within_quota = self._meter.try_spend_quota(session, is_registered, byte_count)
+        if not is_within_quota:
+            self.budget.exclude_dropped(byte_count)
         if kind == Kind.NACK:
             message = self._repair_buffer.get_message(session, wire.decode_sequence(body))
             if message is None:
@@ -365,14 +411,14 @@ class Endpoint:
 
     def _try_charge_plain_datagram(self, data: bytes, address: Address) -> bool:
         """These datagrams have no header and are too small to need pacing."""
-        byte_count = len(data) + wire.get_ip_header_bytes(address)
+        byte_count = wire.count_ip_bytes(data, address)
         is_charged = self.budget.try_spend(TrafficAccount.TRANSPORT, byte_count)
         self.sent_bytes += is_charged * byte_count
         return is_charged
 
-    def _send_resync(self, session: Session, address: Address) -> None:
+    def _send_resync(self, session: Session, address: Address, sequence: int) -> None:
         now = self._clock.time()
-        if now >= session.next_resync_time:
+        if now >= session.next_resync_time and self._meter.try_count_replay_reply(session, sequence):
             session.next_resync_time = now + _RESYNC_INTERVAL_SECONDS
             body = session.highest_sequence.to_bytes(wire.SEQUENCE_BYTES)
             self._send_maintenance(session, address, Kind.RESYNC, body)
@@ -382,7 +428,10 @@ class Endpoint:
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
         if address := message.session.path.address:
             is_requested = message.admission is Admission.REQUESTED
-            self._send_maintenance(message.session, address, Kind.NACK, body, is_requested)
+            if self._send_maintenance(message.session, address, Kind.NACK, body, is_requested):
+                nack = wire.decode_nack(body)
+                count = message.session.expected_duplicate_count + nack.tail_count + len(nack.lost_indices)
+                message.session.expected_duplicate_count = min(count, _MAX_EXPECTED_DUPLICATES)
 
     def _send_maintenance(
         self,
@@ -437,6 +486,6 @@ class Endpoint:
         path = message.session.path
         if message.kind is Kind.MESSAGE and path.address and path.address in path.validated_addresses:
             message.address = path.address  # The peer may have moved while the message was queued.
-        self.sent_bytes += len(data) + wire.get_ip_header_bytes(message.address)
+        self.sent_bytes += wire.count_ip_bytes(data, message.address)
         self._socket.send_datagram(data, message.address)
         self._paths.record_departure(message, len(data))

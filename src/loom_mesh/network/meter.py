@@ -9,6 +9,8 @@ from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.sessions import Session
 
 _MAX_GRANTS_PER_PEER = 1024
+_MAX_REPLAY_REPLIES = 8  # In one window, to all peers together.
+_MIN_KEEPALIVE_COUNT, _KEEPALIVE_INTERVAL_SECONDS = 3, 10.0  # Their sum bounds an honest peer's keepalives in a window.
 
 
 class Admission(Enum):
@@ -23,7 +25,7 @@ class Meter:
     def __init__(self, clock: Clock, limits: TransportLimits, budget: TrafficBudget) -> None:
         self._clock, self._limits, self._budget = clock, limits, budget
         self._window_index = self._budget_window_index = -1
-        self._end_time, self._unregistered_bytes = -math.inf, 0
+        self._end_time, self._unregistered_bytes, self._replay_reply_count = -math.inf, 0, 0
 
     def add_grant(self, session: Session, byte_count: int) -> None:
         self._expire_grants(session)
@@ -47,21 +49,35 @@ class Meter:
         return Admission.REQUESTED if 2 * granted_bytes >= byte_count else Admission.UNREQUESTED
 
     def try_spend_quota(self, session: Session, is_registered: bool, byte_count: int) -> bool:
-        self._renew_quotas()
-        if session.window_index != self._window_index:
-            session.window_index, session.quota_used_bytes = self._window_index, 0
-        is_over_quota = session.quota_used_bytes + byte_count > self._limits.peer_quota_bytes
-        if session.flood_window_index >= self._window_index - 1:
-            self._budget.exclude_flood(byte_count)
-        elif is_over_quota:
-            self._budget.exclude_flood(session.quota_used_bytes + byte_count)
-        if is_over_quota:
+        """The caller excludes refused datagrams from the budget, since `byte_count` may be only a claim."""
+        self._renew_peer_quota(session)
+        is_flooding = session.flood_window_index >= self._window_index - 1
+        if session.quota_used_bytes + byte_count > self._limits.peer_quota_bytes:
+            if not is_flooding:
+                self._budget.exclude_flood(session.quota_used_bytes)
             session.flood_window_index = self._window_index
             return False
         if not is_registered and not self.try_spend_unregistered_quota(byte_count):
             return False
+        if is_flooding:
+            self._budget.exclude_flood(byte_count)
         session.quota_used_bytes += byte_count
         return True
+
+    def count_keepalive(self, session: Session, byte_count: int) -> None:
+        """Keepalives have no authentication, so they must not spend the peer's quota."""
+        self._renew_peer_quota(session)
+        session.keepalive_count += 1
+        if session.keepalive_count > _MIN_KEEPALIVE_COUNT + self._limits.window_seconds / _KEEPALIVE_INTERVAL_SECONDS:
+            self._budget.exclude_dropped(byte_count)
+
+    def try_count_replay_reply(self, session: Session, sequence: int) -> bool:
+        """Return whether a possible replay may get a reply. The numbers of a live sender rise, so it needs no quota."""
+        if session.record_suspect_sequence(sequence):
+            return True
+        self._renew_quotas()
+        self._replay_reply_count += 1
+        return self._replay_reply_count <= _MAX_REPLAY_REPLIES
 
     def try_spend_unregistered_quota(self, byte_count: int) -> bool:
         """All unregistered peers share this quota, for both directions."""
@@ -70,11 +86,16 @@ class Meter:
         self._unregistered_bytes += is_spent * byte_count
         return is_spent
 
+    def _renew_peer_quota(self, session: Session) -> None:
+        self._renew_quotas()
+        if session.window_index != self._window_index:
+            session.window_index, session.quota_used_bytes, session.keepalive_count = self._window_index, 0, 0
+
     def _renew_quotas(self) -> None:
         now = self._clock.time()
         if now >= self._end_time or self._budget_window_index != self._budget.window_index:
             self._budget_window_index, self._end_time = self._budget.window_index, now + self._limits.window_seconds
-            self._window_index, self._unregistered_bytes = self._window_index + 1, 0
+            self._window_index, self._unregistered_bytes, self._replay_reply_count = self._window_index + 1, 0, 0
 
     def _expire_grants(self, session: Session) -> None:
         now = self._clock.time()

@@ -48,6 +48,7 @@ _SILENT_COUNT = 3  # Of unanswered messages before an attempt, and of unanswered
 _MAX_IDLE_SECONDS = 120.0
 _MAX_PENDING_LOOKUPS = 32
 _MIN_TIMEOUT_SECONDS = 0.6
+_MAX_MTU_LIFETIME_SECONDS = 120.0
 _OPENER_SECONDS = 0.3  # By then, the directory node's reply has reached the requester too.
 _RETRY_INTERVAL_BYTES, _RETRY_BURST_COUNT = 6000, 3  # One retry in the time that the uplink needs for those bytes.
 _ONE_WAY_FACTOR = 4  # While epochs advance, a public node gets this many times more messages without a test.
@@ -83,6 +84,7 @@ class PathManager:
         self.mtu, self.is_stalled = PathMtu(), False
         self.waiting_bytes = self.dropped_count = 0
         self._limits = limits
+        self._mtu_lifetime_seconds = min(limits.retention_seconds, _MAX_MTU_LIFETIME_SECONDS)
         self._token_key = hmac.digest(book.key.transport_secret, b"token %f" % sender.get_sequence_time(), "sha256")
         self._waiting: dict[Session, deque[tuple[float, OutboundMessage]]] = {}  # With expiry times.
         self._sessions_by_source: OrderedDict[Address, Session] = OrderedDict()
@@ -149,16 +151,16 @@ class PathManager:
         if not self.sender.is_throttled(session.transport_key, TrafficAccount.TRANSPORT):
             self.sender.send_datagram(b"", address)
 
-    def handle_keepalive(self, source: Address) -> bool:
-        """Return whether a peer has sent from `source`. A forged keepalive only delays a new connection."""
+    def handle_keepalive(self, source: Address) -> Session | None:
+        """Return the peer that has sent from `source`, if any. A forged keepalive only delays a new connection."""
         session = self._sessions_by_source.get(source)
         if session is None or session.path.address != source:
-            return False
+            return None
         session.path.receive_time = now = self.clock.time()
         needs_echo = not self.book.get_peer_table().is_public_node(self.book.key.transport_key)
         if needs_echo and now >= session.path.keepalive_time + KEEPALIVE_SECONDS / 2:
             self.send_keepalive(session, source)
-        return True
+        return session
 
     def continue_tests(self) -> None:
         """Finish the attempts that unanswered messages have started, even if no more messages follow."""
@@ -283,8 +285,9 @@ class PathManager:
         if len(self._sessions_by_source) > MAX_KNOWN_SESSIONS:
             self._sessions_by_source.popitem(last=False)
         byte_count = udp_bytes + get_ip_header_bytes(address)
-        path.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
-        self.mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES)
+        self.mtu.expire_received(self.clock.time() - self._mtu_lifetime_seconds)
+        for mtu in (path.mtu, self.mtu):
+            mtu.record_received(udp_bytes + IPV6_UDP_HEADER_BYTES, self.clock.time())
         path.credit_bytes = min(path.credit_bytes + AMPLIFICATION_FACTOR * byte_count, _MAX_CREDIT_BYTES)
         has_moved = address != previous_address and (self.is_active(session) or self._has_lost_mapping(session))
         path.receive_time, path.unanswered_count = self.clock.time(), 0
@@ -297,10 +300,10 @@ class PathManager:
     def record_departure(self, message: OutboundMessage, udp_bytes: int) -> None:
         session, path, now = message.session, message.session.path, self.clock.time()
         path.send_time = now
-        probed_bytes = path.mtu.record_sent(udp_bytes + IPV6_UDP_HEADER_BYTES)
+        probed_bytes = path.mtu.record_sent(udp_bytes + IPV6_UDP_HEADER_BYTES, now)
         if probed_bytes and now >= path.next_mtu_probe_time:
             path.next_mtu_probe_time = now + self.timeout_seconds
-            self.send_reply(session, message.address, self._create_challenge(session, message.address, probed_bytes))
+            self.send_reply(session, message.address, self.create_challenge(session, message.address, probed_bytes))
 
     def release_messages(self, session: Session) -> None:
         if session not in self._waiting:
@@ -328,19 +331,24 @@ class PathManager:
             self._blocked_session = session
         limit_bytes = mtu.get_limit(now) or self.mtu.get_limit(now)
         response = Response(challenge.token, pack_address(address), mtu.largest_received_bytes, limit_bytes)
-        self.send_reply(session, address, response)
+        if self.send_reply(session, address, response) and challenge.probed_bytes:
+            mtu.largest_received_bytes = 0
         if session.path.needs_record and self.book.own_record:
             session.path.needs_record = not self.send_reply(session, address, self.book.own_record)
 
+    def is_valid_response(self, session: Session, address: Address, response: Response) -> bool:
+        return response.token == self._compute_token(session, address)
+
     def handle_response(self, session: Session, address: Address, response: Response) -> None:
         path = session.path
-        if response.token == self._compute_token(session, address):
+        if self.is_valid_response(session, address, response):
             reply_seconds = min(self.clock.time() - path.challenge_time, self._max_reply_seconds)
             self._reply_seconds += (reply_seconds - self._reply_seconds) / 4
             path.validated_addresses = tuple(dict.fromkeys((address, *path.validated_addresses)))[:3]
-            path.mtu.confirmed_bytes = response.largest_received_bytes
-            if response.max_datagram_bytes and not path.mtu.get_limit(self.clock.time()):
-                path.mtu.set_limit(response.max_datagram_bytes, self.clock.time())
+            now = self.clock.time()
+            path.mtu.record_confirmation(response.largest_received_bytes, now + self._mtu_lifetime_seconds)
+            if 0 < response.max_datagram_bytes < (path.mtu.get_limit(now) or math.inf):
+                path.mtu.set_limit(response.max_datagram_bytes, now)
 
     def handle_connect(self, session: Session, connect: Connect) -> None:
         table = self.book.get_peer_table()
@@ -468,17 +476,17 @@ class PathManager:
     def _challenge_source(self, session: Session, address: Address) -> None:
         path, now = session.path, self.clock.time()
         if now >= path.challenge_time + self.timeout_seconds and self.send_reply(
-            session, address, self._create_challenge(session, address)
+            session, address, self.create_challenge(session, address)
         ):
             path.challenge_time = now
 
     def challenge_addresses(self, session: Session, addresses: Iterable[Address]) -> None:
         for address in addresses:
-            self.sender.send_path_message(session, address, self._create_challenge(session, address))
+            self.sender.send_path_message(session, address, self.create_challenge(session, address))
             if address == session.path.address:
                 session.path.challenge_time = self.clock.time()
 
-    def _create_challenge(self, session: Session, address: Address, probed_bytes: int = 0) -> Challenge:
+    def create_challenge(self, session: Session, address: Address, probed_bytes: int = 0) -> Challenge:
         return Challenge(self._compute_token(session, address), pack_address(address), probed_bytes)
 
     def _compute_token(self, session: Session, address: Address) -> int:

@@ -2,7 +2,8 @@
 
 A helper reports the source address that it sees, and sends a dial-back datagram from another port to each address at
 which this node may be public. If one arrives, the node is public. Otherwise it is punchable if two helpers saw the same
-address.
+address. Some NATs admit every port of a host that the node has sent to, so a dial-back from such a host confirms only
+an address that is advertised, on a local interface, or already public.
 """
 
 import itertools
@@ -13,6 +14,7 @@ from dataclasses import dataclass, field
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import Scope, get_scope, pack_address, unpack_address
 from loom_mesh.network.interface import Address
 from loom_mesh.network.path_messages import TOKEN_BYTES, Challenge, DialRequest, NodeAddresses, Response
@@ -24,6 +26,8 @@ _MAX_RETRY_SECONDS = 30.0
 _DIAL_MARKER = b"\0"  # No version of the datagram format starts with it.
 _HELPERS_PER_ROUND = 2  # In each address family.
 _MAX_ROUND_COUNT = 4
+_MAX_DIAL_COUNT = 64  # In one test.
+_RECORD_NUMBER_MODULUS = 2**32 - 2**24  # Whatever the clock reads, later numbers fit in `AddressRecord.number`.
 _MIN_RELAY_CANDIDATES = 32  # With fewer public nodes, this node has sent to nearly all that are alive.
 
 
@@ -31,6 +35,7 @@ _MIN_RELAY_CANDIDATES = 32  # With fewer public nodes, this node has sent to nea
 class _Test:
     token: int
     round_count: int = 0
+    dial_count: int = 0
     dial_time: float = 0.0  # When the dial-backs of the latest round are due.
     helper_addresses: set[Address] = field(default_factory=set)
     observations: tuple[dict[Address, Address], ...] = field(default_factory=lambda: ({}, {}))  # By family and helper.
@@ -86,16 +91,33 @@ class ReachabilityTester:
                 self.continue_test()
 
     def handle_dial(self, data: bytes, source: Address) -> bool:
-        """Return whether `data` is a dial-back datagram of the current test."""
+        """Return whether `data` is one of the first `_MAX_DIAL_COUNT` dial-back datagrams of the current test."""
         test, address = self._test, unpack_address(data[1 + TOKEN_BYTES : 32])
         if test is None or address is None or data != _encode_dial(test.token, address):
             return False
         is_solicited = source in test.helper_addresses or any(
             source == item.path.address for item in self._paths.sessions
         )
-        if not is_solicited and not self.is_outbound_only and len(test.dialed_addresses) < 64:
+        is_proof = not is_solicited and (self._is_expected_public(address) or not self._has_contacted(test, source[0]))
+        if is_proof and not self.is_outbound_only and len(test.dialed_addresses) < _MAX_DIAL_COUNT:
             test.dialed_addresses.add(address)
-        return True
+        test.dial_count += 1
+        return test.dial_count <= _MAX_DIAL_COUNT
+
+    def _is_expected_public(self, address: Address) -> bool:
+        book = self._book
+        record = book.own_record or book.stored_own_record
+        return address in (
+            *self._list_claimed_addresses(),
+            *book.list_public_addresses(book.key.transport_key, book.policy.get_family(address)),
+            *(list_recorded_public_addresses(record, book.policy) if record else ()),
+        )
+
+    def _has_contacted(self, test: _Test, host: str) -> bool:
+        addresses: list[Address | None] = [*test.helper_addresses]
+        for session in self._paths.sessions:
+            addresses += [session.path.address, *self._book.list_public_addresses(session.transport_key)]
+        return any(address and address[0] == host for address in addresses)
 
     def handle_dial_request(self, source: Address, request: DialRequest) -> None:
         paths, table = self._paths, self._book.get_peer_table()
@@ -216,6 +238,7 @@ class ReachabilityTester:
         if previous and (previous.reachability, previous.addresses) == (reachability, addresses):
             return
         self._reporter_keys.clear()
-        self._book.sign_own_record(int(paths.sender.get_sequence_time()), reachability, addresses)
+        number = int(paths.sender.get_sequence_time()) % _RECORD_NUMBER_MODULUS
+        self._book.sign_own_record(number, reachability, addresses)
         if previous and previous.addresses.primary != addresses.primary:
             paths.reset_paths()

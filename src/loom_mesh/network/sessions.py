@@ -28,6 +28,7 @@ MAX_INTRODUCTIONS_PER_HOST = 32  # In one second.
 _SEQUENCE_MODULUS = 1 << 8 * wire.SEQUENCE_BYTES
 _SEQUENCES_PER_SECOND = 4096  # The number space lasts 8.5 years.
 _GENERATION_SEQUENCES = 1 << 24  # These share an AES key, so keys rotate every 68 minutes.
+_RESYNC_MEMORY_SECONDS = 600.0
 _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
 
@@ -75,11 +76,16 @@ class Session:
     received_mask: int = 0  # Bit i: `highest_sequence - i` was received.
     next_resync_time: float = float("-inf")
     next_introduction_time: float = -math.inf
-    resync_count: int = 0  # RESYNC datagrams that named a number which this process had not used.
+    resync_count: int = 0  # Recent RESYNC datagrams that named a number which this process had not used...
+    resync_time: float = -math.inf  # ...and when the latest arrived.
+    suspect_sequence: int | None = None  # The highest number of a possible replay that got a reply.
+    held_datagrams: dict[tuple[bytes, Address], bytes] = field(default_factory=dict)  # Plaintexts; see `ReplayGuard`.
+    held_challenge: tuple[Address | None, float] = (None, -math.inf)  # The address and time of the latest for them.
     path: Path = field(default_factory=Path)
 
     window_index: int = -1
     quota_used_bytes: int = 0  # In window `window_index`.
+    keepalive_count: int = 0  # Likewise.
     flood_window_index: int = -2  # The latest one in which it exceeded its quota.
     throttle: tuple[int, int, float] = (0, 0, -math.inf)  # The account, epoch and end time of its latest Throttle.
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
@@ -87,6 +93,7 @@ class Session:
     flow: PeerFlow | None = None  # Created for the first fragmented message.
     received_fragment_count: int = 0  # First transmissions only.
     reported_fragment: tuple[int, int] = (-1, 0)  # The sequence number and index of the latest one reported.
+    expected_duplicate_count: int = 0  # A fragment that a NACK has named may arrive twice.
     inbound_progress_bytes: int = 0
     fragment_interval_seconds: float | None = None
     repair_seconds: float = 0.15  # From a NACK to the first fragment that it asked for.
@@ -101,12 +108,22 @@ class Session:
         self.next_count = count + 1
         return (count + self.sequence_offset) % _SEQUENCE_MODULUS
 
-    def advance_sequence(self, used_sequence: int) -> None:
+    def advance_sequence(self, used_sequence: int, now: float) -> None:
         """Skip past the peer's replay window, so that another process with this key gets a RESYNC in turn."""
         distance = _subtract_sequences(used_sequence, self.next_count + self.sequence_offset)
         if distance >= 0:
-            self.resync_count += 1
+            self.resync_count = self.resync_count + 1 if now < self.resync_time + _RESYNC_MEMORY_SECONDS else 1
+            self.resync_time = now
             self.sequence_offset += distance + 2 * _REPLAY_WINDOW
+
+    def record_suspect_sequence(self, sequence: int) -> bool:
+        """Return whether `sequence` is higher than in every earlier call."""
+        if is_highest := self.suspect_sequence is None or _subtract_sequences(sequence, self.suspect_sequence) > 0:
+            self.suspect_sequence = sequence
+        return is_highest
+
+    def reject_earlier_sequences(self) -> None:
+        self.received_mask = _REPLAY_MASK
 
     def accept_sequence(self, sequence: int) -> bool:
         """Record a message's sequence number. Return False if it was seen before or is too old to tell."""
@@ -137,6 +154,9 @@ class SessionTable:
         self._unsolicited: OrderedDict[bytes, Session] = OrderedDict()
         self._keys_by_prefix: dict[bytes, list[bytes]] = {}
         self._evicted_count = int(get_sequence_time() * _SEQUENCES_PER_SECOND)  # Evicted sessions used lower counts.
+        # By whether the peer is registered: the sequence time since which no record of its numbers has been lost.
+        self._memory_start_times = [get_sequence_time()] * 2
+        self.stored_sequences: dict[bytes, int] = {}  # The previous process's `list_leading_sequences`.
         self._introduction_second = self._introduction_count = 0
         self._introductions_by_host: Counter[str] = Counter()
 
@@ -148,6 +168,22 @@ class SessionTable:
 
     def is_registered(self, transport_key: bytes) -> bool:
         return transport_key in self._find_transport_keys(transport_key[:KEY_PREFIX_BYTES])
+
+    def is_fresh(self, session: Session, is_registered: bool, sequence: int) -> bool:
+        """Return whether no previous process or evicted session can have received `sequence` from this peer."""
+        start_time = self._memory_start_times[is_registered]
+        return session.transport_key not in self.stored_sequences and self._is_sent_since(sequence, start_time)
+
+    def list_leading_sequences(self) -> dict[bytes, int]:
+        """Return the peers' numbers that lead this node's clock, by key. They would look fresh to the next process."""
+        sequences = {key: session.highest_sequence for key, session in self._known.items() if session.received_mask}
+        now = self._get_sequence_time()
+        items = (*self.stored_sequences.items(), *sequences.items())
+        return {key: sequence for key, sequence in items if self._is_sent_since(sequence, now)}
+
+    def _is_sent_since(self, sequence: int, sequence_time: float) -> bool:
+        clock_count = int(self._get_sequence_time() * _SEQUENCES_PER_SECOND)
+        return clock_count + _subtract_sequences(sequence, clock_count) >= int(sequence_time * _SEQUENCES_PER_SECOND)
 
     def get_session(self, transport_key: bytes) -> Session | None:
         for table in (self._known, self._unsolicited):
@@ -235,6 +271,7 @@ class SessionTable:
         if len(table) > capacity:
             evicted_key, evicted = table.popitem(last=False)
             self._evicted_count = max(self._evicted_count, evicted.next_count)
+            self._memory_start_times[is_known] = self._get_sequence_time()
             prefix = evicted_key[:KEY_PREFIX_BYTES]
             self._keys_by_prefix[prefix].remove(evicted_key)
             if not self._keys_by_prefix[prefix]:

@@ -71,6 +71,10 @@ def get_ip_header_bytes(address: Address) -> int:
     return IPV6_UDP_HEADER_BYTES if ":" in address[0] else IPV4_UDP_HEADER_BYTES
 
 
+def count_ip_bytes(data: bytes, address: Address) -> int:
+    return len(data) + get_ip_header_bytes(address)
+
+
 def compute_overhead_bytes(fragment_count: int, introduce: bool) -> int:
     """Return the bytes that each datagram of a message adds to its data, without IP and UDP headers."""
     fragment_header_bytes = 0 if fragment_count == 1 else 2 if fragment_count <= _MAX_SHORT_FRAGMENT_COUNT else 6

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 from collections.abc import Callable
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -27,11 +27,18 @@ class NetworkState(msgspec.Struct, frozen=True):
     records: dict[bytes, AddressRecord] = {}  # By transport key. They include this node's own, if it is public.
     port: int = 0
     version: Literal[1] = 1
+    leading_sequences: dict[bytes, int] = {}  # See `SessionTable.list_leading_sequences`.
 
 
 def read_network_state(store: Store) -> NetworkState:
-    data = store.read_record(_RECORD_KEY)
-    return msgspec.msgpack.decode(data, type=NetworkState) if data else NetworkState()
+    """Omit a record whose number is out of range. Release 0.2.0 stored one if its clock was past 2106."""
+    if not (data := store.read_record(_RECORD_KEY)):
+        return NetworkState()
+    fields, records = msgspec.msgpack.decode(data, type=dict[str, Any]), {}
+    for key, record in fields.pop("records", {}).items():
+        with contextlib.suppress(msgspec.ValidationError):
+            records[key] = msgspec.convert(record, AddressRecord)
+    return msgspec.structs.replace(msgspec.convert(fields, NetworkState), records=records)
 
 
 def create_address_book(
@@ -39,6 +46,7 @@ def create_address_book(
 ) -> AddressBook:
     book = AddressBook(settings.key, genesis.run_id, genesis.founder_addresses, get_peer_table)
     book.records.update((key, record) for key, record in state.records.items() if key != settings.key.transport_key)
+    book.stored_own_record = state.records.get(settings.key.transport_key)
     book.set_hints(settings.bootstrap_peers)
     return book
 
@@ -51,7 +59,8 @@ def start_endpoint(endpoint: Endpoint, settings: NodeSettings, environment: Envi
         records = {**book.records, settings.key.transport_key: book.own_record}
         public_records = {key: record for key, record in records.items() if record and is_public(record.reachability)}
         sequence_time = endpoint.get_sequence_time() + _RESERVED_SECONDS
-        return msgspec.msgpack.encode(NetworkState(sequence_time, public_records, port))
+        sequences = endpoint.list_leading_sequences()
+        return msgspec.msgpack.encode(NetworkState(sequence_time, public_records, port, leading_sequences=sequences))
 
     def write_state(data: bytes) -> None:
         with contextlib.suppress(StorageError):  # Then the wall clock alone keeps sequence numbers rising.
@@ -61,6 +70,7 @@ def start_endpoint(endpoint: Endpoint, settings: NodeSettings, environment: Envi
         environment.jobs.submit_job(JobQueue.STORAGE, functools.partial(write_state, encode_state()), lambda _: None)
         environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
 
+    endpoint.restore_leading_sequences(read_network_state(environment.store).leading_sequences)
     write_state(encode_state())
     environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
     endpoint.start(settings.advertised_address, settings.is_outbound_only)
