@@ -7,10 +7,11 @@ from msgspec.msgpack import encode
 
 from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.network import wire
+from loom_mesh.network.addresses import pack_address
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.cipher import derive_ciphers
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.path_messages import Challenge, Response
+from loom_mesh.network.path_messages import Challenge, DialRequest, Response
 from loom_mesh.network.paths import AMPLIFICATION_FACTOR
 from loom_mesh.network.sessions import MAX_UNSOLICITED_SESSIONS
 from loom_mesh.network.wire import Kind
@@ -279,3 +280,30 @@ def test_dropped_bytes_close_no_account(network, flood):
     assert receiver.endpoint.budget.find_closed_account() is None
     for initial, remaining in zip(initial_bytes, list_available_bytes(receiver), strict=True):
         assert initial - remaining <= receiver.limits.unregistered_quota_bytes
+
+
+def test_nacks_to_an_unvalidated_address_are_bounded(network):
+    sender, receiver = network.add_host(), network.add_host(window_seconds=600)
+    inject_datagram(sender, receiver, Kind.SHORT_FRAGMENT, 1, bytes([2, 3]) + bytes(64), source=OTHER_ADDRESS)
+    network.advance_time(300)
+    assert receiver.get_counter("partial_messages") == 1
+    assert receiver.endpoint.sent_bytes <= AMPLIFICATION_FACTOR * receiver.endpoint.received_bytes
+
+
+@pytest.mark.parametrize(
+    ("is_registered", "sender_count"),
+    [
+        (False, 1),
+        (False, 30),
+        (True, 2),
+        pytest.param(True, 30, marks=pytest.mark.xfail(strict=True, reason="many members can spend the account")),
+    ],
+)
+def test_path_requests_leave_transport_bytes_for_other_peers(network, is_registered, sender_count):
+    receiver = network.add_node(PUBLIC, is_founder=True, limits={"peer_quota_bytes": 6600})
+    request = encode(DialRequest(0, tuple(pack_address(("10.9.9.9", port)) for port in range(1, 6))))
+    for _ in range(sender_count):
+        sender = network.add_host(is_registered)
+        for sequence in range(100):
+            inject_datagram(sender, receiver, Kind.PATH, sequence, request)
+    assert receiver.endpoint.budget.get_available_bytes(TrafficAccount.TRANSPORT) >= (4000 if is_registered else 13_000)

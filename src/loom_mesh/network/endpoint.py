@@ -38,6 +38,7 @@ from loom_mesh.network.replay_guard import ReplayGuard
 from loom_mesh.network.sessions import Session, SessionTable
 from loom_mesh.network.wire import Kind
 
+_DIAL_BYTES = 39  # Over IPv4.
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_EXPECTED_DUPLICATES = 64
 _MAX_PATH_QUEUE_SECONDS = 4.0
@@ -368,7 +369,17 @@ class Endpoint:
                     self._flow_control.handle_throttle(session, path_message)
                 case Lookup() | DialRequest() | AddressRecord() | Challenge():
                     self.record_request(session.transport_key, TrafficAccount.TRANSPORT)
+                    if not self._admit_path_request(session, is_registered, path_message):
+                        return
             self._connectivity.handle_message(session, is_registered, address, path_message)
+
+    def _admit_path_request(self, session: Session, is_registered: bool, request: PathMessage) -> bool:
+        if isinstance(request, DialRequest) and not is_registered:
+            # Dial-backs bypass `queue_message`, which charges the other replies. Up to two go to the source's host.
+            byte_count = (2 + len(request.addresses)) * _DIAL_BYTES
+            if not self._meter.try_spend_unregistered_quota(byte_count):
+                return False
+        return self._meter.try_count_path_request(session)
 
     # PathSender
 

@@ -3,12 +3,13 @@
 import math
 from enum import Enum, auto
 
-from loom_mesh.network.budget import TrafficBudget
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Clock
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.sessions import Session
 
 _MAX_GRANTS_PER_PEER = 1024
+_MAX_PATH_REQUESTS = 16  # Of one peer in one window, once half of the TRANSPORT account is spent.
 _MAX_REPLAY_REPLIES = 8  # In one window, to all peers together.
 _MIN_KEEPALIVE_COUNT, _KEEPALIVE_INTERVAL_SECONDS = 3, 10.0  # Their sum bounds an honest peer's keepalives in a window.
 
@@ -71,6 +72,13 @@ class Meter:
         if session.keepalive_count > _MIN_KEEPALIVE_COUNT + self._limits.window_seconds / _KEEPALIVE_INTERVAL_SECONDS:
             self._budget.exclude_dropped(byte_count)
 
+    def try_count_path_request(self, session: Session) -> bool:
+        """Replies are larger than requests, so one peer's quota could otherwise spend the whole TRANSPORT account."""
+        self._renew_peer_quota(session)
+        session.path_request_count += 1
+        is_scarce = self._budget.is_half_spent(TrafficAccount.TRANSPORT)
+        return session.path_request_count <= _MAX_PATH_REQUESTS or not is_scarce
+
     def try_count_replay_reply(self, session: Session, sequence: int) -> bool:
         """Return whether a possible replay may get a reply. The numbers of a live sender rise, so it needs no quota."""
         if session.record_suspect_sequence(sequence):
@@ -89,7 +97,8 @@ class Meter:
     def _renew_peer_quota(self, session: Session) -> None:
         self._renew_quotas()
         if session.window_index != self._window_index:
-            session.window_index, session.quota_used_bytes, session.keepalive_count = self._window_index, 0, 0
+            session.window_index = self._window_index
+            session.quota_used_bytes = session.keepalive_count = session.path_request_count = 0
 
     def _renew_quotas(self) -> None:
         now = self._clock.time()

@@ -86,6 +86,7 @@ class Session:
     window_index: int = -1
     quota_used_bytes: int = 0  # In window `window_index`.
     keepalive_count: int = 0  # Likewise.
+    path_request_count: int = 0  # Likewise.
     flood_window_index: int = -2  # The latest one in which it exceeded its quota.
     throttle: tuple[int, int, float] = (0, 0, -math.inf)  # The account, epoch and end time of its latest Throttle.
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
