@@ -10,8 +10,7 @@ record too.
 **Fix.** The reading is reduced modulo a little less than 2^32; clamping would leave no higher number for the next record. A
 stored record that does not decode is omitted, and the stored sequence clock is kept.
 
-**Cost.** None, except that this node's sequence clock stays ahead, so it exchanges a challenge with each peer after a
-start.
+**Cost.** None. That node keeps a sequence clock that is ahead.
 
 **Test.** `tests/node/test_network_state.py`, and `test_node_with_a_clock_past_2106_publishes_its_record` in
 `tests/network/test_connectivity.py`.

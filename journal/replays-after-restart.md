@@ -7,22 +7,27 @@ address.
 
 **Cause.** A new session accepted any first sequence number. So did one that replaced an evicted session.
 
-**Fix.** Sequence numbers follow the sender's clock. If a session's first one is older than this process, or than the latest
-eviction, `network/replay_guard.py` holds its datagrams and challenges their source. A valid response releases those from
-the same address, and closes all earlier numbers. A node stores which peers' numbers lead its clock, and its next process
-challenges those too. A wrong clock therefore costs a challenge and no message. Release 0.2.0 answers the same challenge.
-Challenges are answered while held, or two restarted nodes would wait for each other.
+**Fix.** A node stores each peer's highest number and address every 15 s. Its next process accepts a higher number from
+that address, or from the peer's public one. Without a stored number, the datagram's number must be later than the start
+of the process, since numbers follow the sender's clock; with an intact disk, a member's public address suffices too.
+Otherwise `network/replay_guard.py` holds the datagrams and challenges their source. A valid response releases those from
+the same address, and closes all earlier numbers. A wrong clock therefore costs a challenge and no message. Challenges are
+answered while held, or two restarted nodes would wait for each other.
 
-Rejected without building: storing each peer's highest number misses the last 15 s and a lost disk; challenging every
-session adds a round trip to each first vote of a large mesh for ever; a RESYNC to the start time loses a message per peer
-and looks like a second process.
+**What failed.** Simulated, seven nodes with one restart per 1.5 s, eight seeds:
 
-**Remaining.** Until a live peer's first response, a replay that forges its address and is among its last 256 messages looks
-like a delayed datagram, and is delivered once. Dropping the held datagrams would lose every peer's first message after each
-start. A peer whose clock is ahead is trusted if the disk was lost, or if it was first heard in the last 15 s before a
-crash.
+| Design | Votes signed, mean (range) |
+|---|---|
+| No guard | 174 (109 to 218) |
+| Challenge every peer whose number predates the process | 133 (66 to 187) |
+| The same, with a challenge ahead of the first message | 127 (37 to 218) |
+| Stored numbers, and challenges only for the rest (chosen) | 163 (98 to 220) |
 
-**Cost.** One challenge, one response and one round trip per existing peer after a start.
+**Remaining.** A replay that forges the peer's address is delivered once if it is from the last 15 s before a crash, or
+from after a restored backup. So is one of a live peer's last 256 messages that arrives before its first response. After a
+lost disk, a peer whose clock is ahead is trusted from any address.
 
-**Test.** `test_restarted_receiver_drops_replays_of_a_stopped_sender` and the next two in
-`tests/network/test_invalid_traffic.py`.
+**Cost.** About 60 stored bytes per peer. A round trip per peer after a lost disk or a changed address.
+
+**Test.** `test_restarted_receiver_drops_replays_of_a_stopped_sender`, the next two, and
+`test_stored_sequence_admits_a_later_message_at_once_and_no_earlier_one` in `tests/network/test_invalid_traffic.py`.

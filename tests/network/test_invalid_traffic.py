@@ -13,7 +13,7 @@ from loom_mesh.network.cipher import derive_ciphers
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.path_messages import Challenge, DialRequest, Response
 from loom_mesh.network.paths import AMPLIFICATION_FACTOR
-from loom_mesh.network.sessions import MAX_UNSOLICITED_SESSIONS
+from loom_mesh.network.sessions import MAX_UNSOLICITED_SESSIONS, StoredSequence
 from loom_mesh.network.wire import Kind
 
 OTHER_ADDRESS = ("192.0.2.1", 9)
@@ -224,10 +224,10 @@ def test_restarted_receiver_drops_replays_of_a_stopped_sender(network, clock_off
     client.restart_endpoint(clock_offset_seconds)
     datagrams = capture_messages(network, client, server)
     client.endpoint.close()
-    sequences = server.endpoint.list_leading_sequences() if clock_offset_seconds > 0 else None
+    sequences = server.endpoint.list_sequences() if clock_offset_seconds > 0 else None
     server.restart_endpoint()
     if sequences:
-        server.endpoint.restore_leading_sequences(sequences)
+        server.endpoint.restore_sequences(sequences)
     for data in datagrams:
         server.endpoint.receive_datagram(data, client.address if has_forged_source else OTHER_ADDRESS)
     network.advance_time(5)
@@ -252,7 +252,7 @@ def test_restarted_receiver_delivers_current_messages_and_no_replay_before_or_af
 def test_peers_that_hold_each_others_datagrams_connect(network):
     first, second = network.add_host(), network.add_host()
     for host, other in ((first, second), (second, first)):
-        host.endpoint.restore_leading_sequences({other.key: 0})
+        host.endpoint.restore_sequences({other.key: StoredSequence(1000, None)})
         host.endpoint.send_message(other.peer, b"vote", Priority.CONTROL)
     network.advance_time(1)
     assert first.payloads == second.payloads == [b"vote"]
@@ -307,3 +307,15 @@ def test_path_requests_leave_transport_bytes_for_other_peers(network, is_registe
         for sequence in range(100):
             inject_datagram(sender, receiver, Kind.PATH, sequence, request)
     assert receiver.endpoint.budget.get_available_bytes(TrafficAccount.TRANSPORT) >= (4000 if is_registered else 13_000)
+
+
+def test_stored_sequence_admits_a_later_message_at_once_and_no_earlier_one(network):
+    client, server = network.add_host(), network.add_host()
+    datagrams, sequences = capture_messages(network, client, server), server.endpoint.list_sequences()
+    server.restart_endpoint()
+    server.endpoint.restore_sequences(sequences)
+    client.endpoint.send_message(server.peer, b"vote", Priority.CONTROL)
+    network.advance_time(0.06)
+    for data in datagrams:
+        server.endpoint.receive_datagram(data, client.address)
+    assert server.payloads == [b"vote"]

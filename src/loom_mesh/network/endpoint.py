@@ -35,7 +35,7 @@ from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
 from loom_mesh.network.repair import RepairBuffer, select_repairs
 from loom_mesh.network.replay_guard import ReplayGuard
-from loom_mesh.network.sessions import Session, SessionTable
+from loom_mesh.network.sessions import Session, SessionTable, StoredSequence
 from loom_mesh.network.wire import Kind
 
 _DIAL_BYTES = 39  # Over IPv4.
@@ -197,10 +197,10 @@ class Endpoint:
     def get_sequence_time(self) -> float:
         return self._clock.time() + self._sequence_offset_seconds
 
-    def list_leading_sequences(self) -> dict[bytes, int]:
-        return self._sessions.list_leading_sequences()
+    def list_sequences(self) -> dict[bytes, StoredSequence]:
+        return self._sessions.list_sequences()
 
-    def restore_leading_sequences(self, sequences: dict[bytes, int]) -> None:
+    def restore_sequences(self, sequences: dict[bytes, StoredSequence] | None) -> None:
         self._sessions.stored_sequences = sequences
 
     def get_statistics(self) -> dict[str, int]:
@@ -235,8 +235,11 @@ class Endpoint:
         if session.received_mask:
             self._receive_plaintext(session, is_registered, data, address, plaintext)
             return
-        is_fresh = self._sessions.is_fresh(session, is_registered, wire.decode_sequence(plaintext))
-        if not is_fresh and self._replay_guard.try_hold_datagram(session, data, address, plaintext):
+        is_public = self.address_book.is_public_address(session.transport_key, address)
+        is_fresh = self._sessions.is_fresh(session, is_registered, wire.decode_sequence(plaintext), address, is_public)
+        if is_fresh:
+            self._sessions.restore_replay_window(session)
+        elif self._replay_guard.try_hold_datagram(session, data, address, plaintext):
             return
         self._receive_plaintext(session, is_registered, data, address, plaintext)
         held_datagrams, session.held_datagrams = session.held_datagrams, {}

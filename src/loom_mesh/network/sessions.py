@@ -10,6 +10,7 @@ import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
 
@@ -35,6 +36,11 @@ _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
 
 def _subtract_sequences(left: int, right: int) -> int:
     return (left - right + _SEQUENCE_MODULUS // 2) % _SEQUENCE_MODULUS - _SEQUENCE_MODULUS // 2
+
+
+class StoredSequence(NamedTuple):
+    sequence: int
+    source: Address | None
 
 
 @dataclass(slots=True)
@@ -157,7 +163,7 @@ class SessionTable:
         self._evicted_count = int(get_sequence_time() * _SEQUENCES_PER_SECOND)  # Evicted sessions used lower counts.
         # By whether the peer is registered: the sequence time since which no record of its numbers has been lost.
         self._memory_start_times = [get_sequence_time()] * 2
-        self.stored_sequences: dict[bytes, int] = {}  # The previous process's `list_leading_sequences`.
+        self.stored_sequences: dict[bytes, StoredSequence] | None = None  # The previous process's `list_sequences`.
         self._introduction_second = self._introduction_count = 0
         self._introductions_by_host: Counter[str] = Counter()
 
@@ -170,17 +176,27 @@ class SessionTable:
     def is_registered(self, transport_key: bytes) -> bool:
         return transport_key in self._find_transport_keys(transport_key[:KEY_PREFIX_BYTES])
 
-    def is_fresh(self, session: Session, is_registered: bool, sequence: int) -> bool:
-        """Return whether no previous process or evicted session can have received `sequence` from this peer."""
-        start_time = self._memory_start_times[is_registered]
-        return session.transport_key not in self.stored_sequences and self._is_sent_since(sequence, start_time)
+    def is_fresh(self, session: Session, is_registered: bool, sequence: int, source: Address, is_public: bool) -> bool:
+        """Return whether a session's first `sequence` needs no challenge. `is_public`: the peer lists `source`."""
+        if self.stored_sequences and (stored := self.stored_sequences.get(session.transport_key)):
+            return _subtract_sequences(sequence, stored.sequence) > 0 and (is_public or source == stored.source)
+        if self.stored_sequences is not None and is_registered and is_public:
+            return True
+        return self._is_sent_since(sequence, self._memory_start_times[is_registered])
 
-    def list_leading_sequences(self) -> dict[bytes, int]:
-        """Return the peers' numbers that lead this node's clock, by key. They would look fresh to the next process."""
-        sequences = {key: session.highest_sequence for key, session in self._known.items() if session.received_mask}
-        now = self._get_sequence_time()
-        items = (*self.stored_sequences.items(), *sequences.items())
-        return {key: sequence for key, sequence in items if self._is_sent_since(sequence, now)}
+    def list_sequences(self) -> dict[bytes, StoredSequence]:
+        """Return each peer's highest number by key, for the next process."""
+        sequences = dict(self.stored_sequences or {})
+        for key, session in self._known.items():
+            if session.received_mask:
+                sequences.pop(key, None)
+                sequences[key] = StoredSequence(session.highest_sequence, session.path.address)
+        return dict(list(sequences.items())[-MAX_KNOWN_SESSIONS:])
+
+    def restore_replay_window(self, session: Session) -> None:
+        if self.stored_sequences and (stored := self.stored_sequences.get(session.transport_key)):
+            session.highest_sequence = stored.sequence
+            session.reject_earlier_sequences()
 
     def _is_sent_since(self, sequence: int, sequence_time: float) -> bool:
         clock_count = int(self._get_sequence_time() * _SEQUENCES_PER_SECOND)

@@ -12,7 +12,7 @@ from loom_mesh.chain.reachability import PeerTable, is_public
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.path_messages import AddressRecord
-from loom_mesh.network.sessions import MAX_SEQUENCE_LEAD_SECONDS
+from loom_mesh.network.sessions import MAX_SEQUENCE_LEAD_SECONDS, StoredSequence
 from loom_mesh.node.environment import Environment, NodeSettings
 from loom_mesh.overlay.effects import JobQueue
 from loom_mesh.storage.interface import StorageError, Store
@@ -27,7 +27,7 @@ class NetworkState(msgspec.Struct, frozen=True):
     records: dict[bytes, AddressRecord] = {}  # By transport key. They include this node's own, if it is public.
     port: int = 0
     version: Literal[1] = 1
-    leading_sequences: dict[bytes, int] = {}  # See `SessionTable.list_leading_sequences`.
+    peer_sequences: dict[bytes, StoredSequence] | None = None  # By transport key. None if they are unknown.
 
 
 def read_network_state(store: Store) -> NetworkState:
@@ -59,8 +59,8 @@ def start_endpoint(endpoint: Endpoint, settings: NodeSettings, environment: Envi
         records = {**book.records, settings.key.transport_key: book.own_record}
         public_records = {key: record for key, record in records.items() if record and is_public(record.reachability)}
         sequence_time = endpoint.get_sequence_time() + _RESERVED_SECONDS
-        sequences = endpoint.list_leading_sequences()
-        return msgspec.msgpack.encode(NetworkState(sequence_time, public_records, port, leading_sequences=sequences))
+        sequences = endpoint.list_sequences()
+        return msgspec.msgpack.encode(NetworkState(sequence_time, public_records, port, peer_sequences=sequences))
 
     def write_state(data: bytes) -> None:
         with contextlib.suppress(StorageError):  # Then the wall clock alone keeps sequence numbers rising.
@@ -70,7 +70,7 @@ def start_endpoint(endpoint: Endpoint, settings: NodeSettings, environment: Envi
         environment.jobs.submit_job(JobQueue.STORAGE, functools.partial(write_state, encode_state()), lambda _: None)
         environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
 
-    endpoint.restore_leading_sequences(read_network_state(environment.store).leading_sequences)
+    endpoint.restore_sequences(read_network_state(environment.store).peer_sequences)
     write_state(encode_state())
     environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
     endpoint.start(settings.advertised_address, settings.is_outbound_only)
