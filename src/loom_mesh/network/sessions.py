@@ -161,8 +161,7 @@ class SessionTable:
         self._unsolicited: OrderedDict[bytes, Session] = OrderedDict()
         self._keys_by_prefix: dict[bytes, list[bytes]] = {}
         self._evicted_count = int(get_sequence_time() * _SEQUENCES_PER_SECOND)  # Evicted sessions used lower counts.
-        # By whether the peer is registered: the sequence time since which no record of its numbers has been lost.
-        self._memory_start_times = [get_sequence_time()] * 2
+        self._memory_start_time = get_sequence_time()  # Since then, no known session has been lost.
         self.stored_sequences: dict[bytes, StoredSequence] | None = None  # The previous process's `list_sequences`.
         self._introduction_second = self._introduction_count = 0
         self._introductions_by_host: Counter[str] = Counter()
@@ -178,11 +177,13 @@ class SessionTable:
 
     def is_fresh(self, session: Session, is_registered: bool, sequence: int, source: Address, is_public: bool) -> bool:
         """Return whether a session's first `sequence` needs no challenge. `is_public`: the peer lists `source`."""
+        if not is_registered:  # Such keys cost nothing, so their challenges could spend the TRANSPORT account.
+            return True
         if self.stored_sequences and (stored := self.stored_sequences.get(session.transport_key)):
             return _subtract_sequences(sequence, stored.sequence) > 0 and (is_public or source == stored.source)
-        if self.stored_sequences is not None and is_registered and is_public:
+        if self.stored_sequences is not None and is_public:
             return True
-        return self._is_sent_since(sequence, self._memory_start_times[is_registered])
+        return self._is_sent_since(sequence, self._memory_start_time)
 
     def list_sequences(self) -> dict[bytes, StoredSequence]:
         """Return each peer's highest number by key, for the next process."""
@@ -288,7 +289,8 @@ class SessionTable:
         if len(table) > capacity:
             evicted_key, evicted = table.popitem(last=False)
             self._evicted_count = max(self._evicted_count, evicted.next_count)
-            self._memory_start_times[is_known] = self._get_sequence_time()
+            if is_known:
+                self._memory_start_time = self._get_sequence_time()
             prefix = evicted_key[:KEY_PREFIX_BYTES]
             self._keys_by_prefix[prefix].remove(evicted_key)
             if not self._keys_by_prefix[prefix]:
