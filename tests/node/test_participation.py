@@ -31,3 +31,11 @@ def test_daily_traffic_counts_across_restarts_until_midnight(tmp_path):
     assert pauses == [False, True]
     assert participation.explain_pause(evening, reserve_bytes=60) is None
     assert participation.explain_pause(morning, reserve_bytes=100) is None
+
+
+def test_damaged_count_does_not_renew_the_daily_limit(tmp_path):
+    path = tmp_path / "traffic.json"
+    path.touch()
+    participation, now = Participation((), 1000, path), datetime.fromtimestamp(path.stat().st_mtime)
+    assert "today's traffic is unknown" in participation.explain_pause(now, 0)
+    assert participation.explain_pause(datetime.max, 0) is None

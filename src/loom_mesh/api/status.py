@@ -9,6 +9,8 @@ from loom_mesh.network.interface import NetworkStatus
 Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "finished", "banned"]
 Alarm = Literal["divergence", "no_merges"]
 
+DATA_ADVICE = "the node retries, and --training-data can name another copy"
+STALL_EPOCH_COUNT = 3
 SLOW_TASK_RATIO = 1.2
 ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.
 
@@ -23,6 +25,7 @@ class TrainingStatus(Struct, frozen=True):
     merged_share: float | None = None  # Of the updates of the latest epochs.
     remaining_seconds: float | None = None
     alarms: dict[Alarm, str] = {}
+    first_loss_epoch: int | None = None  # Of this node's first evaluation. An earlier rise of the loss is unknown.
 
 
 class NodeStatus(Struct, frozen=True):
@@ -62,6 +65,10 @@ class NodeStatus(Struct, frozen=True):
     lacks_history: bool = False  # It has yet to fetch old epochs that it should hold.
     leave_wait_reason: str | None = None  # Why a node that was told to stop is still running.
     dropped_audit_count: int = 0  # Sampled cases that no auditors replayed in time.
+    first_listed_epoch: int | None = 1  # `credit_refusals` omits earlier epochs, and all if this is None.
+    unknown_credit_epochs: list[int] = []  # A snapshot skipped the states that show whether they earned credit.
+    is_leaving: bool = False
+    is_window_extended: bool = False  # `epoch_traffic_bytes` covers more than one epoch's time, so the cap is higher.
     # The `Monitor` adds these.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)
@@ -71,6 +78,8 @@ def describe_activity(status: NodeStatus) -> str:
     """Complete the sentence "This node is"."""
     if status.leave_wait_reason:
         return f"waiting to leave, because {status.leave_wait_reason}"
+    if status.is_leaving:
+        return "leaving the mesh"
     match status.phase:
         case "banned":
             return "banned, so it can neither train nor vote; stop it and ask the run's operator"

@@ -20,7 +20,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # Traffic cap per node and epoch, as a share of the model size.
     traffic_fraction: Annotated[float, Meta(gt=0, le=1000)] = 0.02
     # Bytes that the busiest node may send plus receive in a day. Epochs are slowed down to keep it. By default none.
-    daily_traffic_bytes: PositiveInt | None = None
+    daily_traffic_bytes: Annotated[int, Meta(gt=0, lt=2**53)] | None = None
     # Size of a delta, plus that of a sketch if there are gossip rounds. By default `payload_share` sets it.
     payload_bytes: PositiveInt | None = None
     # Share of the largest payload that fits the cap. The rest lets nodes cover for slow, silent and joining ones.

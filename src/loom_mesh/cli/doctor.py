@@ -5,6 +5,7 @@ import contextlib
 import functools
 import platform
 import shutil
+import statistics
 import sys
 import timeit
 from collections.abc import Callable, Iterator
@@ -12,12 +13,12 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
-import psutil
 
 from loom_mesh import __version__
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.cli import resources
+from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
 from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
 from loom_mesh.cli.node_files import (
@@ -41,6 +42,7 @@ from loom_mesh.network.interface import Contact, NetworkStatus
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import has_run_started
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
@@ -112,7 +114,7 @@ class Doctor:
 
     def _check_data(self, genesis: Genesis) -> Finding:
         config = genesis.config.data
-        if config.source == "synthetic" or is_url(location := list_locations(config, self._arguments.training_data)[0]):
+        if config.source == "synthetic" or is_url(location := list_locations(config, self._list_data_locations())[0]):
             return Finding("ok", "there is no local copy to verify")
         pin_data_config(msgspec.structs.replace(config, location=location, mirrors=()), show_progress=True)
         return Finding("ok", f"all training data in {location} is intact")
@@ -142,6 +144,19 @@ class Doctor:
 
     def _check_admission(self, files: RunFiles, key: NodeKey) -> Finding:
         check_admission(files, key)
+        if files.ticket and (invitation := files.ticket.invitation) and not has_run_started(self._directory):
+            peers = [*self._list_peers(files), *map(Contact._make, files.genesis.founder_addresses.items())]
+            epochs = poll_peers(files.genesis, list(dict.fromkeys(peers))[:MAX_POLLED_PEER_COUNT])
+            text = f"the invitation is valid until epoch {invitation.expiry_epoch}"
+            if not epochs:
+                return Finding("warn", f"{text}, but no peer has reported the current epoch")
+            if (epoch := statistics.median_high(epochs.values())) > invitation.expiry_epoch:
+                return Finding(
+                    "FAIL",
+                    f"the invitation expired after epoch {invitation.expiry_epoch}, and the run is at epoch {epoch}; "
+                    "unless this key has already joined, ask the operator for a new one",
+                )
+            return Finding("ok", f"{text}, unless it is revoked or another key has used it")
         return Finding("ok", f"the {'ticket' if files.ticket else 'genesis'} admits this key")
 
     def _check_disk(self, genesis: Genesis) -> Finding:
@@ -181,7 +196,7 @@ class Doctor:
     def _check_speed(self, genesis: Genesis) -> Finding:
         config, epoch_seconds = genesis.config, genesis.plan.roofline_epoch_seconds
         learner = create_learner(
-            genesis.config, self._arguments.training_data, self._arguments.device, self._arguments.threads
+            genesis.config, self._list_data_locations(), self._arguments.device, self._arguments.threads
         )
         base, settings = learner.create_initial_checkpoint(), create_epoch_settings(config, genesis.plan.exchange)
 
@@ -260,4 +275,8 @@ class Doctor:
 
     def _is_node_running(self) -> bool:
         info = self._directory.read_runtime_info()
-        return info is not None and psutil.pid_exists(info.pid)
+        return info is not None and not info.pause_reason and self._directory.is_locked()
+
+    def _list_data_locations(self) -> list[str] | None:
+        locations: list[str] | None = self._arguments.training_data
+        return locations or read_data_locations(self._directory)

@@ -4,7 +4,7 @@ import argparse
 import secrets
 
 from loom_mesh.chain.genesis import Member, create_member
-from loom_mesh.cli.files import write_json
+from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.node_files import get_member_path, parse_advertised_address
 from loom_mesh.cli.options import add_data_directory_option
@@ -25,7 +25,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="HOST:PORT",
         help="UDP address at which peers reach this node (default: peers discover it)",
     )
-    parser.add_argument("--reuse-key", action="store_true", help="keep the existing key and rewrite the member file")
+    parser.add_argument(
+        "--reuse-key", action="store_true", help="keep the key, and change only the given fields of the member file"
+    )
     parser.add_argument(
         "--first-start",
         action="store_true",
@@ -50,6 +52,8 @@ def create_identity(
         )
     secret = read_key_file(directory.key_path) if reuses_key else secrets.token_bytes(SECRET_BYTES)
     key = NodeKey(secret)
+    if reuses_key and (previous := _read_own_member(directory, key)):
+        name, address = name or previous.identity.name, address or previous.address
     member = create_member(key, name or derive_default_name(key), address)
     if not reuses_key:
         try:
@@ -60,6 +64,14 @@ def create_identity(
             declare_first_start(directory)
     write_json(get_member_path(directory), member)
     return member
+
+
+def _read_own_member(directory: DataDirectory, key: NodeKey) -> Member | None:
+    try:
+        member = read_json(get_member_path(directory), Member)
+    except (FileNotFoundError, ValueError):  # --reuse-key recreates a missing or damaged file.
+        return None
+    return member if member.identity.public_key == key.public_key else None
 
 
 def run_command(arguments: argparse.Namespace) -> int:

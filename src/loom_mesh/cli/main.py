@@ -67,16 +67,16 @@ def main(argv: Sequence[str] | None = None) -> int:
     try:
         return _dispatch_command(sys.argv[1:] if argv is None else argv)
     except (KeyboardInterrupt, Exception) as error:
-        if not _is_interruption(error):
+        if not is_interruption(error):
             raise
         return EXIT_INTERRUPTED
     finally:
         signal.signal(signal.SIGTERM, previous_handler)
 
 
-def _is_interruption(error: BaseException | None) -> bool:
+def is_interruption(error: BaseException | None) -> bool:
     """Numba's dispatcher wraps a KeyboardInterrupt in a SystemError, and some imports wrap it too."""
-    return error is not None and (isinstance(error, KeyboardInterrupt) or _is_interruption(error.__context__))
+    return error is not None and (isinstance(error, KeyboardInterrupt) or is_interruption(error.__context__))
 
 
 def expand_wildcards(argv: Sequence[str]) -> list[str]:

@@ -4,17 +4,21 @@ import argparse
 import contextlib
 import dataclasses
 import datetime
+import errno
 import gc
 import logging
 import math
+import os
 import queue
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from logging.handlers import QueueHandler, QueueListener
 
 from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus
+from loom_mesh.cli.data_locations import read_data_locations, store_data_locations
 from loom_mesh.cli.formatting import escape_text, format_bytes
 from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
+from loom_mesh.cli.main import is_interruption
 from loom_mesh.cli.node_files import (
     add_node_options,
     check_admission,
@@ -28,10 +32,12 @@ from loom_mesh.cli.status import list_alerts
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, release_device_memory
 from loom_mesh.network.udp import format_address
-from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
+from loom_mesh.node.disk_reserve import create_reserve, is_disk_full
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.options import DEFAULT_API_ADDRESS, NodeOptions
 from loom_mesh.node.participation import Participation, parse_hour_ranges
+from loom_mesh.storage.interface import StorageError
 
 logger = logging.getLogger(__name__)
 
@@ -123,7 +129,7 @@ def _run_node(arguments: argparse.Namespace) -> int:
             thread_count=arguments.threads,
             device=arguments.device,
             loss_interval_epochs=arguments.loss_interval,
-            data_location=arguments.training_data,
+            data_location=arguments.training_data or read_data_locations(directory),
         )
         store_run_files(files, directory)
     logger.info("run %s, id %s", escape_text(files.genesis.config.name), files.genesis.run_id.hex())
@@ -133,16 +139,35 @@ def _run_node(arguments: argparse.Namespace) -> int:
     reserve_bytes = LEAVE_EPOCH_COUNT * files.genesis.plan.traffic_cap_bytes
     if (arguments.daily_traffic or math.inf) < 2 * reserve_bytes:
         raise ValueError(f"--daily-traffic must be at least {format_bytes(2 * reserve_bytes)} for this run")
-    _run_when_allowed(options, participation, reserve_bytes, ProgressLog(key.transport_key))
+
+    def store_options(_: object) -> None:
+        if arguments.training_data:  # The start has validated it.
+            store_data_locations(directory, arguments.training_data)
+
+    try:
+        _run_when_allowed(options, participation, reserve_bytes, ProgressLog(key.transport_key), store_options)
+    except (KeyboardInterrupt, Exception) as error:
+        if not is_interruption(error):  # A signal during a pause or the start is a regular stop too.
+            raise
     logger.info("stopped")
     return 0
 
 
 def _run_when_allowed(
-    options: NodeOptions, participation: Participation, reserve_bytes: int, progress: "ProgressLog"
+    options: NodeOptions,
+    participation: Participation,
+    reserve_bytes: int,
+    progress: "ProgressLog",
+    on_started: Callable[[object], None],
 ) -> None:
     """Run the node, and leave the mesh for each pause that `participation` requires, until a signal stops it."""
     from loom_mesh.node.runtime import NodeComponents, StopReason, run_node
+
+    directory = DataDirectory(options.data_directory)
+
+    def explain_full_disk() -> str | None:
+        path = next(filter(is_disk_full, (directory.path, directory.store_path)), None)
+        return f"the disk of {path} is full; the node starts once it has free space" if path else None
 
     def explain_pause() -> str | None:
         return participation.explain_pause(datetime.datetime.now(), reserve_bytes)
@@ -152,20 +177,35 @@ def _run_when_allowed(
         participation.record_traffic(status.sent_bytes + status.received_bytes, datetime.datetime.now())
         return explain_pause() is not None
 
-    components = NodeComponents(on_event=progress.log_event, inspect_status=inspect_status)
+    components = NodeComponents(on_event=progress.log_event, on_started=on_started, inspect_status=inspect_status)
     while True:
-        if reason := explain_pause():
-            logger.info("paused: %s", reason)
-            gc.collect()
-            release_device_memory()
-        while explain_pause():
-            time.sleep(PAUSE_POLL_SECONDS)
+        _wait_while_paused(directory, explain_pause)
+        create_reserve(directory.reserve_path)
         logger.info("loading the data and the chain, and running the self-test")
         try:
             if run_node(options, components) is StopReason.SIGNAL:
                 return
+        except OSError as error:
+            if not ((isinstance(error, StorageError) or error.errno == errno.ENOSPC) and explain_full_disk()):
+                raise
+            logger.warning("%s", error)
+            if directory.reserve_path.exists():
+                directory.reserve_path.unlink()
+            else:
+                _wait_while_paused(directory, explain_full_disk)
         finally:
             participation.save_traffic()
+
+
+def _wait_while_paused(directory: DataDirectory, explain_pause: Callable[[], str | None]) -> None:
+    with directory.hold_lock():
+        while reason := explain_pause():
+            with directory.publish_runtime_info(RuntimeInfo(os.getpid(), "", None, "", "", pause_reason=reason)):
+                logger.info("paused: %s", reason)
+                gc.collect()
+                release_device_memory()
+                while explain_pause() == reason:
+                    time.sleep(PAUSE_POLL_SECONDS)
 
 
 class ProgressLog:

@@ -1,11 +1,12 @@
 """Report a running node's phase, votes, traffic and credit, and the reason for a stall or a refusal of credit."""
 
 import argparse
+import json
 
 import msgspec
 
 from loom_mesh.api.http_client import ApiError, fetch_json
-from loom_mesh.api.status import NodeStatus, TrainingStatus
+from loom_mesh.api.status import DATA_ADVICE, NodeStatus, TrainingStatus
 from loom_mesh.cli.formatting import format_bytes, format_duration, print_fields
 from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.network.interface import NetworkStatus
@@ -33,7 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     status = fetch_status(arguments.url, DataDirectory(arguments.data_directory))
     if arguments.json:
-        print(msgspec.json.format(msgspec.json.encode(status)).decode())
+        print(json.dumps(msgspec.to_builtins(status), indent=2))  # ASCII, so a name cannot control the terminal.
     else:
         print_fields(list_status_fields(status))
     return 0
@@ -46,7 +47,11 @@ def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
             return fetch_json(url, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
         except ApiError as error:
             raise ApiError(f"{error}; check that `loom node` is running") from None
-    if info := directory.read_runtime_info():
+    info = directory.read_runtime_info()
+    if (info is None or info.pause_reason) and directory.is_locked():
+        activity = f"paused: {info.pause_reason}" if info else "starting, or cannot write to its disk; see its log"
+        raise ApiError(f"the node in {directory.path} is {activity}")
+    if info and not info.pause_reason:
         if info.api_url is None:
             raise ValueError(f"the node in {directory.path} was started with --no-api")
         status = fetch_status(info.api_url, directory)
@@ -62,7 +67,7 @@ def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
         *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
         *(("Warning", warning) for warning in status.network.warnings),
         *(("ALARM", text) for text in status.training.alarms.values()),
-        *([("Data", f"{status.data_error}; the node keeps voting and retries")] if status.data_error else []),
+        *([("Data", f"{status.data_error}; {DATA_ADVICE}")] if status.data_error else []),
     ]
 
 
@@ -97,10 +102,19 @@ def list_refusal_ranges(refusals: dict[int, str]) -> list[str]:
     return lines
 
 
+def list_unknown_credit(status: NodeStatus) -> list[str]:
+    if (first_epoch := status.first_listed_epoch) is None:
+        return ["epochs without credit are listed once this node has synced"]
+    lines = [f"before epoch {first_epoch}: this node's list starts there; see `loom credits`"] * (first_epoch > 1)
+    return lines + list_refusal_ranges(dict.fromkeys(status.unknown_credit_epochs, "skipped by a snapshot"))
+
+
 def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
     registration = f"node {status.node_id}, registered" if status.is_registered else "not registered"
     idle_time = format_duration(status.seconds_since_finalization)
     traffic, cap = status.epoch_traffic_bytes, status.traffic_cap_bytes
+    cap_text = f"of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"
+    votes = f"{status.votes_held} held" if status.votes_held else "count unknown to this node"
     return [
         *list_alerts(status),
         ("Node", f"{status.name} ({registration})"),
@@ -109,11 +123,13 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
         ("Finalized", f"epoch {status.finalized_epoch}, {idle_time} ago"),
         ("Hash", status.finalized_hash),
         *list_training_fields(status.training),
-        ("Votes", f"{status.votes_held} held, {status.votes_needed} needed, {status.registry_size} nodes registered"),
+        *([("Divergence", f"unknown before epoch {epoch}")] if (epoch := status.training.first_loss_epoch) else []),
+        ("Votes", f"{votes}, {status.votes_needed} needed, {status.registry_size} nodes registered"),
         ("Leader", f"node {status.leader_id} in view {status.view}"),
         ("Network", describe_reachability(status.network)),
         ("Stall", f"for {idle_time}: {status.stall_reason}" if status.stall_reason else "none"),
-        ("Traffic", f"{format_bytes(traffic)} of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"),
+        ("Traffic", f"{format_bytes(traffic)} {'since the latest epoch' if status.is_window_extended else cap_text}"),
         ("Credited updates", status.credit),
         *(("Not credited", text) for text in list_refusal_ranges(status.credit_refusals)[-MAX_REFUSAL_LINE_COUNT:]),
+        *(("Credit unknown", text) for text in list_unknown_credit(status)[-MAX_REFUSAL_LINE_COUNT:]),
     ]

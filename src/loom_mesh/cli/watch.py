@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from loom_mesh.api.http_client import ApiError
 from loom_mesh.api.metrics import list_training_samples
@@ -17,6 +18,24 @@ from loom_mesh.node.data_directory import DataDirectory
 POLL_INTERVAL_SECONDS = 1.0
 
 
+class _ScalarWriter:
+    """Writes in the caller's thread. A failed write ends the thread of a `SummaryWriter`, which then blocks forever."""
+
+    def __init__(self, directory: Path) -> None:
+        self._summary = import_data_dependency("tensorboardX.summary", extra="tensorboard")
+        self._events = import_data_dependency("tensorboardX.event_file_writer", extra="tensorboard")
+        directory.mkdir(parents=True, exist_ok=True)
+        self._writer = self._events.EventsWriter(str(directory / "events"))
+
+    def add_scalar(self, name: str, value: float, epoch: int | None) -> None:
+        summary = self._summary.scalar(name, value)
+        self._writer.write_event(self._events.event_pb2.Event(wall_time=time.time(), step=epoch, summary=summary))
+        self._writer.flush()
+
+    def close(self) -> None:
+        self._writer.close()
+
+
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_selection(parser)
     parser.add_argument("--tensorboard", type=parse_path, metavar="DIR", help="write event files for TensorBoard here")
@@ -26,8 +45,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     with contextlib.ExitStack() as cleanup:
         writer, printed_lines = None, set[str]()
         if arguments.tensorboard:
-            tensorboard = import_data_dependency("tensorboardX", extra="tensorboard")
-            writer = cleanup.enter_context(tensorboard.SummaryWriter(str(arguments.tensorboard), flush_secs=5))
+            writer = cleanup.enter_context(contextlib.closing(_ScalarWriter(arguments.tensorboard)))
         reported_epochs: dict[str, int | None] = {}
         for status in _poll_statuses(arguments):
             alerts = {

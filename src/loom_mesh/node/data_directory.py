@@ -9,6 +9,8 @@ import msgspec
 
 from loom_mesh.storage.disk import DiskStore
 
+LOCK_TIMEOUT_SECONDS = 0.5  # `is_locked` holds the lock for a moment.
+
 
 class RuntimeInfo(msgspec.Struct, frozen=True):
     """Where a running node can be reached. A node that was killed leaves it behind."""
@@ -18,6 +20,7 @@ class RuntimeInfo(msgspec.Struct, frozen=True):
     api_url: str | None
     public_key: str  # With `run_id`, it tells this node from another that has since taken `api_url`.
     run_id: str
+    pause_reason: str | None = None  # A paused node has no sockets.
 
 
 class _PredecessorHeader(msgspec.Struct, frozen=True):
@@ -44,6 +47,9 @@ class DataDirectory:
         self.steering_path = path / "steering.json"  # Written by `loom steer submit`.
         self.mirror_cache_path = path / "mirror-cache"
         self.event_log_path = path / "events.jsonl"
+        self.data_locations_path = path / "training-data.json"
+        self.reserve_path = path / "disk-reserve"
+        self.lock_path = path / "node.lock"
         self.runtime_info_path = path / "runtime.json"
 
     @property
@@ -76,7 +82,8 @@ class DataDirectory:
     @contextlib.contextmanager
     def publish_runtime_info(self, info: RuntimeInfo) -> Iterator[None]:
         """Windows can neither replace nor delete the file while a reader has it open."""
-        self.runtime_info_path.write_bytes(msgspec.json.encode(info))
+        with contextlib.suppress(OSError):  # A node also runs on a full disk.
+            self.runtime_info_path.write_bytes(msgspec.json.encode(info))
         try:
             yield
         finally:
@@ -87,14 +94,24 @@ class DataDirectory:
         """Open the store. Writing requires `hold_lock`; reading works beside a running node."""
         return DiskStore(self.store_path, read_only=read_only)
 
+    def is_locked(self) -> bool:
+        """Unlike a process id, the lock is not inherited by another program after a crash."""
+        if not self.lock_path.exists():
+            return False
+        try:
+            with filelock.FileLock(self.lock_path, timeout=0):
+                return False
+        except filelock.Timeout:
+            return True
+
     @contextlib.contextmanager
     def hold_lock(self) -> Iterator[None]:
         """Exclude other nodes. The operating system releases the lock when the process dies."""
         if not self.path.is_dir():
             raise FileNotFoundError(f"data directory {self.path} does not exist")
-        lock = filelock.FileLock(self.path / "node.lock")
+        lock = filelock.FileLock(self.lock_path)
         try:
-            lock.acquire(timeout=0)
+            lock.acquire(timeout=LOCK_TIMEOUT_SECONDS)
         except filelock.Timeout:
             raise OSError(f"data directory {self.path} is in use by another node process") from None
         try:

@@ -8,6 +8,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from loom_mesh.storage.files import write_atomic_file
+
 MINUTES_PER_DAY = 24 * 60
 # A crash loses at most this share of the daily limit from the count.
 _UNSAVED_LIMIT_SHARE = 0.01
@@ -46,8 +48,13 @@ class Participation:
         """Without `hour_ranges`, all hours are allowed. `traffic_path` keeps the day's count across restarts."""
         self._hour_ranges, self._daily_limit_bytes, self._traffic_path = hour_ranges, daily_limit_bytes, traffic_path
         self._traffic, self._total_bytes, self._unsaved_bytes = _DailyTraffic(), 0, 0
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        self._damage_date: datetime.date | None = None  # The count of this day is unknown.
+        try:
             self._traffic = msgspec.json.decode(traffic_path.read_bytes(), type=_DailyTraffic)
+        except FileNotFoundError:
+            pass
+        except msgspec.DecodeError:
+            self._damage_date = datetime.date.fromtimestamp(traffic_path.stat().st_mtime)
 
     def record_traffic(self, total_bytes: int, now: datetime.datetime) -> None:
         """`total_bytes` is the node's counter, which starts from zero whenever the node starts."""
@@ -58,16 +65,21 @@ class Participation:
             self.save_traffic()
 
     def save_traffic(self) -> None:
-        """The file is not synced, because this runs on the node's event loop."""
+        """This syncs on the node's event loop, once per `_UNSAVED_LIMIT_SHARE` of the limit."""
         self._unsaved_bytes = 0
         if self._daily_limit_bytes is not None:
             with contextlib.suppress(OSError):  # The node reports a failing disk itself, and the count stays in memory.
-                self._traffic_path.write_bytes(msgspec.json.encode(self._traffic))
+                write_atomic_file(self._traffic_path, msgspec.json.encode(self._traffic))
 
     def explain_pause(self, now: datetime.datetime, reserve_bytes: int) -> str | None:
         """Return why the node must not run at `now`. It stops `reserve_bytes` early, because leaving takes traffic."""
         if self._hour_ranges and not any(hour_range.contains_time(now) for hour_range in self._hour_ranges):
             return "the time is outside --hours"
+        if self._daily_limit_bytes is not None and self._damage_date == now.date():
+            return (
+                f"{self._traffic_path} is damaged, so today's traffic is unknown; wait until midnight, "
+                "or delete it and restart the node"
+            )
         if self._daily_limit_bytes is not None and self._get_used_bytes(now) + reserve_bytes > self._daily_limit_bytes:
             return "--daily-traffic is used up until midnight"
         return None
