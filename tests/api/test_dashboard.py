@@ -14,8 +14,10 @@ from selenium.webdriver.support.wait import WebDriverWait
 from loom_mesh.api import views
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.monitor import Monitor
+from loom_mesh.api.restoration import RestorationPendingError
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import Ban, Offence
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
@@ -184,3 +186,32 @@ def test_old_weights_download_through_a_reverse_proxy(stored_chain, start_api, s
     MeshClient(url, stored_chain.run_id).download_weights(tmp_path / "verified", 2)
     expected = (tmp_path / "verified").read_bytes()
     WebDriverWait(browser, 120, 0.1).until(lambda _: path.exists() and path.read_bytes() == expected)
+
+
+def test_unknown_figures_are_shown_as_unknown(create_stored_chain, start_api, browser):
+    chain = create_stored_chain(final_epoch=2).append_epochs(2)
+    chain.append_epoch([(), ()])
+    chain.status_fields = {"first_listed_epoch": 7, "unknown_credit_epochs": [8], "is_window_extended": True}
+    browser.get(start_api(chain))
+    wait_for_text(browser, "summary", "3 (2 of 2 trained)")
+    assert "8 unknown: skipped by a snapshot\nbefore 7 unknown" in browser.find_element(By.ID, "refusals").text
+    assert "unknown / " in browser.find_element(By.ID, "summary").text
+    assert " of " not in browser.find_element(By.ID, "traffic").text
+    assert not browser.find_element(By.ID, "traffic-meter").is_displayed()
+
+
+def test_lookup_names_its_epoch_and_a_refused_download_keeps_the_page(stored_chain, start_api, browser, monkeypatch):
+    errors = [ChainError(2, "no peer has the delta"), RestorationPendingError("repeat the request")]
+
+    async def raise_next_error(*arguments):
+        raise errors.pop()
+
+    monkeypatch.setattr(Monitor, "poll_losses", lambda *_: {"points": []})
+    monkeypatch.setattr("loom_mesh.api.history.History.load_tip", raise_next_error)
+    browser.get(start_api(stored_chain))
+    wait_for_text(browser, "state", "voting")
+    browser.find_element(By.ID, "lookup-epoch").send_keys("2\n")
+    wait_for_text(browser, "lookup-result", "weights")
+    assert browser.find_element(By.ID, "lookup-result").text.startswith("Epoch 2:")
+    browser.find_element(By.CSS_SELECTOR, "#lookup-result a:last-child").click()
+    wait_for_text(browser, "download-note", "no peer has the delta")

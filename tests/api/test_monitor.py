@@ -5,11 +5,15 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.api import monitor
+from loom_mesh.api.history import History
 from loom_mesh.api.http_client import fetch_json, stream_response
+from loom_mesh.api.metrics import format_metrics
 from loom_mesh.api.monitor import Monitor, limit_time_share
 from loom_mesh.api.status import NodeStatus
+from loom_mesh.chain.records import ExpiredAccount
 from loom_mesh.cli.main import main
 
 
@@ -109,3 +113,98 @@ def test_time_share_does_not_delay_the_divergence_alarm(create_stored_chain, mon
 
     assert asyncio.run(count_epochs_until_alarm()) in range(1, 11)
     assert evaluations.count(max(evaluations)) == 3
+
+
+def measure_alarms(chain, start_api):
+    """Return the alarms after the first evaluation of a new monitor."""
+    return list(wait_for_training(start_api(chain, loss_interval_epochs=1), lambda training: training.loss).alarms)
+
+
+@pytest.mark.parametrize(("initial_loss", "expected_alarms"), [(7.5, []), (5.5, ["divergence"])])
+def test_high_first_loss_is_compared_with_the_initial_one(
+    create_stored_chain, start_api, monkeypatch, initial_loss, expected_alarms
+):
+    chain, losses = create_stored_chain().append_epochs(1), [initial_loss, 7.4]
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
+    assert measure_alarms(chain, start_api) == expected_alarms
+
+
+def test_mild_divergence_raises_the_alarm_after_a_restart(create_stored_chain, start_api, monkeypatch):
+    chain, losses = create_stored_chain(), [3.0, 2.0]
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
+
+    async def evaluate_next_epoch():
+        async with Monitor(chain.append_epochs(1), chain.learner).follow_tip(1) as monitor:
+            while monitor.get_status().training.loss is None:
+                await asyncio.sleep(0.01)
+            return list(monitor.get_status().training.alarms)
+
+    assert [asyncio.run(evaluate_next_epoch()) for _ in range(2)] == [[], ["divergence"]]
+
+
+@pytest.mark.xfail(strict=True, reason="a node knows no loss from before its first evaluation")
+def test_newcomer_detects_an_earlier_mild_divergence(create_stored_chain, start_api, monkeypatch):
+    chain, losses = create_stored_chain().append_epochs(1), [2.0, 3.0]
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
+    assert measure_alarms(chain, start_api) == ["divergence"]
+
+
+def test_nan_logits_raise_the_alarm(create_stored_chain, start_api, monkeypatch):
+    chain = create_stored_chain().append_epochs(1)
+    weights = dict(chain.learner.get_weights(chain.tip.checkpoint))
+    weights["final_norm"] = weights["final_norm"] * math.nan
+    monkeypatch.setattr(chain.learner, "get_weights", lambda _: weights)
+    assert measure_alarms(chain, start_api) == ["divergence"]
+
+
+def test_rate_omits_an_ended_stall_and_a_frozen_tip_has_none(create_stored_chain, monkeypatch):
+    chain, times = create_stored_chain(final_epoch=10), [0]
+    chain.status_fields = {"epoch_seconds": 1.0}
+    monkeypatch.setattr("loom_mesh.api.monitor.time", SimpleNamespace(monotonic=lambda: times[-1]))
+
+    async def follow_epochs():
+        async with Monitor(chain, chain.learner).follow_tip(0) as monitor:
+            for seconds in (1, 2, 62, 63):
+                times.append(seconds)
+                chain.append_epoch()
+                while not monitor._samples or monitor._samples[-1].time != seconds:
+                    await asyncio.sleep(0.01)
+            return monitor
+
+    follower = asyncio.run(follow_epochs())
+    assert follower.get_status().training.remaining_seconds == 6
+    chain.status_fields = {"stall_reason": "no quorum"}
+    assert follower.get_status().training.remaining_seconds is None
+    chain.status_fields = {"phase": "banned"}
+    assert follower.get_status().training.tokens_per_second is None
+
+
+def test_polling_keeps_the_tip_from_which_the_curve_continues(stored_chain):
+    async def poll_twice():
+        history = History(stored_chain, stored_chain.learner)
+        async with Monitor(stored_chain, stored_chain.learner).follow_tip(0) as monitor:
+            await history.load_tip(1, may_restore=False)
+            timer = history._expiry_timer
+            monitor.poll_losses(history)
+            monitor.poll_losses(history)
+            history.close()
+            return timer.cancelled()
+
+    assert asyncio.run(poll_twice())
+
+
+def test_metrics_count_the_bans_of_expired_accounts(stored_chain):
+    state = replace(stored_chain.tip.state, expired_accounts={0: (ExpiredAccount(bytes(16), 3, is_banned=True),)})
+    assert "loom_banned_nodes 1\n" in format_metrics(stored_chain.get_status(), state)
+
+
+def test_watch_reports_a_full_disk(create_stored_chain, start_api, tmp_path, capsys, monkeypatch):
+    def write_record(writer, data):
+        if b"trained_tokens_total" in data:
+            raise OSError("No space left on device")
+
+    chain = create_stored_chain()
+    chain.status_fields = {"phase": "finished"}
+    monkeypatch.setattr("tensorboardX.record_writer.RecordWriter.write", write_record)
+    assert main(["watch", start_api(chain), "--tensorboard", str(tmp_path / "logs")]) == 2
+    assert "No space left" in capsys.readouterr().err

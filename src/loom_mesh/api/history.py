@@ -105,6 +105,9 @@ class History:
             return cached_tip
         return archive.read_nearest_snapshot(self._learner, epoch)
 
+    def renew_cache(self) -> None:
+        self._cache_tip(self._cached_tip)
+
     def _cache_tip(self, tip: Tip | None) -> None:
         self._cached_tip = tip
         if self._expiry_timer:

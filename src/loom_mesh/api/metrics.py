@@ -25,6 +25,7 @@ def list_training_samples(status: NodeStatus) -> list[tuple[str, float, str]]:
 
 
 def format_metrics(status: NodeStatus, state: ChainState) -> str:
+    expired_ban_count = sum(account.is_banned for bucket in state.expired_accounts.values() for account in bucket)
     samples: list[tuple[str, float, str]] = [
         ("finalized_epoch", status.finalized_epoch, "Latest finalized epoch on this node."),
         ("sync_target_epoch", status.sync_target_epoch, "Latest epoch that this node knows to be finalized."),
@@ -37,7 +38,7 @@ def format_metrics(status: NodeStatus, state: ChainState) -> str:
         ("votes_needed", status.votes_needed, "Size of a quorum."),
         *list_training_samples(status),
         ("data_error", int(status.data_error is not None), "1 if the training data cannot be read."),
-        ("banned_nodes", len(state.banned), "Nodes that the chain has banned."),
+        ("banned_nodes", len(state.banned) + expired_ban_count, "Nodes that the chain has banned."),
         ("epoch_traffic_bytes", status.epoch_traffic_bytes, "IP bytes sent and received in the epoch in progress."),
         ("traffic_cap_bytes", status.traffic_cap_bytes, "Traffic cap per epoch."),
         ("sent_bytes_total", status.sent_bytes, "IP bytes sent to peers."),

@@ -9,11 +9,12 @@ from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.api.history import History, NodeView
-from loom_mesh.api.status import Alarm, NodeStatus, TrainingStatus, describe_activity
+from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingStatus, describe_activity
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
@@ -31,12 +32,23 @@ CURVE_IDLE_TIMEOUT_SECONDS = 30.0  # Old checkpoints are evaluated only while a 
 DIVERGENCE_RATIO = 1.2
 MAX_REPORTED_LOSS = 1e6  # Stands for a loss that is not finite, which JSON cannot hold.
 EMPTY_BLOCK_ALARM_COUNT = 6
+UNIFORM_LOSS_TOLERANCE = 1e-6
+BASELINE_KEY = "loss_baseline"
 
 
 class _Sample(NamedTuple):
     time: float
     epoch: int
     token_count: int
+    epoch_seconds: float
+
+
+class _LossBaseline(msgspec.Struct, frozen=True):
+    """What the divergence alarm compares with. It is stored, so that a restart does not end an alarm."""
+
+    first_epoch: int
+    lowest_loss: float
+    adoption_epoch: int  # Adopted weights may have a higher loss, so they start a new baseline.
 
 
 def select_loss_epochs(latest_epoch: int) -> range:
@@ -59,8 +71,9 @@ class Monitor:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="evaluation")
         self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._losses: dict[int, float] = {}
-        self._lowest_loss = math.log(self._config.model.vocabulary_size)  # That of uniform predictions.
-        self._probe_epoch, self._lowest_probe_loss = 0, self._lowest_loss
+        self._uniform_loss = math.log(self._config.model.vocabulary_size)
+        self._baseline = node.archive.read_value(BASELINE_KEY, _LossBaseline)
+        self._probe_epoch, self._lowest_probe_loss = 0, self._uniform_loss
         self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
         self._error: str | None = None
         self._curve_deadline = 0.0
@@ -84,9 +97,14 @@ class Monitor:
         loss_epoch = max(self._losses, default=None)
         loss = None if loss_epoch is None else self._losses[loss_epoch]
         alarms: dict[Alarm, str] = {}
-        if loss is not None and loss_epoch and loss > DIVERGENCE_RATIO * self._lowest_loss:
+        lowest_loss = self._baseline.lowest_loss if self._baseline else math.inf
+        if loss == MAX_REPORTED_LOSS:
             alarms["divergence"] = (
-                f"the model diverges: the validation loss rose from {self._lowest_loss:.3f} to {loss:.3f} at epoch "
+                f"the model diverges: its outputs are not finite at epoch {loss_epoch}; tell the run's operator"
+            )
+        elif loss is not None and loss_epoch and loss > DIVERGENCE_RATIO * lowest_loss:
+            alarms["divergence"] = (
+                f"the model diverges: the validation loss rose from {lowest_loss:.3f} to {loss:.3f} at epoch "
                 f"{loss_epoch}; tell the run's operator"
             )
         if merged_counts[-EMPTY_BLOCK_ALARM_COUNT:] == [0] * EMPTY_BLOCK_ALARM_COUNT:
@@ -100,8 +118,9 @@ class Monitor:
             state.merged_token_count,
             merged_share=sum(merged_counts) / update_count if update_count else None,
             alarms=alarms,
+            first_loss_epoch=self._baseline.first_epoch if self._baseline else None,
         )
-        if len(self._samples) > 1 and status.phase != "finished":
+        if len(self._samples) > 1 and status.phase not in ("finished", "banned", "syncing"):
             first = self._samples[0]
             elapsed_seconds = time.monotonic() - first.time
             if not status.stall_reason:  # Only a stall lowers the rate between two finalizations.
@@ -109,10 +128,11 @@ class Monitor:
             elapsed_seconds, final_epoch = max(elapsed_seconds, 1e-3), state.controls.final_epoch
             remaining_epoch_count = max(0, final_epoch - state.trained_epoch_count)
             epoch_seconds = elapsed_seconds / (state.epoch - first.epoch)
+            has_end = final_epoch and not status.stall_reason and (status.has_task or not remaining_epoch_count)
             training = replace(
                 training,
                 tokens_per_second=(state.merged_token_count - first.token_count) / elapsed_seconds,
-                remaining_seconds=remaining_epoch_count * epoch_seconds if final_epoch else None,
+                remaining_seconds=remaining_epoch_count * epoch_seconds if has_end else None,
             )
         return replace(status, activity=describe_activity(status), training=training)
 
@@ -121,9 +141,12 @@ class Monitor:
         self._curve_deadline = time.monotonic() + CURVE_IDLE_TIMEOUT_SECONDS
         if self._curve_task is None or self._curve_task.done():
             self._curve_task = asyncio.create_task(self._evaluate_missing_epochs(history))
+        else:  # The task may sleep for longer than the cache's timeout, and its next point starts from that tip.
+            history.renew_cache()
         points = [{"epoch": epoch, "loss": loss} for epoch, loss in sorted(self._losses.items())]
         return {
-            "points": [point for point in points if point["epoch"] >= self._first_curve_epoch],
+            "points": points,
+            "first_available_epoch": self._first_curve_epoch,
             "stride_epochs": select_loss_epochs(self.node.tip.state.epoch).step,
             "pending_count": len(self._list_missing_epochs()),
             "error": self._error,
@@ -141,12 +164,21 @@ class Monitor:
                     self._samples.clear()
                     continue
                 finalization_time = time.monotonic() - status.seconds_since_finalization
-                self._samples.append(_Sample(finalization_time, epoch, self.node.tip.state.merged_token_count))
+                token_count = self.node.tip.state.merged_token_count
+                self._add_sample(_Sample(finalization_time, epoch, token_count, status.epoch_seconds))
                 is_due = 0 < loss_interval_epochs <= epoch - max(self._losses, default=-loss_interval_epochs)
                 if is_due and (evaluation is None or evaluation.done()):
                     evaluation = tasks.create_task(self._evaluate_within_time_share())
                 elif is_due and epoch >= self._probe_epoch + PROBE_INTERVAL_EPOCHS and (probe is None or probe.done()):
                     self._probe_epoch, probe = epoch, tasks.create_task(self._probe_divergence(self.node.tip))
+
+    def _add_sample(self, sample: _Sample) -> None:
+        """A stall that has ended says nothing about the current rate."""
+        if self._samples and (last := self._samples[-1]).epoch_seconds:
+            expected_epoch_count = (sample.time - last.time) / last.epoch_seconds
+            if expected_epoch_count > sample.epoch - last.epoch + STALL_EPOCH_COUNT:
+                self._samples.clear()
+        self._samples.append(sample)
 
     async def _probe_divergence(self, tip: Tip) -> None:
         """The time share must not delay an alarm, so a rise of the loss on a few tokens overrides it once."""
@@ -175,6 +207,8 @@ class Monitor:
         for epoch in self._list_missing_epochs():
             if time.monotonic() > self._curve_deadline:
                 return
+            if epoch < self._first_curve_epoch:
+                continue
             async with limit_time_share(MAX_CURVE_TIME_SHARE):
                 try:
                     await self._evaluate_tip(await history.load_tip(epoch, may_restore=False))
@@ -197,12 +231,31 @@ class Monitor:
             self._error = str(error)
             return None
         self._error = None
-        return loss if loss < MAX_REPORTED_LOSS else MAX_REPORTED_LOSS
+        # The cross entropy clips NaN logits to one value, which gives exactly the loss of uniform predictions.
+        is_uniform = tip.state.merged_token_count and abs(loss - self._uniform_loss) < UNIFORM_LOSS_TOLERANCE
+        return loss if loss < MAX_REPORTED_LOSS and not is_uniform else MAX_REPORTED_LOSS
+
+    async def _update_baseline(self, tip: Tip, loss: float) -> None:
+        loop, archive, epoch = asyncio.get_running_loop(), self.node.archive, tip.state.epoch
+        if (adoption_epoch := tip.state.controls.adoption_epoch) > epoch:
+            return
+        if not (self._baseline or adoption_epoch) and epoch and loss > DIVERGENCE_RATIO * self._uniform_loss:
+            with contextlib.suppress(ChainError, OSError):  # The loss has either risen, or started even higher.
+                initial = await loop.run_in_executor(self._executor, archive.read_nearest_snapshot, self.learner, 0)
+                loss = min(loss, await self._compute_loss(initial, VALIDATION_TOKEN_COUNT) or loss)
+        previous, baseline = self._baseline, _LossBaseline(epoch, loss, adoption_epoch)
+        if previous and previous.adoption_epoch == adoption_epoch:
+            baseline = _LossBaseline(min(epoch, previous.first_epoch), min(loss, previous.lowest_loss), adoption_epoch)
+        if baseline != previous and not (previous and previous.adoption_epoch > adoption_epoch):
+            self._baseline, records = baseline, {BASELINE_KEY: msgspec.msgpack.encode(baseline)}
+            with contextlib.suppress(OSError):  # The node reports a failing disk itself.
+                await loop.run_in_executor(self._executor, archive.store.write_batch, records)
 
     async def _evaluate_tip(self, tip: Tip) -> None:
         if (loss := await self._compute_loss(tip, VALIDATION_TOKEN_COUNT)) is None:
             return
-        self._losses[tip.state.epoch], self._lowest_loss = loss, min(self._lowest_loss, loss)
+        await self._update_baseline(tip, loss)
+        self._losses[tip.state.epoch] = loss
         latest_epoch = max(self._losses)
         stride = select_loss_epochs(latest_epoch).step
         first_epochs = {epoch // stride: epoch for epoch in sorted(self._losses, reverse=True)}

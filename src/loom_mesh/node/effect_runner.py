@@ -8,7 +8,7 @@ import msgspec
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.network.messages import get_throttled_account
 from loom_mesh.network.wire import compute_wire_bytes
-from loom_mesh.node.environment import Environment
+from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
 from loom_mesh.overlay.local_state import LocalState
 
@@ -18,6 +18,10 @@ class EffectRunner:
         """`route_effect` receives the effects that concern another state machine. The owner keeps `local` current."""
         self._environment, self.local, self._route_effect = environment, local, route_effect
         self.outbox = Outbox(environment.clock.time)
+        self._data_errors: dict[int, str] = {}  # By the `id` of each job that finalization waits for.
+
+    def get_data_error(self) -> str | None:
+        return next(iter(self._data_errors.values()), None)
 
     def apply_effects(self) -> None:
         """Every event ends with this call."""
@@ -46,10 +50,18 @@ class EffectRunner:
     def _run_job(self, effect: SubmitJob) -> Callable[[], object]:
         """Return the event that follows. A job that cannot read its training data runs again later."""
         try:
-            return functools.partial(effect.on_done, effect.job())
+            return functools.partial(self._finish_job, effect, effect.job())
         except (DataError, DataUnavailableError) as error:
-            retry = functools.partial(self.outbox.emit, effect)
-            return functools.partial(self.outbox.call_later, error.retry_after_seconds, retry)
+            return functools.partial(self._schedule_retry, effect, str(error), error.retry_after_seconds)
+
+    def _finish_job(self, effect: SubmitJob, result: object) -> None:
+        self._data_errors.pop(id(effect), None)
+        effect.on_done(result)
+
+    def _schedule_retry(self, effect: SubmitJob, reason: str, delay_seconds: float) -> None:
+        if effect.queue not in (JobQueue.DATA, JobQueue.AUDIT, JobQueue.TRAINING, JobQueue.SNAPSHOT):
+            self._data_errors[id(effect)] = reason
+        self.outbox.call_later(delay_seconds, functools.partial(self.outbox.emit, effect))
 
     def _send_message(self, effect: SendMessage) -> None:
         local, transport = self.local, self._environment.transport

@@ -232,10 +232,10 @@ class _NodeProcess:
         self._is_leaving = True
         self._core.leave_mesh()
         self._stop_requested.clear()
-        if not self._core.membership.has_left:
+        if not self._core.has_left:
             logger.warning("leaving the mesh; this node votes until the chain has removed it. Signal again to stop now")
         logged_reason, log_time = None, time.monotonic() + _WAIT_LOG_INTERVAL_SECONDS
-        while not (self._core.membership.has_left or self._stop_requested.is_set()):
+        while not (self._core.has_left or self._stop_requested.is_set()):
             if time.monotonic() >= log_time:
                 reason = self._core.get_status().leave_wait_reason
                 if reason and reason != logged_reason:

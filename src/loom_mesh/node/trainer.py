@@ -122,6 +122,8 @@ class Trainer:
         self._finalized_epoch = epoch
         self._tips = {key: kept for key, kept in self._tips.items() if 0 < epoch - key < local.config.pipeline_depth}
         self._set_latest_tip(tip)
+        if self.data_error and not self._list_open_assignments():  # No task waits for data, so none would clear it.
+            self.data_error = None
         if current := self._current:
             current.tentative_task_id = None
             if self.is_replaying and self._has_reset_after(current.step.epoch):

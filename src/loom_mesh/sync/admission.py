@@ -103,7 +103,7 @@ class TicketExchange:
                 rules.genesis, rules.scheme, local.state, identity, proof.admission, proof.invitation
             )
         if not is_valid or (issuer := _find_issuer(local.state, proof)) is None:
-            self._send_refusal(peer)
+            self.send_refusal(peer)
             return
         credential = proof.invitation.public_key if proof.invitation and not expired else proof.public_key
         if self._try_free_slot(credential):
@@ -121,7 +121,7 @@ class TicketExchange:
         del self._holders[oldest.transport_key[:KEY_PREFIX_BYTES]]
         return True
 
-    def _send_refusal(self, peer: Peer) -> None:
+    def send_refusal(self, peer: Peer) -> None:
         period = self.local.state.epoch, int(self._outbox.time() / self.local.plan.nominal_epoch_seconds)
         if period != self._refusal_period:
             self._refusal_period, self._refusal_count = period, 0

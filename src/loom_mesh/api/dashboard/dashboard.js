@@ -4,6 +4,7 @@ import { renderLosses } from "./loss_chart.js";
 const POLL_INTERVAL_MILLISECONDS = 1500;
 const STALE_WARNING_MILLISECONDS = 2500;
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
+const MAX_WEIGHTS_OFFSET = 10 ** 15 - 1;
 const OFFENCES = {
   equivocation: "signed two blocks",
   false_result: "signed a false result",
@@ -37,7 +38,11 @@ const createHashLink = ({ epoch, hash }, length) =>
   createElement("a", { href: `v1/checkpoints/${epoch}`, class: "hash" }, hash.slice(0, length));
 
 const createWeightsLink = ({ epoch }) =>
-  createElement("a", { href: `v1/checkpoints/${epoch}/weights`, "aria-label": `Weights of epoch ${epoch}` }, "weights");
+  createElement(
+    "a",
+    { href: `v1/checkpoints/${epoch}/weights`, download: "", "aria-label": `Weights of epoch ${epoch}` },
+    "weights",
+  );
 
 function renderStatus(status, overview) {
   const { training } = status;
@@ -48,6 +53,7 @@ function renderStatus(status, overview) {
   getElement("state").className = status.phase === "banned" ? "alert" : "";
   const alerts = [
     ...status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`),
+    ...(status.dropped_audit_count ? [`Audit alarm: ${status.dropped_audit_count} sampled audits were never replayed.`] : []),
     ...Object.values(training.alarms).map((text) => `Alarm: ${text}.`),
     ...status.network.warnings.map((text) => `Warning: ${text}.`),
     status.stall_reason && `Stalled for ${Math.round(status.seconds_since_finalization)} s: ${status.stall_reason}.`,
@@ -62,19 +68,30 @@ function renderStatus(status, overview) {
     ["Tokens trained", formatCount(training.token_count)],
     ["Tokens per second", formatOptional(training.tokens_per_second, formatCount)],
     ["Expected end", formatOptional(training.remaining_seconds, formatEndTime)],
-    ["Votes held / needed", `${status.votes_held} / ${status.votes_needed}`],
+    // Only the aggregators of a phase see its votes.
+    ["Votes held / needed", `${status.votes_held || "unknown"} / ${status.votes_needed}`],
   ];
   const createItem = ([term, value]) =>
     createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value));
   setContent("summary", ...summary.map(createItem));
   getElement("traffic-meter").value = status.epoch_traffic_bytes / status.traffic_cap_bytes;
+  getElement("traffic-meter").style.display = status.is_window_extended ? "none" : "";
   setRows("traffic", [
-    ["This epoch", `${formatBytes(status.epoch_traffic_bytes)} of ${formatBytes(status.traffic_cap_bytes)}`],
+    status.is_window_extended
+      ? ["Since the latest epoch", formatBytes(status.epoch_traffic_bytes)]
+      : ["This epoch", `${formatBytes(status.epoch_traffic_bytes)} of ${formatBytes(status.traffic_cap_bytes)}`],
     ["Sent", formatBytes(status.sent_bytes)],
     ["Received", formatBytes(status.received_bytes)],
     ["Payload share", formatShare(status.payload_bytes / (status.sent_bytes + status.received_bytes || 1))],
   ]);
-  setRows("refusals", listRefusalRanges(status.credit_refusals).reverse());
+  setRows("refusals", listCreditRows(status));
+}
+
+function listCreditRows({ credit_refusals: refusals, unknown_credit_epochs: epochs, first_listed_epoch: firstEpoch }) {
+  if (firstEpoch === null) return [["Unknown until this node has synced"]];
+  const unknown = Object.fromEntries(epochs.map((epoch) => [epoch, "unknown: skipped by a snapshot"]));
+  const rows = listRefusalRanges({ ...refusals, ...unknown }).reverse();
+  return firstEpoch > 1 ? [...rows, [`before ${firstEpoch}`, "unknown: this node's list starts there"]] : rows;
 }
 
 function listRefusalRanges(refusals) {
@@ -123,14 +140,16 @@ function renderOverview({ checkpoints, membership, era, audits, banned, leaderbo
   ]));
 }
 
-async function fetchJson(path) {
+async function fetchResponse(path) {
   // A request must not repeat the credentials that the page's own URL may hold.
   const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
-  if (response.ok) return response.json();
+  if (response.ok) return response;
   const { error } = await response.json().catch(() => ({}));
-  throw new Error(error ?? `status ${response.status}`);
+  throw new Error(error ?? `status ${response.status}`, { cause: response.status });
 }
+
+const fetchJson = async (path) => (await fetchResponse(path)).json();
 
 let responseTime = null;
 
@@ -157,13 +176,40 @@ async function refreshDashboard() {
   setTimeout(refreshDashboard, POLL_INTERVAL_MILLISECONDS);
 }
 
+let lookupEpoch = null;
+
 getElement("lookup").addEventListener("submit", async (event) => {
   event.preventDefault();
+  const epoch = (lookupEpoch = getElement("lookup-epoch").valueAsNumber);
+  const showResult = (...content) => epoch === lookupEpoch && setContent("lookup-result", `Epoch ${epoch}: `, ...content);
+  showResult("waiting for the node");
   try {
-    const checkpoint = await fetchJson(`v1/checkpoints/${getElement("lookup-epoch").valueAsNumber}`);
-    setContent("lookup-result", createHashLink(checkpoint), " · ", createWeightsLink(checkpoint));
+    const checkpoint = await fetchJson(`v1/checkpoints/${epoch}`);
+    showResult(createHashLink(checkpoint), " · ", createWeightsLink(checkpoint));
   } catch (error) {
-    setContent("lookup-result", error.message);
+    showResult(error.message);
+  }
+});
+
+let latestDownload = null;
+
+// Old weights may take minutes to rebuild. A request with an offset after their end has no body, and tells when they are ready.
+document.addEventListener("click", async (event) => {
+  const link = event.target.closest("a[download]");
+  if (!link) return;
+  event.preventDefault();
+  const download = (latestDownload = link.cloneNode());
+  const showNote = (text) => setContent("download-note", `${link.getAttribute("aria-label")}: ${text}`);
+  showNote("the node is preparing them");
+  while (download === latestDownload) {
+    try {
+      await fetchResponse(`${link.getAttribute("href")}?offset=${MAX_WEIGHTS_OFFSET}`);
+      download.click();
+      return showNote("the download has started");
+    } catch (error) {
+      if (error.cause !== 429 && error.name !== "TimeoutError") return showNote(error.message);
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLISECONDS));
   }
 });
 

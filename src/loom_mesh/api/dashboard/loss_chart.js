@@ -11,10 +11,12 @@ function selectVisiblePoints(points) {
   return points.filter(({ epoch }, index) => epoch >= firstEpoch || index >= points.length - MIN_ZOOMED_POINT_COUNT);
 }
 
-export function renderLosses({ points: allPoints, stride_epochs: strideEpochs, pending_count: pendingCount, error }) {
+export function renderLosses(curve) {
+  const { points: allPoints, stride_epochs: strideEpochs, pending_count: pendingCount, error } = curve;
   const points = selectVisiblePoints(allPoints);
   const latest = points.at(-1);
   const notes = [
+    curve.first_available_epoch && `this node lacks checkpoints before epoch ${curve.first_available_epoch}`,
     latest && `${latest.loss.toFixed(3)} at epoch ${latest.epoch}`,
     error ?? (pendingCount > 1 && `evaluating ${pendingCount} checkpoints`),
   ];
