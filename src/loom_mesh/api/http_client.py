@@ -9,6 +9,7 @@ from urllib.parse import quote, urlsplit
 
 import msgspec
 
+from loom_mesh.learning.data.http_deadline import StrictResponse
 from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
@@ -52,14 +53,14 @@ def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float)
 
 
 def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
-    headers, url = create_authorization_headers(url), redact_url(url)
-    parts = urlsplit(url)
+    headers, parts, url = create_authorization_headers(url), urlsplit(url), redact_url(url)
     if not is_url(url) or not parts.hostname:
         raise ValueError(f"{url=} is invalid; expected http://HOST:PORT")
     connection_type = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
     port, error_type = parts.port or connection_type.default_port, ApiError
     try:
         with contextlib.closing(connection_type(parts.hostname, port, timeout=timeout_seconds)) as connection:
+            connection.response_class = StrictResponse
             connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path, headers=headers)
             with connection.getresponse() as response:
                 if response.status != http.HTTPStatus.OK:
@@ -74,7 +75,7 @@ def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -
                     yield chunk
                 if response.length:
                     raise OSError(f"the response ended {response.length} bytes early")
-    except (OSError, http.client.HTTPException) as error:
+    except (OSError, http.client.HTTPException, TypeError) as error:  # The header parser can raise TypeError.
         reason = (error.strerror or error) if isinstance(error, OSError) else repr(error)
         raise error_type(f"GET {url.rstrip('/')}{path} failed: {reason}") from error
 

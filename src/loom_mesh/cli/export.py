@@ -1,6 +1,9 @@
 """Write a finalized checkpoint, with its certificate, as a Llama model that `transformers` loads."""
 
 import argparse
+import shutil
+import sys
+from pathlib import Path
 
 import safetensors.numpy
 
@@ -12,7 +15,8 @@ from loom_mesh.cli.files import write_json
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_untrusted_source, select_epoch
-from loom_mesh.learning.export import WEIGHTS_FILE_NAME, export_model, hash_weights_file
+from loom_mesh.learning.data.output_directory import create_output_directory
+from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file, write_model_files
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.weights import view_weights
 from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
@@ -27,20 +31,24 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with open_untrusted_source(arguments) as source:
-        epoch = select_epoch(source, arguments.epoch)
+    with open_untrusted_source(arguments) as source, create_output_directory(arguments.output_directory) as directory:
         genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
         config, certificate = genesis.config, None
+        json_files = create_json_files(config.model, config.data, arguments.training_data)
+        # It outlasts a failure, under the lock of `directory`.
+        download_directory = directory.with_name("download") / genesis.run_id[:8].hex()
+        epoch = _select_export_epoch(source, arguments, download_directory)
         if isinstance(source, ReleasedRun):
             checkpoint_hash = source.load_ledger(epoch).block_hash.hex()
             weights = ReleasedReplayer(source, arguments.training_data, arguments.device).load_weights(epoch)
         else:
-            checkpoint, checkpoint_hash = _load_checkpoint(source, arguments, epoch)
+            checkpoint, checkpoint_hash = _load_checkpoint(source, arguments, epoch, download_directory)
             weights = view_weights(config.model, checkpoint.tensors)
             certificate = create_export_certificate(source.rules.genesis, checkpoint, checkpoint_hash)
-    export_model(weights, config.model, config.data, arguments.output_directory, arguments.training_data)
-    if certificate and epoch:
-        write_json(arguments.output_directory / CERTIFICATE_FILE_NAME, certificate)
+        write_model_files(weights, config.model, json_files, directory)
+        if certificate and epoch:
+            write_json(directory / CERTIFICATE_FILE_NAME, certificate)
+        shutil.rmtree(download_directory.parent, ignore_errors=True)
     weights_hash = hash_weights_file(arguments.output_directory / WEIGHTS_FILE_NAME)
     print_fields(
         [
@@ -53,12 +61,28 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _load_checkpoint(source: ChainSource, arguments: argparse.Namespace, epoch: int) -> tuple[Checkpoint, str]:
+def _select_export_epoch(
+    source: ChainSource | ReleasedRun, arguments: argparse.Namespace, download_directory: Path
+) -> int:
+    """A download outlasts many epochs, so without --epoch, an interrupted one continues."""
+    if arguments.epoch is None and isinstance(source, RemoteArchive):
+        for path in download_directory.glob("*.partial"):
+            if (epoch := int(path.name.partition(".")[0])) >= (source.trusted_checkpoint or [0])[0]:
+                print(f"loom export: resuming the download of {epoch=}; --epoch selects another", file=sys.stderr)
+                return select_epoch(source, epoch)
+    return select_epoch(source, arguments.epoch)
+
+
+def _load_checkpoint(
+    source: ChainSource, arguments: argparse.Namespace, epoch: int, download_directory: Path
+) -> tuple[Checkpoint, str]:
     """Return the verified checkpoint of `epoch` and its hash."""
     if isinstance(source, RemoteArchive) and epoch > 0:  # A download needs no training data, unlike the deltas.
         entry, state = LightClient(source).read_epoch(epoch)
-        path = arguments.output_directory.absolute().with_name(f"checkpoint-{state.block_hash[:8].hex()}.safetensors")
-        path.parent.mkdir(parents=True, exist_ok=True)
+        path = download_directory / f"{epoch}.safetensors"
+        if not any(download_directory.glob(f"{path.name}*")):
+            shutil.rmtree(download_directory.parent, ignore_errors=True)
+        download_directory.mkdir(parents=True, exist_ok=True)
         source.download_checkpoint(epoch, entry.block.weights_root, path)
         tensors = safetensors.numpy.load_file(path)
         path.unlink()

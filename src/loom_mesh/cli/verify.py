@@ -2,11 +2,9 @@
 
 import argparse
 import time
-from typing import Any
-
-import msgspec
 
 from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, ExportCertificate, compute_exported_root
+from loom_mesh.audit.export_files import check_export_files
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.audit.verify import Verification, check_snapshots, verify_chain
@@ -17,9 +15,8 @@ from loom_mesh.cli.options import add_replay_options, parse_count, parse_path
 from loom_mesh.cli.resources import select_worker_count
 from loom_mesh.cli.sources import bind_learner, open_untrusted_source, require_current_run, select_epoch
 from loom_mesh.learning.data.config import DataConfig
-from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file
+from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file
 from loom_mesh.learning.exported_weights import load_exported_weights
-from loom_mesh.learning.llama_config import create_llama_config
 from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.storage.archive import Archive
 
@@ -95,9 +92,11 @@ def _verify_model(arguments: argparse.Namespace) -> int:
             raise ValueError(f"they do not match weights_root={entry.block.weights_root.hex()}")
     except ValueError as error:
         raise ChainError(epoch, f"{arguments.model} does not hold the weights of this epoch: {error}") from None
-    config = msgspec.json.decode((arguments.model / "config.json").read_bytes(), type=dict[str, Any])
-    if config != create_llama_config(genesis.config.model, config.get("eos_token_id", 0)):
-        raise ChainError(epoch, f"{arguments.model / 'config.json'} describes another model than the genesis")
+    json_files = create_json_files(genesis.config.model, genesis.config.data, arguments.training_data)
+    try:
+        check_export_files(arguments.model, genesis.config.model, json_files)
+    except (ValueError, RecursionError) as error:
+        raise ChainError(epoch, f"{arguments.model} is not the export of this epoch: {error}") from None
     checkpoint = f"epoch {epoch}, hash {certificate.hash}"
     print_fields([("Run id", certificate.run_id), ("Checkpoint", checkpoint), ("Weights hash", weights_hash)])
     return 0

@@ -11,7 +11,7 @@ import safetensors.numpy
 
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.config import DataConfig
-from loom_mesh.learning.data.dataset import load_tokenizer_definition
+from loom_mesh.learning.data.dataset import DataLocations, load_tokenizer_definition
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.data.tokenizer import create_byte_tokenizer_definition, name_byte_markers
 from loom_mesh.learning.llama_config import create_llama_config
@@ -28,8 +28,14 @@ def export_model(
     data_location_override: str | Path | None = None,
 ) -> None:
     """Create `output_directory`, which `AutoModelForCausalLM` and `AutoTokenizer` load with `from_pretrained`."""
+    json_files = create_json_files(model, data, data_location_override)
+    with create_output_directory(output_directory) as staging_directory:
+        write_model_files(weights, model, json_files, staging_directory)
+
+
+def create_json_files(model: ModelConfig, data: DataConfig, data_location_override: DataLocations) -> dict[str, object]:
+    """Return the content of the configuration and tokenizer files, by name."""
     tokenizer = load_tokenizer_definition(data, model.vocabulary_size, data_location_override)
-    tensors = {name: np.ascontiguousarray(part) for name, part in split_llama_tensors(model, weights).items()}
     tokenizer_config = {
         "tokenizer_class": "PreTrainedTokenizerFast",
         "model_max_length": model.sequence_length,
@@ -41,17 +47,20 @@ def export_model(
     tokenizer_definition = json.loads(tokenizer.content) | {"post_processor": None}
     if data.source == "shards" and tokenizer == create_byte_tokenizer_definition():
         tokenizer_definition = name_byte_markers(tokenizer_definition)
-    json_files = {
+    return {
         "config.json": create_llama_config(model, tokenizer.separator_token_id),
         "tokenizer_config.json": tokenizer_config,
         "tokenizer.json": tokenizer_definition,
     }
-    with create_output_directory(output_directory) as staging_directory:
-        for file_name, content in json_files.items():
-            (staging_directory / file_name).write_text(
-                json.dumps(content, indent=2) + "\n", encoding="utf-8", newline="\n"
-            )
-        write_weights_file(tensors, staging_directory / WEIGHTS_FILE_NAME)
+
+
+def write_model_files(
+    weights: Mapping[str, FloatArray], model: ModelConfig, json_files: Mapping[str, object], directory: Path
+) -> None:
+    tensors = {name: np.ascontiguousarray(part) for name, part in split_llama_tensors(model, weights).items()}
+    for file_name, content in json_files.items():
+        (directory / file_name).write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8", newline="\n")
+    write_weights_file(tensors, directory / WEIGHTS_FILE_NAME)
 
 
 def write_weights_file(tensors: dict[str, Any], path: Path) -> None:
