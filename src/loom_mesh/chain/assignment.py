@@ -13,6 +13,7 @@ from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability
 from loom_mesh.chain.planner import create_epoch_settings, plan_exchange
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Manifest
 from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, Assignment, ChainState, Era, Roster
 from loom_mesh.chain.task_sizes import list_task_sizes
@@ -67,6 +68,18 @@ def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
         config = replace(config, mesh=replace(config.mesh, group_count=group_count * 3 // 4))
 
 
+def _lacks_roles(state: ChainState, era: Era) -> bool:
+    """Return whether `era` has lost most of its collectors, or a new draw would add the first or many attesters."""
+    links = dict(zip(itertools.chain(*era.groups), era.links, strict=True))
+    collectors = {node_id for node_id, link in links.items() if is_public(get_reachability(link))}
+    candidates = set(select_candidates(state).nodes).intersection(state.registry)
+    return (
+        2 * len(collectors.intersection(state.roster.public_nodes)) < len(collectors)
+        or not (collectors or candidates.isdisjoint(state.roster.public_nodes))
+        or ERA_CHANGE_DIVISOR * len(candidates.difference(links)) >= len(candidates)
+    )
+
+
 def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bool:
     """No rule concerns a single group, because its hostile members could then force new draws."""
     if era.is_provisional:
@@ -80,6 +93,7 @@ def is_era_over(genesis: Genesis, state: ChainState, era: Era, epoch: int) -> bo
     return (
         ERA_CHANGE_DIVISOR * relinked_count >= len(era.links)
         or (relinked_count > 0 and state.epoch in FOUNDER_RELINK_EPOCHS)
+        or (state.has_protocol_2 and _lacks_roles(state, era))
         or epoch - era.start_epoch >= genesis.config.mesh.era_epochs
         or ERA_CHANGE_DIVISOR * len(attesters.difference(state.registry)) >= len(attesters)
         or ERA_CHANGE_DIVISOR * abs((count := len(select_candidates(state).nodes)) - era.candidate_count) >= count

@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT, AbsenceEditor
 from loom_mesh.chain.admission import verify_admission
 from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE as MIN_REGISTRY_SIZE
+from loom_mesh.chain.departures import select_departures, select_public_nodes
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import (
     Certificate,
@@ -27,7 +29,6 @@ from loom_mesh.crypto.signatures import SignatureScheme
 # A block adds, and evicts, about these fractions of the registry at most. Departures have no limit.
 GROWTH_DIVISOR = 8
 EVICTION_DIVISOR = 16
-MIN_REGISTRY_SIZE = 4
 MAX_REGISTRY_SIZE = 2**15
 EXPIRY_MARGIN_EPOCHS = 128  # Beyond two eras, so that no draw, audit or credit period still names an expired account.
 
@@ -163,10 +164,18 @@ class RegistryEditor:
         registry, leavers = set(self._registry), sorted(self._list_leavers())
         if (version := state.upgrade.protocol_version) > self._state.upgrade.protocol_version:
             registry = {node_id for node_id in registry if self._accounts[node_id].profile.protocol_version >= version}
+        if self._state.has_protocol_2:
+            unavailable = {*self.banned, *self.absences.list_nodes_with_misses()}
+            removed, leavers = select_departures(self._accounts, registry, registry.intersection(leavers), unavailable)
+            registry.difference_update(removed)
         # If too few nodes stay to finalize, the whole mesh is stopping. Any quorum of it can then resume the run.
-        if len(registry.difference(leavers)) >= compute_quorum(MIN_REGISTRY_SIZE):
+        elif len(registry.difference(leavers)) >= compute_quorum(MIN_REGISTRY_SIZE):
             registry.difference_update(leavers[: max(0, len(registry) - MIN_REGISTRY_SIZE)])
         absent = self.absences.list_absent_nodes(leader)
+        if absent and self._state.has_protocol_2:
+            public_nodes = select_public_nodes(self._accounts, registry.difference(self.banned))
+            if public_nodes and public_nodes.issubset(absent):  # Nodes behind NAT keep sending to a registered one.
+                absent.remove(next(filter(public_nodes.__contains__, reversed(absent))))
         evicted = [node for node in dict.fromkeys([*self.banned, *absent]) if node in registry]
         eviction_limit = min(-(-len(registry) // EVICTION_DIVISOR), max(0, len(registry) - MIN_REGISTRY_SIZE))
         registry.difference_update(evicted[:eviction_limit])
@@ -177,7 +186,7 @@ class RegistryEditor:
             expired_accounts=self._expired_accounts,
             used_invitations=self._used_invitations,
             registry=tuple(sorted(registry)),
-            retained_leavers=tuple(filter(registry.__contains__, leavers)),
+            retained_leavers=tuple(filter(registry.__contains__, sorted(leavers))),
             banned=self.banned,
             credits=tuple(self._credits),
         )

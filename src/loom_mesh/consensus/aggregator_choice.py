@@ -9,6 +9,7 @@ from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.overlay.aggregation import Aggregation
+from loom_mesh.overlay.contribution_sender import USUAL_AGGREGATOR_COUNT
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.ranking import remove_slow_relays
@@ -22,11 +23,13 @@ MAX_ATTENDANCE_AGE_EPOCHS = 6
 class AggregatorChoice:
     """It contains the nodes that signed a recent certificate. The others are down, behind, slow or hostile."""
 
-    def __init__(self, outbox: Outbox) -> None:
+    def __init__(self, outbox: Outbox, list_substitutes: Callable[[], Sequence[int]] = tuple) -> None:
+        self._list_substitutes = list_substitutes
         self._outbox, self._late_epoch = outbox, -REDUNDANT_EPOCH_COUNT
         self.failed_round_count = 0  # Of the recent epochs. Each epoch that ends early cancels one.
         self._signers: deque[tuple[bytes, Sequence[int]]] = deque(maxlen=CERTIFICATE_COUNT)
         self.relays: Sequence[int] = ()
+        self._later_view_relays: Sequence[int] = ()
         self.heartbeat_relays: Sequence[int] = ()  # Drawn for each epoch, or hostile ones could evict their voters.
 
     def __contains__(self, node_id: object) -> bool:
@@ -36,7 +39,14 @@ class AggregatorChoice:
         assignment = local.state.assignments[0]
         (relays,) = assignment.draw_committees(1, len(assignment.candidates.nodes), "aggregators", is_public=True)
         order = shuffle_nodes(relays, "aggregators", assignment.era.seed, assignment.epoch // ORDER_EPOCH_COUNT)
+        # The assignment is older than the registry, and its candidates are older still.
+        current = dict.fromkeys(local.state.roster.public_nodes or local.state.registry)
+        if sum(map(current.__contains__, relays)) < USUAL_AGGREGATOR_COUNT:
+            order = tuple(dict.fromkeys(filter(current.__contains__, order)) | current)
+            relays = tuple(dict.fromkeys(filter(current.__contains__, relays)) | current)
         self.relays, self.heartbeat_relays = remove_slow_relays(local, order), remove_slow_relays(local, relays)
+        all_relays = list(dict.fromkeys(order) | current) if local.state.has_protocol_2 else order
+        self._later_view_relays = remove_slow_relays(local, all_relays)
 
     def record_certificate(self, local: LocalState, certificate: Certificate) -> None:
         self._signers.append((certificate.aggregate.signers, local.state.registry))
@@ -60,7 +70,7 @@ class AggregatorChoice:
             local,
             topic,
             registry,
-            self.relays,
+            self._later_view_relays if topic.index else self.relays,
             TrafficAccount.CONSENSUS,
             spread_seconds=0 if topic.kind == Kind.COMMIT else local.timing.spread_seconds,
             is_persistent=not is_expendable or self.failed_round_count > 0 or local.state.has_many_absent_nodes,
@@ -68,6 +78,7 @@ class AggregatorChoice:
             on_certificate=on_certificate,
             is_redundant=local.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT and not topic.index,
             active_nodes=self,
+            list_substitutes=self._list_substitutes,
         )
 
     def create_heartbeat_aggregation(self, local: LocalState) -> Aggregation:

@@ -3,12 +3,14 @@
 import functools
 import itertools
 from collections import Counter
+from collections.abc import Callable, Iterable
 
 from loom_mesh.chain.records import Attendance, Certificate, Kind, Topic
 from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
 from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
 from loom_mesh.consensus.pacing import CommitPacer
+from loom_mesh.consensus.substitute_relays import SubstituteRelays
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.messages import (
@@ -43,21 +45,22 @@ FAILED_VIEW_BYTES = 900  # The votes, polls and keepalives that one node sends t
 
 
 class ConsensusService:
-    def __init__(self, outbox: Outbox, local: LocalState) -> None:
+    def __init__(self, outbox: Outbox, local: LocalState, list_contacts: Callable[[], Iterable[bytes]] = tuple) -> None:
         self._outbox, self._local, self._timers = outbox, local, Timers(outbox)
         self._heartbeats: dict[int, Aggregation] = {}
         self._early_messages: dict[int, list[BroadcastMessage | Contribution]] = {}
         self._templates: dict[int, list[BlockTemplate]] = {}  # By epoch. A second one is an equivocation.
         self._latest_certificate: Certificate | None = None
         self._reply_counts: Counter[tuple[int, object]] = Counter()
-        self._aggregators = AggregatorChoice(outbox)
+        self._substitutes = SubstituteRelays(list_contacts)
+        self._aggregators = AggregatorChoice(outbox, lambda: self._substitutes.relays)
         self._pacer = CommitPacer()
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
         self._timely_epoch = 0
         self._is_replaying = False
-        self.broadcast = Broadcast(outbox, local, rank_nodes(local))
+        self.broadcast = Broadcast(outbox, local, rank_nodes(local), self._substitutes.list_broadcast_receivers)
         self.instance: Consensus | None = None
 
     def update_local_state(self, local: LocalState) -> None:
@@ -86,6 +89,8 @@ class ConsensusService:
         local = self._local
         self.broadcast.handle_finalization(local, rank_nodes(local))
         self._aggregators.draw_relays(local)
+        if local.node_id in local.state.roster.public_nodes:
+            self._substitutes.deactivate()
         self.instance = Consensus(self._outbox, local, log, self.broadcast, self._aggregators, self._handle_certificate)
         self.instance.min_commit_time = self._pacer.open_epoch(local)
         self.instance.is_late = self._timely_epoch < local.state.epoch
@@ -133,6 +138,7 @@ class ConsensusService:
         return REQUEST_HEADROOM_BYTES + int(HEADROOM_VIEW_COUNT * (view_bytes + (1 + client_count) * FAILED_VIEW_BYTES))
 
     def handle_message(self, sender: int, message: ConsensusMessage) -> None:
+        self._substitutes.record_message(self._local, sender, isinstance(message, Contribution))
         match message:
             case Contribution():
                 self._route_message(sender, message)
@@ -261,6 +267,7 @@ class ConsensusService:
             self._outbox.send_message(receivers, self.instance.create_status(), TrafficAccount.CONSENSUS)
             if attempt:
                 self.broadcast.renew_subscription(attempt)
+                self._substitutes.handle_stall(self._local)
             self._schedule_status(attempt + 1)
 
     def _answer_repeated_vote(self, sender: int, topic: Topic) -> None:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import find_cancelled_misses
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.pace import create_declarations
 from loom_mesh.chain.records import (
@@ -33,7 +34,7 @@ from loom_mesh.chain.records import (
     Steering,
     Verdict,
 )
-from loom_mesh.chain.registry import MIN_REGISTRY_SIZE, count_valid_epochs, verify_departure
+from loom_mesh.chain.registry import count_valid_epochs, verify_departure
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
@@ -76,6 +77,7 @@ RECEIPT_BYTES = 230
 # A leaver stops waiting for its removal once no block has been finalized for the sum of these.
 LEAVE_TIMEOUT_EPOCHS = 5
 LEAVE_TIMEOUT_HOPS = 128
+MAX_DEFERRED_EPOCHS = 48  # A leaver whose departure the chain defers for longer stops, and stays registered.
 CREDIT_TIMEOUT_HOPS = 32  # Replaces `LEAVE_TIMEOUT_HOPS` once the leaver waits only for credit.
 
 
@@ -112,6 +114,8 @@ class Membership:
         self._view, self._registration_epoch, self._catch_up_time = 0, -1, -math.inf
         self._finalization_time = outbox.time()
         self._is_leaving = self._is_released = self.has_left = False
+        self._join_expiry_epoch = -1  # Up to this epoch, an operation that this node has sent can still register it.
+        self._departure_epochs: set[int] = set()  # Those in which this node was registered and due to depart.
         self._staying_count = 0  # Of the registered nodes, while this one leaves.
 
     def update_profile(self, **changes: int) -> None:
@@ -123,6 +127,8 @@ class Membership:
         self._held = {subject: item for subject, item in self._held.items() if item[0] >= epoch}
         self._deferred = list(self._filter.deferred) if self._filter else []
         self._pending_state, self._filter, self._sent, self._view = None, None, {}, 0
+        if local.node_id in local.state.registry:
+            self._join_expiry_epoch = -1
         if absence := create_absence(local, self._pool):
             self._held[absence] = epoch, absence
         if local.node_id not in self._list_leaders():
@@ -186,6 +192,8 @@ class Membership:
             self._outbox.record_event("admission_refused", reason=reason)
         elif registration := create_registration(self._local, state, self._applicant, nonce, self._log.departure_epoch):
             self._registration_epoch, relays = state.epoch, state.assignments[-1].relays
+            if state.find_node_id(self._local.key.transport_key) not in state.registry:
+                self._join_expiry_epoch = state.epoch + RECENT_EPOCH_COUNT
             # Hostile nodes can exhaust only the relays.
             sender_count = self._local.plan.direct_registration_count
             is_direct = self._random.random() < max(EXPECTED_SENDER_COUNT, sender_count) / registration.author_count
@@ -241,9 +249,17 @@ class Membership:
         It also does if the chain stalls. Credit periods do not expire then, so the node can claim them after a restart.
         """
         state, self._is_leaving = self._local.state, True
-        self._is_released = self._local.node_id not in state.registry or len(state.registry) <= MIN_REGISTRY_SIZE
+        can_shrink = len(state.registry) > MIN_REGISTRY_SIZE or (
+            state.has_protocol_2 and self._predict_departure().removed
+        )
+        self._is_released = self._is_removed() or (self._local.node_id in state.registry and not can_shrink)
         self._staying_count = len(set(state.registry) - {self._local.node_id})
         self._continue_leaving()
+
+    def explain_departure_wait(self) -> str | None:
+        if not (self._is_leaving and self._is_needed_for_quorum()):
+            return None
+        return "the quorum needs its vote until the absent nodes have returned or are evicted"
 
     def handle_message(self, sender_key: bytes, message: MembershipMessage) -> None:
         """The sender has an account or has proved its admission."""
@@ -313,6 +329,20 @@ class Membership:
         self._log = log
         self._outbox.emit(WriteMembershipLog(log))
 
+    def _predict_departure(self) -> DepartureResult:
+        state = self._local.state
+        leavers = {node_id for node_id in state.registry if node_id == self._local.node_id}
+        return select_departures(
+            state.accounts, set(state.registry), leavers, {*state.banned, *state.missed_heartbeats}
+        )
+
+    def _is_needed_for_quorum(self) -> bool:
+        return self._local.node_id in self._local.state.registry and not any(self._predict_departure())
+
+    def _is_removed(self) -> bool:
+        state = self._local.state
+        return self._local.node_id not in state.registry and state.epoch > self._join_expiry_epoch
+
     def _continue_leaving(self) -> None:
         local, state = self._local, self._local.state
         if self._is_released or local.node_id not in state.registry:
@@ -325,9 +355,15 @@ class Membership:
         timeout = max(0, self._finalization_time + timeout - self._outbox.time())
         self._timers.cancel("leave")
         self._timers.schedule("leave", timeout, self._finish_leaving)
-        self._is_released |= local.node_id not in state.registry or local.node_id in state.retained_leavers
+        self._is_released |= self._is_removed() or local.node_id in state.retained_leavers
         self._staying_count = min(self._staying_count, len(state.registry) - len(state.retained_leavers))
-        if not self._is_released:
+        if self._is_released or local.node_id not in state.registry:
+            return
+        self._departure_epochs.add(state.epoch)
+        self._is_released = len(self._departure_epochs) > MAX_DEFERRED_EPOCHS
+        if not state.has_protocol_2 and not (result := self._predict_departure()).removed:
+            self._is_released |= bool(result.retained)  # Protocol 1 would apply the departure, so it stays unsigned.
+        else:
             index = state.registry.index(local.node_id)
             departure = create_departure(local, index)
             self._write_log(replace(self._log, departure_epoch=departure.epoch))

@@ -151,7 +151,7 @@ class NodeCore:
         self._trainer = Trainer(self.outbox, local, environment.learner, self.archive, self._is_base_current)
         self._auditor = Auditor(self.outbox, local, environment.learner, self.archive)
         self._reporter = StatusReporter(self.outbox, local, self.transport, settings, self.ledger, self._votes)
-        self.consensus = ConsensusService(self.outbox, local)
+        self.consensus = ConsensusService(self.outbox, local, environment.transport.list_contacts)
         self._window = TrafficWindow(self.outbox, environment.transport.budget, self.local.plan, self.tip.state.epoch)
         self._ignored_keys: set[bytes] = set()  # Of the accounts that have sent an invalid signature.
         self._latest_reception = self.outbox.time(), 0  # When the count of received bytes last changed, and that count.
@@ -206,7 +206,7 @@ class NodeCore:
             data_error=self._trainer.data_error,
             task_seconds=self._trainer.task_seconds,
             lacks_history=not self._sync.history.is_complete,
-            leave_wait_reason=self._sync.explain_handover_wait(),
+            leave_wait_reason=self._sync.explain_handover_wait() or self.membership.explain_departure_wait(),
         )
 
     def handle_message(self, peer: Peer, payload: bytes) -> None:

@@ -47,6 +47,7 @@ class Aggregation:
 
     `spread_seconds` is how far apart honest members cast their votes. With `is_redundant`, more copies of a vote leave
     at once. The first copies go to `active_nodes`, if possible. Without `is_persistent`, only votes are repeated, once.
+    The nodes of `list_substitutes` aggregate every range, in addition to `relays`.
     """
 
     def __init__(
@@ -64,7 +65,9 @@ class Aggregation:
         is_redundant: bool = False,
         is_persistent: bool = True,
         active_nodes: Container[int] = (),
+        list_substitutes: Callable[[], Sequence[int]] = tuple,
     ) -> None:
+        self._list_substitutes = list_substitutes
         self._outbox, self._local, self._topic, self._committee = outbox, local, topic, committee
         self._account, self._spread_seconds = account, spread_seconds
         self._threshold, self._on_certificate = threshold, on_certificate
@@ -160,13 +163,16 @@ class Aggregation:
 
     def _is_child(self, sender: int, level: int, index: int) -> bool:
         """Return whether `sender` may still report range `index` of `level` to this node."""
-        tree = self.tree
+        tree, own_id = self.tree, self._local.node_id
         return (
             not self._timers.is_closed
             and level < tree.root_level
             and index < tree.count_ranges(level)
-            and (sender in tree.list_aggregators(level, index) if level else sender == self._committee[index])
-            and self._local.node_id in tree.list_aggregators(level + 1, tree.get_parent_index(level, index))
+            and (
+                sender in (own_id, *tree.list_aggregators(level, index)) if level else sender == self._committee[index]
+            )
+            and own_id
+            in (*tree.list_aggregators(level + 1, tree.get_parent_index(level, index)), *self._list_substitutes())
         )
 
     def _combine_pool(self, pool: _Pool) -> Aggregate:
@@ -234,6 +240,7 @@ class Aggregation:
             seconds = max(seconds, min(RETRY_GROWTH * seconds, timing.epoch_seconds))
 
     def _send_contribution(self, contribution: Contribution, aggregators: Sequence[int]) -> None:
+        aggregators = list(dict.fromkeys((*aggregators, *self._list_substitutes())))
         node_id = self._local.node_id
         priority = Priority.CONTROL if self._on_certificate else Priority.URGENT
         if not (self._on_certificate or contribution.level) and node_id in self._local.state.missed_heartbeats:

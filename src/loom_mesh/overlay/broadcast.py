@@ -9,7 +9,7 @@ epochs.
 import functools
 import math
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from loom_mesh.chain.beacon import shuffle_nodes
@@ -71,7 +71,14 @@ class _HeldMessage:
 
 
 class Broadcast:
-    def __init__(self, outbox: Outbox, local: LocalState, ranking: Ranking) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        ranking: Ranking,
+        list_extra_receivers: Callable[[], Sequence[int]] = tuple,
+    ) -> None:
+        self._list_extra_receivers = list_extra_receivers
         self._outbox, self._timers = outbox, Timers(outbox)
         self._local, self._ranking = local, ranking
         self._messages: dict[Announcement, _HeldMessage] = {}
@@ -132,6 +139,7 @@ class Broadcast:
         core = shuffle_nodes(core, self._local.node_id)  # The origins of a certificate start with different relays.
         holders = {sender, *announcers}
         pushed = [node for node in (*core, *self._list_children()) if node not in holders]
+        pushed += [node for node in dict.fromkeys(self._list_extra_receivers()) if node not in holders.union(pushed)]
         self._messages[announcement] = _HeldMessage(message, set(pushed).difference(core))
         self._send_message(pushed, message)
         self._send_message([node for node in self._subscribers if node not in holders.union(pushed)], announcement)

@@ -1,0 +1,51 @@
+"""Selects the nodes that aggregate and broadcast while no node that the chain lists as public answers.
+
+Only a block can list another public node, so a node that is reachable must serve before the chain says so.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+from loom_mesh.overlay.local_state import LocalState
+
+MAX_SUBSTITUTE_COUNT = 4
+
+
+class SubstituteRelays:
+    def __init__(self, list_contacts: Callable[[], Iterable[bytes]]) -> None:
+        """`list_contacts` returns the transport keys of the peers with a known public address."""
+        self._list_contacts = list_contacts
+        self._unanswered_counts: Counter[int] = Counter()
+        self.is_active = False
+        self.relays: list[int] = []  # They get this node's votes and broadcasts. It is one itself if it has clients.
+        self.clients: set[int] = set()  # They use this node as a substitute.
+
+    def handle_stall(self, local: LocalState) -> None:
+        """Keep the substitutes that have answered, and try other contacts. Any account can serve, registered or not."""
+        state = local.state
+        if local.node_id not in state.roster.public_nodes:
+            excluded = {*state.roster.public_nodes, *state.banned}
+            node_ids = map(state.find_node_id, self._list_contacts())
+            contacts = [node_id for node_id in node_ids if node_id is not None and node_id not in excluded]
+            self.relays = sorted(contacts, key=self._unanswered_counts.__getitem__)[:MAX_SUBSTITUTE_COUNT]
+            self._unanswered_counts.update(self.relays)
+            self.is_active = True
+            self._add_own_id(local)
+
+    def record_message(self, local: LocalState, sender: int, is_vote: bool) -> None:
+        self._unanswered_counts.pop(sender, None)
+        if self.is_active and sender in local.state.roster.public_nodes:
+            self.deactivate()
+        elif self.is_active and is_vote and sender in local.state.registry:
+            self.clients.add(sender)
+            self._add_own_id(local)
+
+    def deactivate(self) -> None:
+        self.is_active, self.relays, self.clients = False, [], set()
+
+    def list_broadcast_receivers(self) -> list[int]:
+        return [*self.relays, *sorted(self.clients)]
+
+    def _add_own_id(self, local: LocalState) -> None:
+        if self.clients and local.node_id is not None and local.node_id not in self.relays:
+            self.relays.append(local.node_id)

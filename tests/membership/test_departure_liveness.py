@@ -1,0 +1,148 @@
+"""Clean departures, combined with one other ordinary event, halt neither finalization nor merging."""
+
+import dataclasses
+
+import pytest
+
+from loom_mesh.chain.assignment import LAG_EPOCHS
+from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.network.interface import Contact
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def start_mesh(node_count, public_count=None):
+    fraction = 1 - (public_count or node_count) / node_count
+    simulation = Simulation(
+        create_small_config({"era_epochs": 256}, node_count=node_count, outbound_only_fraction=fraction)
+    )
+    run_epochs(simulation, 20)
+    return simulation
+
+
+def run_epochs(simulation, epoch_count):
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + epoch_count)
+
+
+def leave_mesh(simulation, *hosts):
+    for host in hosts:
+        simulation.request_leave(host)
+    assert simulation.run_until(
+        lambda: all(not host.process or host.process.core.membership.has_left for host in hosts)
+    )
+    for host in hosts:
+        simulation.stop_process(host)
+
+
+def is_registered(simulation, host):
+    state = simulation.monitor.latest_state
+    return state.find_node_id(host.settings.key.transport_key) in state.registry
+
+
+def register_public_host(simulation):
+    host = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, False))
+    simulation.issue_ticket(host)
+    simulation.start_process(host)
+    assert simulation.run_until(lambda: is_registered(simulation, host))
+    return host
+
+
+def list_public_hosts(simulation):
+    return [host for host in simulation.hosts if not host.link.is_outbound_only]
+
+
+def count_merging_blocks(simulation, epoch_count):
+    run_epochs(simulation, epoch_count)
+    blocks = list(simulation.monitor.chain.values())[-epoch_count:]
+    return sum(bool(list_merged_groups(block.entry.manifest)) for block in blocks)
+
+
+@pytest.mark.parametrize("overlap_epochs", [1, 25])
+def test_mesh_finalizes_and_merges_after_its_public_node_is_replaced(overlap_epochs):
+    simulation = start_mesh(7, public_count=1)
+    (founder,) = list_public_hosts(simulation)
+    register_public_host(simulation)
+    run_epochs(simulation, overlap_epochs)
+    leave_mesh(simulation, founder)
+    run_epochs(simulation, 6 + max(0, LAG_EPOCHS - overlap_epochs))  # Only a candidate collects attestations.
+    assert not is_registered(simulation, founder)
+    assert count_merging_blocks(simulation, 8) >= 6
+
+
+def test_new_public_node_aggregates_votes_after_the_older_one_crashes():
+    simulation = start_mesh(7, public_count=1)
+    (founder,) = list_public_hosts(simulation)
+    register_public_host(simulation)
+    run_epochs(simulation, 4)
+    simulation.stop_process(founder)
+    run_epochs(simulation, 6)
+
+
+def test_leaver_that_the_quorum_needs_votes_until_the_crashed_nodes_are_evicted():
+    simulation = start_mesh(7)
+    for host in simulation.hosts[:2]:
+        simulation.stop_process(host)
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.missed_heartbeats.keys() >= {0, 1})
+    leaver = simulation.hosts[2]
+    simulation.request_leave(leaver)
+    assert simulation.run_until(lambda: not leaver.is_running)
+    run_epochs(simulation, 4)
+    assert not is_registered(simulation, leaver)
+
+
+def test_last_public_node_stays_registered_and_resumes_a_restarted_mesh():
+    simulation = start_mesh(8, public_count=2)
+    first, last = list_public_hosts(simulation)
+    leave_mesh(simulation, first)
+    leave_mesh(simulation, last)
+    assert is_registered(simulation, last)
+    for host in simulation.hosts:
+        simulation.restart_process(host, "intact")
+    run_epochs(simulation, 4)
+    assert simulation.run_until(lambda: is_registered(simulation, first))
+
+
+@pytest.mark.parametrize("founder_count", [1, 2])
+def test_volunteer_leaves_a_mesh_of_under_four_nodes(founder_count):
+    simulation = start_mesh(founder_count)
+    volunteer = register_public_host(simulation)
+    run_epochs(simulation, 4)
+    leave_mesh(simulation, volunteer)
+    run_epochs(simulation, 4)
+
+
+def test_newcomer_that_leaves_before_its_join_is_final_does_not_stay_registered():
+    simulation = start_mesh(5)
+    newcomer = simulation.admit_host()
+    assert simulation.run_until(lambda: newcomer.process.core.membership._registration_epoch >= 0)
+    leave_mesh(simulation, newcomer)
+    run_epochs(simulation, 6)
+    assert not is_registered(simulation, newcomer)
+
+
+def test_member_that_opens_a_port_resumes_a_mesh_whose_public_node_is_lost():
+    simulation = start_mesh(5, public_count=1)
+    (lost,) = list_public_hosts(simulation)
+    substitute, *others = (host for host in simulation.hosts if host is not lost)
+    for host in simulation.hosts:
+        simulation.stop_process(host)
+    simulation.change_address(substitute, simulation._addresses.allocate_addressing(len(simulation.hosts), False))
+    substitute.settings = dataclasses.replace(substitute.settings, advertised_address=substitute.link.address)
+    simulation.start_process(substitute)
+    for host in others:
+        contact = Contact(substitute.settings.key.transport_key, substitute.link.address)
+        host.settings = dataclasses.replace(host.settings, bootstrap_peers=(contact,))
+        simulation.start_process(host)
+    run_epochs(simulation, 12)
+    assert substitute.index in simulation.monitor.latest_state.roster.public_nodes
+
+
+def test_unregistered_public_node_resumes_a_mesh_whose_last_public_node_has_left():
+    simulation = start_mesh(8, public_count=2)
+    first, last = list_public_hosts(simulation)
+    leave_mesh(simulation, first)
+    leave_mesh(simulation, last)
+    simulation.advance_time(150)
+    simulation.start_process(first)
+    run_epochs(simulation, 12)
+    assert is_registered(simulation, first)
