@@ -1,3 +1,11 @@
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.api.status import describe_activity
+from loom_mesh.chain.credit import get_credit_status, iterate_credited_updates
+from loom_mesh.chain.records import ChangeTraining, RemoveKey, Steering, hash_public_key
+from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -6,6 +14,12 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 
 def create_simulation(*faults):
     return Simulation(create_small_config(node_count=7, faults=faults))
+
+
+def submit_change(simulation, change):
+    steering = Steering(1, 0, change)
+    signature = simulation._admission_key.sign_message(build_steering_message(simulation.genesis.run_id, steering))
+    simulation.hosts[1].process.core.membership.submit_operations([replace(steering, signatures=((0, signature),))])
 
 
 def wait_for_refusals(simulation, host):
@@ -58,4 +72,99 @@ def test_paused_node_still_lists_its_missed_epochs_much_later():
     assert simulation.run_to_epoch(resume_epoch + 40)
     status = core.get_status()
     assert min(status.credit_refusals) > pause_epoch - 5 and resume_epoch - 5 in status.credit_refusals
-    assert len(status.credit_refusals) == core.tip.state.credits[1] - status.credit
+    credited, unknown = list_credited_epochs(simulation, 0), set(status.unknown_credit_epochs)
+    missed = list_credited_epochs(simulation, 1) - credited
+    pending = {epoch for epoch in missed if get_credit_status(core.tip.state, epoch, 0) == "pending"}
+    assert set(status.credit_refusals) == missed - pending - unknown
+    assert all(abs(epoch - pause_epoch) <= 5 for epoch in unknown)
+
+
+def list_credited_epochs(simulation, node_id):
+    updates = (update for item in simulation.monitor.chain.values() for update in iterate_credited_updates(item.state))
+    return {epoch for epoch, member in updates if member == node_id}
+
+
+@pytest.mark.parametrize("pause_time", [19, 20, 21, 22])
+def test_credit_that_a_snapshot_skips_is_not_denied(pause_time):
+    simulation = create_simulation(Fault(pause_time, "pause", (0,), duration_seconds=120))
+    simulation.advance_time(200)
+    status = wait_for_refusals(simulation, simulation.hosts[0])
+    assert not list_credited_epochs(simulation, 0) & set(status.credit_refusals)
+
+
+def test_node_without_its_store_reports_its_earlier_credit_as_unknown():
+    simulation = create_simulation(Fault(150, "crash", (0,), duration_seconds=5, disk="empty"))
+    simulation.advance_time(250)
+    status = simulation.hosts[0].process.core.get_status()
+    assert status.is_caught_up and not list_credited_epochs(simulation, 0) & set(status.credit_refusals)
+    assert 5 in status.unknown_credit_epochs
+
+
+def test_restarted_node_says_where_its_list_of_refusals_starts():
+    simulation = create_simulation(Fault(40, "crash", (0,), duration_seconds=5))
+    simulation.advance_time(39)
+    epoch = simulation.hosts[0].process.core.tip.state.epoch
+    simulation.advance_time(40)
+    assert epoch <= simulation.hosts[0].process.core.get_status().first_listed_epoch <= epoch + 2
+
+
+def test_refused_joiner_is_told_to_ask_the_operator(monkeypatch):
+    monkeypatch.setattr("loom_mesh.sync.admission.verify_admission", lambda *arguments: False)
+    simulation = create_simulation(Fault(20, "join"))
+    simulation.advance_time(90)
+    assert "invitation is used, expired or revoked" in simulation.hosts[-1].process.core.get_status().stall_reason
+
+
+def test_node_that_was_banned_while_offline_says_so():
+    simulation = create_simulation(Fault(10, "crash", (0,), duration_seconds=90))
+    simulation.advance_time(15)
+    public_key = simulation.monitor.latest_state.accounts[0].identity.public_key
+    submit_change(simulation, RemoveKey(hash_public_key(public_key)))
+    simulation.advance_time(160)
+    assert 0 in simulation.monitor.latest_state.banned
+    assert "this node is banned" in simulation.hosts[0].process.core.get_status().stall_reason
+
+
+def test_missing_shared_batch_is_the_stall_reason(monkeypatch):
+    def raise_unavailable(*arguments):
+        raise DataUnavailableError("status 503", retry_after_seconds=5)
+
+    simulation = create_simulation()
+    assert simulation.run_to_epoch(3)
+    core = simulation.hosts[0].process.core
+    with monkeypatch.context() as outage:
+        monkeypatch.setattr(simulation.monitor._replay, "check_block", lambda *arguments: ())
+        outage.setattr(simulation.learner, "apply_delta", raise_unavailable)
+        simulation.advance_time(60)
+        assert "without the training data" in core.get_status().stall_reason
+        assert core.get_status().data_error == "status 503"
+    assert simulation.run_to_epoch(core.tip.state.epoch + 5)
+    assert core.get_status().data_error is None
+
+
+def test_data_error_ends_with_the_last_task():
+    simulation = create_simulation()
+    assert simulation.run_to_epoch(3)
+    core = simulation.hosts[0].process.core
+    submit_change(simulation, ChangeTraining(is_paused=True))
+    assert simulation.run_to_epoch(15) and not core.get_status().has_task
+    core._trainer.data_error = "status 503"
+    assert simulation.run_to_epoch(17)
+    assert core.get_status().data_error is None
+
+
+def test_stalled_node_shows_no_quorum_of_an_earlier_phase(monkeypatch):
+    simulation = create_simulation(Fault(10, "crash", (1, 2, 3)))
+    simulation.advance_time(60)
+    core = simulation.hosts[0].process.core
+    monkeypatch.setattr(core.consensus.instance, "count_votes", lambda: 5)
+    assert core.get_status().votes_held < core.get_status().votes_needed
+
+
+def test_leaving_node_says_so():
+    simulation = create_simulation()
+    assert simulation.run_to_epoch(3)
+    core = simulation.hosts[0].process.core
+    core.leave_mesh()
+    assert simulation.run_until(lambda: 0 not in core.tip.state.registry)
+    assert describe_activity(core.get_status()) == "leaving the mesh"

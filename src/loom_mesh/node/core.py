@@ -51,6 +51,7 @@ from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
+    AdmissionRefusal,
     ChainComparison,
     ConsensusMessage,
     CustodyMessage,
@@ -157,7 +158,7 @@ class NodeCore:
         self._latest_reception = self.outbox.time(), 0  # When the count of received bytes last changed, and that count.
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self._assembler: BlockAssembler | None = None
-        self._is_finalizing = False
+        self._is_finalizing = self._is_leaving = False
 
     @property
     def local(self) -> LocalState:
@@ -181,8 +182,13 @@ class NodeCore:
     def leave_mesh(self) -> None:
         """The node keeps voting and training until `has_left`. It departs after the handover."""
         self._auditor.stop()
+        self._is_leaving = True
         self._sync.start_handover()
         self.apply_effects()
+
+    def cancel_jobs(self) -> None:
+        self._trainer.stop()
+        self._auditor.stop()
 
     def find_transport_keys(self, key_prefix: bytes) -> list[bytes]:
         state = self.ledger.state
@@ -198,12 +204,14 @@ class NodeCore:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
         idle_seconds = self.outbox.time() - self._finalization_time
         is_current = self._poller.is_tip_current()
+        data_error = self._runner.get_data_error()
         status = self._reporter.build_status(
-            self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes, is_current
+            self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes, is_current, data_error
         )
         return replace(
             status,
-            data_error=self._trainer.data_error,
+            data_error=data_error or self._trainer.data_error,
+            is_leaving=self._is_leaving,
             task_seconds=self._trainer.task_seconds,
             lacks_history=not self._sync.history.is_complete,
             leave_wait_reason=self._sync.explain_handover_wait() or self.membership.explain_departure_wait(),
@@ -361,10 +369,17 @@ class NodeCore:
             peer.transport_key == self.local.key.transport_key
             or self._forks.has_found_fork
             or peer.transport_key in self._ignored_keys
-            or (sender in state.banned and sender not in state.registry)
         ):
             return
         message = decode_message(payload)
+        if sender in state.banned and sender not in state.registry:
+            if isinstance(message, Poll):  # It may have been offline during its ban.
+                self._tickets.send_refusal(peer)
+            return
+        if isinstance(message, AdmissionRefusal) and (
+            sender is not None or peer.transport_key in self.transport.list_contacts()
+        ):
+            self._reporter.record_refusal()
         if account := get_throttled_account(message):
             self.transport.record_request(peer.transport_key, account)
         if isinstance(message, Certificate) and sender is not None:
@@ -579,7 +594,7 @@ class NodeCore:
         self._poller.handle_finalization(self.local)
         self.exchange.handle_finalization(self.local)
         self._trainer.add_tip(self.local, tip)
-        self._reporter.handle_finalization(self.local)
+        self._reporter.handle_finalization(self.local, is_live)
         self._start_next_epoch()
 
     def _start_next_epoch(self) -> None:
@@ -588,8 +603,7 @@ class NodeCore:
             self._assembler.close()
         self._assembler, self._is_finalizing = None, False
         if state.is_finished:
-            self._trainer.stop()
-            self._auditor.stop()
+            self.cancel_jobs()
             return
         is_latest = self.ledger.state.epoch == state.epoch
         if is_latest:

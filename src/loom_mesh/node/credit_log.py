@@ -1,6 +1,8 @@
 """Remembers the epochs in which this node earned no credit, each with the reason."""
 
-from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, get_credit_status
+import math
+
+from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, get_credit_status, iterate_credited_updates
 from loom_mesh.chain.records import Commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, MergedEpoch
 
@@ -10,9 +12,13 @@ _NO_TASK_REASON = "this node did not run the task: it was offline, behind or too
 
 
 class CreditLog:
-    def __init__(self, start_epoch: int, pipeline_depth: int) -> None:
+    def __init__(self, state: ChainState, node_id: int | None, pipeline_depth: int) -> None:
         self.refusals: dict[int, str] = {}  # By epoch, the latest ones.
-        self._judged_epoch, self._delay_epochs = start_epoch, pipeline_depth + 2
+        self.unknown_epochs: list[int] = []
+        self.first_epoch = state.epoch + 1  # From here on, `refusals` and `unknown_epochs` are complete.
+        self._judged_epoch, self._delay_epochs = state.epoch, pipeline_depth + 2
+        self._previous = state, node_id
+        self._first_observed_epoch = math.inf  # No other process with this key has run a task from this epoch on.
         self._results: dict[int, Commitment | None] = {}  # By epoch. None if the sketch was not comparable.
         self._open_reasons: dict[int, str] = {}  # By epoch whose credit can still change.
         self._credited_epochs: set[int] = set()  # Not judged yet. A snapshot can skip the states that show the credit.
@@ -22,31 +28,56 @@ class CreditLog:
         if self._open_reasons.get(epoch) == _NO_TASK_REASON:
             self._open_reasons[epoch] = _NO_RECEIPT_REASON
 
+    def limit_earlier_tasks(self, epoch: int) -> None:
+        """No earlier process with this key has finalized a block after `epoch`."""
+        self._first_observed_epoch = min(self._first_observed_epoch, epoch + self._delay_epochs)
+
     def handle_finalization(self, state: ChainState, node_id: int | None) -> None:
+        has_unseen_credit = self._count_unseen_credit(state, node_id) > 0
+        self._previous = state, node_id
         if node_id is None:
             self._judged_epoch = state.epoch
             return
-        previous_epoch = self._judged_epoch
-        for epoch in range(previous_epoch + 1, state.epoch + 1 - self._delay_epochs)[-MAX_REFUSAL_COUNT:]:
+        due_epochs = range(self._judged_epoch + 1, state.epoch + 1 - self._delay_epochs)
+        if len(due_epochs) > MAX_REFUSAL_COUNT:
+            self.first_epoch = due_epochs[-MAX_REFUSAL_COUNT]
+        for epoch in due_epochs[-MAX_REFUSAL_COUNT:]:
             self._judged_epoch, merged = epoch, state.find_merged_epoch(epoch)
             if epoch in self._credited_epochs:
                 continue
             if merged is None:  # A snapshot skipped it.
-                self._open_reasons[epoch] = _NO_TASK_REASON
+                self._open_reasons[epoch] = _NO_RECEIPT_REASON if epoch in self._results else _NO_TASK_REASON
             elif merged.assignment.has_task:
                 self._open_reasons[epoch] = self._explain_refusal(state, merged, node_id)
         epochs = range(self._judged_epoch + 1, state.epoch + 1)
         self._credited_epochs = {epoch for epoch in epochs if get_credit_status(state, epoch, node_id) == "credited"}
         for epoch, reason in list(self._open_reasons.items()):
             status = get_credit_status(state, epoch, node_id)
+            may_have_result = reason != _NO_TASK_REASON or epoch < self._first_observed_epoch
+            is_closed = status is None and state.epoch - epoch > MAX_OMITTED_EPOCHS
             if status in ("credited", "pending"):
                 self.refusals.pop(epoch, None)
-            elif status or epoch > previous_epoch or reason != _NO_RECEIPT_REASON:  # A snapshot can skip a receipt.
+            elif is_closed and has_unseen_credit and may_have_result:
+                self.refusals.pop(epoch, None)
+                self.unknown_epochs.append(epoch)
+            else:
                 self.refusals[epoch] = reason
-            if status == "credited" or (status is None and state.epoch - epoch > MAX_OMITTED_EPOCHS):
+            if status == "credited" or is_closed:
                 del self._open_reasons[epoch]
-        self.refusals = dict(sorted(self.refusals.items())[-MAX_REFUSAL_COUNT:])
+        if len(listed_epochs := sorted([*self.refusals, *self.unknown_epochs])) > MAX_REFUSAL_COUNT:
+            self.first_epoch = max(self.first_epoch, listed_epochs[-MAX_REFUSAL_COUNT])
+        self.refusals = {epoch: reason for epoch, reason in sorted(self.refusals.items()) if epoch >= self.first_epoch}
+        self.unknown_epochs = [epoch for epoch in self.unknown_epochs if epoch >= self.first_epoch]
         self._results = {key: item for key, item in self._results.items() if state.epoch - key < RECENT_EPOCH_COUNT}
+
+    def _count_unseen_credit(self, state: ChainState, node_id: int | None) -> int:
+        """Return the credit since the previous state whose epochs `state` does not show."""
+        previous, previous_id = self._previous
+        if state.epoch == previous.epoch + 1 or node_id is None:
+            return 0
+        epochs = {epoch for epoch, member in iterate_credited_updates(state) if member == node_id}
+        epochs -= {epoch for epoch, member in iterate_credited_updates(previous) if member == previous_id}
+        return state.credits[node_id] - (0 if previous_id is None else previous.credits[previous_id]) - len(epochs)
 
     def _explain_refusal(self, state: ChainState, merged: MergedEpoch, node_id: int) -> str:
         assignment = merged.assignment

@@ -205,6 +205,7 @@ class _NodeProcess:
             udp_socket.start_receiving(asyncio.get_running_loop(), self._endpoint.receive_datagram)
             start_endpoint(self._endpoint, settings, environment, udp_socket.local_address[1])
             cleanup.callback(asyncio.create_task(follow_host_names(self._options, self._endpoint)).cancel)
+            cleanup.callback(self._core.cancel_jobs)
             self._core.start()
             self._components.on_started(self._core)
             if inspect_status := self._components.inspect_status:

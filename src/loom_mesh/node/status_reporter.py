@@ -1,10 +1,11 @@
 """Explains a node's state: its phase, why finalization stalls, and whether the volunteer must act."""
 
-from loom_mesh.api.status import NodeStatus, Phase
+from loom_mesh.api.status import DATA_ADVICE, STALL_EPOCH_COUNT, NodeStatus, Phase
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.learning.interface import Update
+from loom_mesh.membership.registration import explain_refused_admission
 from loom_mesh.network.interface import Transport
 from loom_mesh.node.credit_log import CreditLog
 from loom_mesh.node.environment import NodeSettings
@@ -13,7 +14,6 @@ from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.ledger import Ledger
 
-STALL_EPOCH_COUNT = 3
 SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.
 
 
@@ -30,7 +30,10 @@ class StatusReporter:
         self._outbox, self.local, self._transport = outbox, local, transport
         self._storage_error: str | None = None  # The latest failed write since the last finalization.
         self._settings, self._ledger, self._votes = settings, ledger, votes
-        self._credit_log = CreditLog(local.state.epoch, local.config.pipeline_depth)
+        self._credit_log = CreditLog(local.state, local.node_id, local.config.pipeline_depth)
+        if log_epoch := votes.get_log_epoch():
+            self._credit_log.limit_earlier_tasks(max(ledger.state.epoch, log_epoch))
+        self._refusal_epoch: int | None = None  # The ledger's epoch when a peer last refused this key.
         self._sync_start = self._outbox.time(), local.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
 
@@ -41,15 +44,26 @@ class StatusReporter:
         self._storage_error = str(error)
         self._outbox.record_event("storage_error", reason=self._storage_error)
 
-    def handle_finalization(self, local: LocalState) -> None:
+    def record_refusal(self) -> None:
+        self._refusal_epoch = self._ledger.state.epoch
+
+    def handle_finalization(self, local: LocalState, is_live: bool) -> None:
         self.local, self._storage_error = local, None
         tip_epoch = self.local.state.epoch
         self._credit_log.handle_finalization(self.local.state, self.local.node_id)
+        if is_live:
+            self._credit_log.limit_earlier_tasks(tip_epoch)
         if self._ledger.state.epoch == tip_epoch:
             self._sync_start = self._outbox.time(), tip_epoch
 
     def build_status(
-        self, consensus: Consensus | None, is_training: bool, idle_seconds: float, payload_bytes: int, is_current: bool
+        self,
+        consensus: Consensus | None,
+        is_training: bool,
+        idle_seconds: float,
+        payload_bytes: int,
+        is_current: bool,
+        data_error: str | None,
     ) -> NodeStatus:
         local, state, node_id = self.local, self.local.state, self.local.node_id
         view = consensus.view if consensus else 0
@@ -57,6 +71,10 @@ class StatusReporter:
         phase = self._get_phase(consensus, is_training)
         synced_count, sync_seconds = state.epoch - self._sync_start[1], self._outbox.time() - self._sync_start[0]
         has_eta = phase == "syncing" and synced_count > 0 and state.epoch >= self._ledger.first_epoch
+        stall_reason = self._explain_stall(phase, consensus, idle_seconds, data_error)
+        vote_count, quorum = consensus.count_votes() if consensus else 0, compute_quorum(len(state.registry))
+        if stall_reason and vote_count >= quorum and not (consensus and consensus.commit_certificate):
+            vote_count = 0  # That quorum completed an earlier phase than the stalled one.
         return NodeStatus(
             name=self._settings.name if node_id is None else state.accounts[node_id].identity.name,
             node_id=node_id,
@@ -71,9 +89,9 @@ class StatusReporter:
             group=state.assignments[0].find_group(node_id),
             view=view,
             leader_id=state.assignments[0].get_leader(view),
-            votes_held=consensus.count_votes() if consensus else 0,
-            votes_needed=compute_quorum(len(state.registry)),
-            stall_reason=self._explain_stall(phase, consensus, idle_seconds),
+            votes_held=vote_count,
+            votes_needed=quorum,
+            stall_reason=stall_reason,
             seconds_since_finalization=idle_seconds,
             sync_target_epoch=target_epoch,
             sync_eta_seconds=(target_epoch - state.epoch) * sync_seconds / synced_count if has_eta else None,
@@ -85,6 +103,9 @@ class StatusReporter:
             credit=0 if node_id is None else state.credits[node_id],
             network=self._transport.get_network_status(),
             credit_refusals={} if phase == "syncing" else dict(self._credit_log.refusals),
+            first_listed_epoch=None if phase == "syncing" else self._credit_log.first_epoch,
+            unknown_credit_epochs=list(self._credit_log.unknown_epochs),
+            is_window_extended=state.is_finished or self._transport.budget.is_extended(),
             pending_audit_count=len(state.audits.pending),
             dropped_audit_count=state.audits.dropped_count,
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
@@ -110,7 +131,9 @@ class StatusReporter:
             self._counters[name] = value, now
         return now - self._counters[name][1]
 
-    def _explain_stall(self, phase: Phase, consensus: Consensus | None, idle_seconds: float) -> str | None:
+    def _explain_stall(
+        self, phase: Phase, consensus: Consensus | None, idle_seconds: float, data_error: str | None
+    ) -> str | None:
         local = self.local
         silent_seconds = self._measure_unchanged_seconds("received_bytes", self._transport.received_bytes)
         if self._ledger.state.epoch > local.state.epoch:  # The download of blocks is progress too.
@@ -119,8 +142,15 @@ class StatusReporter:
             return f"a write to the data directory failed, so check its disk and free space: {self._storage_error}"
         if phase == "registering" and local.node_id is None and self._settings.ticket is None:
             return "this key is not in the registry and has no ticket, so the node only observes"
+        if phase == "registering" and (reason := explain_refused_admission(local, self._settings.ticket)):
+            return f"this node cannot join: {reason}; ask the run's operator"
         if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
             return None
+        if data_error:
+            return f"this node cannot apply or vote on a block without the training data; {DATA_ADVICE}"
+        if self._refusal_epoch == self._ledger.state.epoch:
+            cause = ", or that its ticket or invitation is used, expired or revoked" if local.node_id is None else ""
+            return f"a peer says that this node is banned{cause}; ask the run's operator"
         if self._votes.has_copied_log:
             return (
                 "the store is a copy, so this node abstains until other nodes register it again; if none answers, "

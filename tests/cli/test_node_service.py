@@ -1,0 +1,121 @@
+"""A node's life as a service: restarts without options, pauses, signals and a full disk."""
+
+import errno
+import json
+import os
+import signal
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from loom_mesh.cli import doctor, node
+from loom_mesh.cli.main import create_parser
+from loom_mesh.node import runtime
+from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
+from loom_mesh.node.participation import Participation
+
+
+@pytest.fixture(autouse=True)
+def create_run(run_loom):
+    run_loom("keygen --name ada --advertise 127.0.0.1:23999")
+    assert run_loom("init run.toml default/member.json").exit_status == 0
+
+
+def create_doctor(*options):
+    return doctor.Doctor(create_parser("doctor").parse_args(["doctor", *options]))
+
+
+def test_restart_uses_the_training_data_of_the_last_successful_start(run_loom, monkeypatch):
+    locations = []
+
+    def run_node(options, components):
+        if options.data_location == ["typo"]:
+            raise FileNotFoundError("typo is not a directory")
+        locations.append(options.data_location)
+        components.on_started(None)
+        return runtime.StopReason.SIGNAL
+
+    monkeypatch.setattr(runtime, "run_node", run_node)
+    Path("shards").mkdir()
+    for options in ("--genesis genesis.json --training-data shards", "--training-data typo", ""):
+        run_loom(f"node {options}")
+    assert locations == [["shards"], [str(Path("shards").absolute())]]
+
+
+def test_paused_node_holds_its_directory_and_exits_with_zero(run_loom, monkeypatch):
+    errors = []
+
+    def inspect_and_terminate(seconds):
+        errors.extend(run_loom(command).stderr for command in ("status", "keygen --reuse-key --first-start"))
+        signal.raise_signal(signal.SIGTERM)
+
+    monkeypatch.setattr(Participation, "explain_pause", lambda *arguments: "the time is outside --hours")
+    monkeypatch.setattr(node, "time", SimpleNamespace(sleep=inspect_and_terminate))
+    assert run_loom("node --genesis genesis.json").exit_status == 0
+    assert "is paused: the time is outside --hours" in errors[0] and "in use by another node" in errors[1]
+
+
+def test_pause_cancels_the_training(run_loom, monkeypatch):
+    cores, run_node = [], runtime.run_node
+
+    def run_until_paused(options, _):
+        run_node(options, runtime.NodeComponents(on_started=cores.append, inspect_status=lambda status: True))
+        return runtime.StopReason.SIGNAL
+
+    monkeypatch.setattr(runtime, "run_node", run_until_paused)
+    monkeypatch.setattr(runtime.NodeCore, "leave_mesh", lambda core: None)
+    monkeypatch.setattr(runtime.NodeCore, "has_left", True)
+    run_loom("node --genesis genesis.json --device numpy --no-api --outbound-only --listen 127.0.0.1:0")
+    assert cores[0]._trainer._is_stopped
+
+
+def test_start_on_a_full_disk_frees_the_reserve_and_then_waits_for_space(run_loom, monkeypatch):
+    usage, attempts = SimpleNamespace(free=2**40), []
+
+    def run_node(options, components):
+        attempts.append((Path("default/disk-reserve").exists(), usage.free > 0))
+        if len(attempts) == 3:
+            return runtime.StopReason.SIGNAL
+        usage.free = 0
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(runtime, "run_node", run_node)
+    monkeypatch.setattr("shutil.disk_usage", lambda path: usage)
+    monkeypatch.setattr(node, "time", SimpleNamespace(sleep=lambda seconds: setattr(usage, "free", 2**40)))
+    assert run_loom("node --genesis genesis.json").exit_status == 0
+    assert attempts == [(True, True), (False, False), (True, True)]
+
+
+def test_reused_key_keeps_the_fields_that_are_not_given(run_loom):
+    assert "127.0.0.1:23999" in run_loom("keygen --reuse-key --name bob").stdout
+    assert run_loom("keygen --reuse-key --advertise 127.0.0.1:23998").stdout.split()[1] == "bob"
+
+
+def test_doctor_does_not_trust_the_process_id_of_a_killed_node():
+    directory = DataDirectory(Path("default"))
+    with directory.publish_runtime_info(RuntimeInfo(os.getpid(), "", None, "", "")):
+        assert not create_doctor()._is_node_running()
+        with directory.hold_lock():
+            assert create_doctor()._is_node_running()
+
+
+@pytest.mark.parametrize(("epochs", "expected_level"), [({b"": 20}, "ok"), ({b"": 21}, "FAIL"), ({}, "warn")])
+def test_doctor_compares_the_invitation_with_the_epoch_of_the_peers(run_loom, monkeypatch, epochs, expected_level):
+    monkeypatch.setattr(doctor, "poll_peers", lambda *arguments: epochs)
+    invitation = run_loom("invite --valid-epochs 20").stdout.strip()
+    checks = create_doctor("--data-directory", "bob", "--invitation", invitation).iterate_checks()
+    findings = [check() for name, check in checks if name in ("key", "version", "admission")]
+    assert findings[-1].level == expected_level
+
+
+def test_plan_accepts_the_daily_allowance_of_a_home_connection(run_loom):
+    Path("run.toml").write_text("[mesh]\ndaily_traffic_bytes = 30_000_000_000\n")
+    assert run_loom("plan run.toml --node-count 100").exit_status == 0
+
+
+def test_json_status_escapes_control_codes(run_loom, create_stored_chain, start_api):
+    chain, name = create_stored_chain(), "ada\x9b2J\x7f\u202e"
+    chain.status_fields = {"name": name}
+    output = run_loom("status --json", start_api(chain)).stdout
+    assert output.replace("\n", "").isprintable() and json.loads(output)["name"] == name
