@@ -146,3 +146,19 @@ def test_unregistered_public_node_resumes_a_mesh_whose_last_public_node_has_left
     simulation.start_process(first)
     run_epochs(simulation, 12)
     assert is_registered(simulation, first)
+
+
+@pytest.mark.xfail(strict=True, reason="a key without an account cannot substitute for the public nodes")
+def test_public_newcomer_resumes_a_mesh_whose_public_node_is_lost():
+    simulation = start_mesh(5, public_count=1)
+    (lost,) = list_public_hosts(simulation)
+    members = [host for host in simulation.hosts if host is not lost]
+    newcomer = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, False))
+    simulation.issue_ticket(newcomer)
+    simulation.stop_process(lost)
+    simulation.start_process(newcomer)
+    contacts = (Contact(newcomer.settings.key.transport_key, newcomer.link.address),)
+    for host in members:
+        host.settings = dataclasses.replace(host.settings, bootstrap_peers=contacts)
+        simulation.restart_process(host, "intact")
+    run_epochs(simulation, 4)
