@@ -66,3 +66,8 @@ def test_payload_shrinks_if_few_nodes_must_supply_all_others():
     assert scarce.max_traffic_bytes <= create_plan(RunConfig(), 30).traffic_cap_bytes - sum(
         list_control_bytes(30, 1000).values()
     )
+
+
+@pytest.mark.parametrize(("version", "expected_bytes"), [(3, 11_911), (4, 7932)])
+def test_default_payload_of_a_genesis_version_never_changes(version, expected_bytes):
+    assert create_plan(RunConfig(), 30, version).exchange.payload_bytes == expected_bytes

@@ -78,13 +78,8 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
 
 
 @pytest.mark.parametrize(("family", "seed"), [("staggered", 19), ("outage", 15), ("outage", 22), ("outage", 23)])
-def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed, request):
-    violations = run_seed(family, seed).violations
-    assert [violation for violation in violations if violation.invariant != "traffic"] == []
-    if seed == 15:
-        reason = "a failed round follows the parts of several pipelined epochs in one window"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
-    assert violations == []
+def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed):
+    assert run_seed(family, seed).violations == []
 
 
 def test_one_of_two_relays_cannot_confirm_an_old_base_alone():

@@ -45,12 +45,10 @@ def test_no_node_of_a_fault_free_mesh_falls_behind_at_the_default_payload():
     assert [event for event in events if event.name == "finalized" and not event.fields["is_live"]] == []
 
 
-def test_default_plan_absorbs_a_fifth_of_slow_nodes(request):
+def test_default_plan_absorbs_a_fifth_of_slow_nodes():
     even, slow = (
         create_report(run_simulation(SimulationConfig(node_count=40, slow_fraction=0.2, slow_factor=factor)))
         for factor in (1, 10)
     )
     assert (slow.violations, slow.merged_fraction) == ([], 1)
-    reason = "the ratio is 1.23: most fast nodes send a seventh part to the slow members of their group"
-    request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     assert slow.median_epoch_seconds < 1.15 * even.median_epoch_seconds  # In virtual time.

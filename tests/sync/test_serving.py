@@ -114,7 +114,7 @@ def test_outbound_only_nodes_serve_a_joiner():
     assert any(host.link.is_outbound_only for host in servers)
 
 
-def test_nodes_that_lose_their_disks_together_finish_in_turn_and_stay_live(request):
+def test_nodes_that_lose_their_disks_together_finish_in_turn_and_stay_live():
     fault = Fault(150, "crash", (0, 1, 2, 3), 60, "empty")
     simulation = Simulation(SimulationConfig(node_count=14, checkpoint_bytes=1_000_000, faults=(fault,)))
     simulation.advance_time(211)
@@ -125,8 +125,6 @@ def test_nodes_that_lose_their_disks_together_finish_in_turn_and_stay_live(reque
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(simulation.monitor.latest_state.epoch))
     epoch = simulation.monitor.latest_state.epoch + 8
     assert simulation.run_to_epoch(epoch) and not simulation.list_lagging_hosts(epoch - 1)
-    assert {violation.invariant for violation in simulation.monitor.records.violations} <= {"traffic"}
-    request.applymarker(pytest.mark.xfail(strict=True, reason="P5: four windows exceed the cap near a bare quorum"))
     assert simulation.monitor.records.violations == []
 
 

@@ -56,7 +56,7 @@ def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
     guessed_count = 0 if state.epoch else sum(not (member.reachability or member.address) for member in genesis.members)
     is_provisional = guessed_count > MAX_UNMATCHED_FOUNDER_COUNT
     while True:
-        exchange = plan_exchange(config, genesis.plan.body_bytes, len(links), relay_factor)
+        exchange = plan_exchange(config, genesis.plan.body_bytes, len(links), relay_factor, genesis.version)
         group_count = exchange.topology.group_count
         bounds = itertools.pairwise(len(order) * group // group_count for group in range(group_count + 1))
         groups = tuple(tuple(filter(registry.__contains__, order[start:end])) for start, end in bounds)

@@ -98,7 +98,7 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     predecessor: Predecessor | None = None
 
     def __post_init__(self) -> None:
-        if not self.members or self.plan != create_plan(self.config, len(self.members)):
+        if not self.members or self.plan != create_plan(self.config, len(self.members), self.version):
             raise ValueError("the plan is not the one that the settings and members give, so the genesis is damaged")
         if self.predecessor and self.version > 3:
             banned_hashes = {account.key_hash for account in self.predecessor.accounts if account.is_banned}

@@ -44,12 +44,16 @@ DELTA_PART_FACTOR = 1.4  # Parts of the delta take the most hops, so they are sm
 MAX_MERGE_CAP_SHARE = 1 / 7  # For the inputs of one group's merges.
 MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
 DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
+OVERLAP_CAP_SHARE = 0.45
 MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
 NEIGHBOR_BYTES = 220  # Per window: queries, leases and the upkeep of the path.
 BODY_COPY_COUNT = 3  # Sent by a relay.
 # A payload is worthwhile up to the fixed costs of an epoch: its round trips, and several times its control bytes.
 PAYLOAD_SECONDS = 2
 PAYLOAD_BASE_BYTES = 8000
+# Times `payload_share`. After an outage, half of the nodes send the others two deltas in one window, besides their own.
+MAX_PAYLOAD_CAP_SHARES = {3: math.inf, 4: 0.13}  # By genesis version.
+GENESIS_VERSION = max(MAX_PAYLOAD_CAP_SHARES)
 
 
 class PlanError(ValueError):
@@ -184,6 +188,21 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
         return int(0.7 * self.traffic_cap_bytes)
 
     @property
+    def overlap_traffic_bytes(self) -> int:
+        """A fuller window gets no parts of later epochs, which leaves room to repair those of the next block."""
+        return int(OVERLAP_CAP_SHARE * self.traffic_cap_bytes)
+
+    @property
+    def max_sync_bytes(self) -> int:
+        """Served to all nodes together in one epoch, unless that is long overdue."""
+        return self.traffic_cap_bytes // 7
+
+    @property
+    def repair_reserve_bytes(self) -> int:
+        """What downloads beyond `urgent_sync_bytes` leave in a server's window, for the parts that voters lack."""
+        return self.traffic_cap_bytes // 5
+
+    @property
     def urgent_sync_bytes(self) -> int:
         """Served ahead of the exchange, whose quota on a public node often leaves nothing."""
         return int(0.085 * self.traffic_cap_bytes)
@@ -295,14 +314,19 @@ def _select_topology(
     return None
 
 
-def _fit_exchange(config: RunConfig, group_count: int, free_bytes: int, relay_factor: float) -> ExchangePlan | None:
+def _fit_exchange(
+    config: RunConfig, group_count: int, free_bytes: int, relay_factor: float, version: int
+) -> ExchangePlan | None:
     """Return the plan with the configured payload, or with the largest smaller one that fits `free_bytes`."""
     mesh = config.mesh
     payload_bytes = mesh.payload_bytes or int(PAYLOAD_BASE_BYTES + PAYLOAD_SECONDS * _compute_uplink_rate(config))
     if group_count == 1 and not mesh.payload_bytes:
         payload_bytes //= 2  # Late members download the whole sketch, as all do with two groups.
+    if not mesh.payload_bytes:
+        max_bytes = MAX_PAYLOAD_CAP_SHARES[version] * mesh.payload_share * _compute_cap_bytes(config)
+        payload_bytes = int(min(payload_bytes, max_bytes))
     payload_bytes = min(payload_bytes, free_bytes)
-    if relay_factor > 1 and (plan := _fit_exchange(config, group_count, free_bytes, 1)):
+    if relay_factor > 1 and (plan := _fit_exchange(config, group_count, free_bytes, 1, version)):
         payload_bytes = max(int(plan.payload_bytes / relay_factor), min(payload_bytes, MIN_RELAYED_PAYLOAD_BYTES))
     while payload_bytes >= MIN_SLICE_BYTES:
         plan = _select_topology(config, group_count, payload_bytes, relay_factor)
@@ -314,13 +338,15 @@ def _fit_exchange(config: RunConfig, group_count: int, free_bytes: int, relay_fa
     return None
 
 
-def plan_exchange(config: RunConfig, body_bytes: int, node_count: int, relay_factor: float = 1.0) -> ExchangePlan:
+def plan_exchange(
+    config: RunConfig, body_bytes: int, node_count: int, relay_factor: float = 1.0, version: int = GENESIS_VERSION
+) -> ExchangePlan:
     """Return the exchange of an era of `node_count` nodes. If nothing fits the cap, return the smallest one."""
     mesh = config.mesh
     free_bytes = _compute_cap_bytes(config) - sum(list_control_bytes(node_count, body_bytes).values())
     group_count = min(_count_groups(node_count, mesh), max(mesh.max_fan_in**2, mesh.max_direct_group_count))
     while group_count:
-        if plan := _fit_exchange(config, group_count, free_bytes, relay_factor):
+        if plan := _fit_exchange(config, group_count, free_bytes, relay_factor, version):
             spare_bytes = (free_bytes - plan.max_traffic_bytes + estimate_aggregator_bytes(node_count)) // 3
             return replace(plan, spare_bytes=min(spare_bytes, plan.max_upload_bytes))
         group_count //= 2
@@ -339,12 +365,12 @@ def validate_group_count(mesh: MeshConfig, node_count: int) -> None:
         )
 
 
-def create_plan(config: RunConfig, genesis_node_count: int) -> Plan:
+def create_plan(config: RunConfig, genesis_node_count: int, version: int = GENESIS_VERSION) -> Plan:
     mesh, cap_bytes, uplink = config.mesh, _compute_cap_bytes(config), _compute_uplink_rate(config)
     node_count = mesh.expected_node_count or genesis_node_count
     validate_group_count(mesh, node_count)
     body_bytes = _estimate_body_bytes(node_count, cap_bytes)
-    exchange = plan_exchange(config, body_bytes, node_count)
+    exchange = plan_exchange(config, body_bytes, node_count, version=version)
     group_count = exchange.topology.group_count
     budget = list_control_bytes(node_count, body_bytes) | {"sketches and deltas": exchange.max_traffic_bytes}
     if sum(budget.values()) > cap_bytes:

@@ -332,13 +332,12 @@ class Channel:
         first_stream = get_output_stream(topology.group_count * topology.slice_count)
         if first_stream <= key.stream < get_output_stream(topology.delta_outputs[0]):
             return own_bytes + self.repair_bytes  # A member sends about one copy of a partial average.
-        return (
-            own_bytes
-            + self.repair_bytes
-            + self.count_later_inbound_bytes()
-            + sum(
-                route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
-                for stream, route in self._routes.items()
-                if ChunkKey(stream, next_epoch) not in self._chunks
-            )
+        own_bytes += sum(
+            route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
+            for stream, route in self._routes.items()
+            if ChunkKey(stream, next_epoch) not in self._chunks
         )
+        budget, queued_bytes = self._transport.budget, self._transport.get_queued_bytes(Priority.BACKGROUND)
+        if budget.count_window_bytes() + queued_bytes + own_bytes > self.local.plan.overlap_traffic_bytes:
+            return budget.get_limit_bytes()
+        return own_bytes + self.repair_bytes + self.count_later_inbound_bytes()

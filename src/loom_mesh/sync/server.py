@@ -70,6 +70,7 @@ class SyncServer:
         self._download_bytes: Counter[bytes] = Counter()
         self._voter_bytes: Counter[bytes] = Counter()
         self._window_bytes = self._urgent_voter_bytes = self._overdue_count = 0
+        self._epoch_bytes = 0  # Served since the latest block, entries included.
         self._lagging_peers: Counter[bytes] = Counter()  # They lack too much to vote. With the remaining windows.
         self._snapshot_pins: dict[int, int] = {}  # By epoch, the remaining windows.
         self._quota_bytes = archive.layout.snapshot_bytes
@@ -83,6 +84,7 @@ class SyncServer:
         was_overdue = self._is_overdue()
         is_overdue = state is self._state and not state.is_finished and state.epoch > 0
         self._overdue_count, self._window_bytes = (self._overdue_count + 1) * is_overdue, 0
+        self._epoch_bytes *= is_overdue
         self._state, layout = state, self._archive.layout
         server_count = min(MAX_SOURCE_COUNT, len(state.registry))
         download_bytes = checkpoint_bytes + layout.segment_epochs * layout.epoch_bytes
@@ -163,6 +165,7 @@ class SyncServer:
         previous_bytes = server.sent_data_bytes
         server.handle_request(peer, request)
         sent_bytes = server.sent_data_bytes - previous_bytes
+        self._epoch_bytes += sent_bytes
         self._window_bytes += sent_bytes * (key.stream != Stream.ENTRY)
         self._admitted_bytes += sent_bytes * (is_admitted and not is_repair)
         if self._is_voting(peer):
@@ -234,6 +237,11 @@ class SyncServer:
         if 0 < self._overdue_count < LONG_PAUSE_WINDOWS and self._state.find_node_id(peer) not in self._state.registry:
             return None
         reserved_bytes = 0 if self._is_preferred(peer, key) else self._archive.layout.delta_bytes // 2
+        plan = self._archive.rules.genesis.plan
+        if self._epoch_bytes >= plan.max_sync_bytes and not (self._overdue_count > 1 or self._state.is_finished):
+            return None
+        if self._window_bytes >= plan.urgent_sync_bytes and not (is_voter or key.stream == Stream.ENTRY):
+            reserved_bytes = max(reserved_bytes, plan.repair_reserve_bytes)
         return size if size + reserved_bytes <= budget.get_available_bytes(TrafficAccount.SYNC) else None
 
     def _is_overdue(self) -> bool:

@@ -14,11 +14,6 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 REGRESSION_DIRECTORY = Path(__file__).parents[3] / "scenarios" / "regressions"
-SLOW_EPOCH_REASON = "P5: in a slow epoch, a node receives more unrequested bytes than its inbound quotas"
-KNOWN_FAILURES = {
-    "churn-outruns-eviction": {"traffic": SLOW_EPOCH_REASON},
-    "uneven-links-with-joiners": {"traffic": SLOW_EPOCH_REASON, "progress": "69% of the updates merge (undiagnosed)"},
-}
 SCENARIO = """
 node_count = 10
 seed = 1
@@ -88,14 +83,18 @@ def test_command_simulates_a_scenario_file(tmp_path, capsys):
     assert json.loads(capsys.readouterr().out)["has_progress"]
 
 
+def list_regression_failures(capsys, name, *options):
+    main(["cluster", "simulate", str(REGRESSION_DIRECTORY / f"{name}.toml"), "--json", *options])
+    report = json.loads(capsys.readouterr().out)
+    return {invariant for invariant, *_ in report["violations"]} | (set() if report["has_progress"] else {"progress"})
+
+
 @pytest.mark.parametrize("name", sorted(path.stem for path in REGRESSION_DIRECTORY.glob("*.toml")))
 def test_regression_scenario_keeps_the_promises_and_progress(name, capsys, request):
-    main(["cluster", "simulate", str(REGRESSION_DIRECTORY / f"{name}.toml"), "--json"])
-    report = json.loads(capsys.readouterr().out)
-    failures = {invariant for invariant, *_ in report["violations"]}
-    if not report["has_progress"]:
-        failures.add("progress")
-    if reasons := KNOWN_FAILURES.get(name):
-        assert failures <= reasons.keys()
-        request.applymarker(pytest.mark.xfail(strict=True, reason="; ".join(reasons.values())))
+    failures = list_regression_failures(capsys, name)
+    if name == "uneven-links-with-joiners":
+        assert failures <= {"traffic"}
+        for seed in range(33, 41):  # Whether a seed exceeds the cap changes with every block hash.
+            failures = failures or list_regression_failures(capsys, name, f"--seed={seed}") & {"traffic"}
+        request.applymarker(pytest.mark.xfail(strict=True, reason="P5: a round fails while newcomers download"))
     assert failures == set()
