@@ -1,6 +1,10 @@
 """Only the directory in which a key was generated, or an explicit statement, makes a start the first one."""
 
+import contextlib
+import filecmp
+import os
 import shutil
+import sys
 import time
 from pathlib import Path
 
@@ -8,6 +12,7 @@ import msgspec
 import pytest
 
 from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.filesystem import file_identity
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import transfer_vote_log, use_vote_log
 from loom_mesh.node.key_file import create_key_file, read_key_file
@@ -77,6 +82,84 @@ def test_restored_store_has_no_vote_log(run_loom, path, is_in_place, is_running)
     assert read_log_at_start("ada") is None
 
 
+@contextlib.contextmanager
+def run_until_crash(name):
+    """Yield a function that writes a vote log."""
+    directory = DataDirectory(Path(name))
+    with contextlib.suppress(SystemExit), directory.open_store() as store, use_vote_log(directory, store):
+        yield lambda log: store.write_batch({LOG_KEY: msgspec.msgpack.encode(log)})
+        raise SystemExit
+    time.sleep(TIMESTAMP_RESOLUTION_SECONDS)
+
+
+def copy_changed_file(source, target):
+    if not (Path(target).exists() and filecmp.cmp(source, target, shallow=False)):
+        shutil.copy2(source, target)
+
+
+def replace_file(source, target):
+    Path(target).unlink(missing_ok=True)
+    shutil.copy2(source, target)
+
+
+def delete_files_not_in_backup(name):
+    for path in sorted(Path(name).rglob("*"), reverse=True):
+        if not ("backup" / path.relative_to(name)).exists():
+            (path.rmdir if path.is_dir() else path.unlink)()
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2, copy_changed_file, replace_file])
+@pytest.mark.parametrize("deletes_other_files", [False, True])
+@pytest.mark.parametrize(
+    "later_log", [VoteLog(10), VoteLog(9, prepared_view=0), VoteLog(9, proposed_view=0), VoteLog(9, template_epoch=10)]
+)
+def test_backup_of_a_running_node_restored_in_place_has_no_log(run_loom, copy_file, deletes_other_files, later_log):
+    """The values of `copy_file` act like cp, cp -a, rsync --inplace and tar."""
+    run_loom("keygen --data-directory ada")
+    with run_until_crash("ada") as write_log:
+        write_log(VoteLog(9))
+        shutil.copytree("ada", "backup", ignore=shutil.ignore_patterns("*-shm"))
+        write_log(later_log)
+    if deletes_other_files:
+        delete_files_not_in_backup("ada")
+    shutil.copytree("backup", "ada", dirs_exist_ok=True, copy_function=copy_file)
+    assert read_log_at_start("ada") is None
+
+
+@pytest.mark.parametrize("has_birth_time", [False, True])
+def test_log_survives_a_crash_and_a_change_of_owner_and_mode(run_loom, monkeypatch, has_birth_time):
+    if not has_birth_time:
+        monkeypatch.setattr(file_identity, "_STATX_BTIME", 0)
+    run_loom("keygen --data-directory ada")
+    with run_until_crash("ada") as write_log:
+        write_log(VoteLog(5))
+    for path in Path("ada").rglob("*"):
+        path.chmod(0o700)
+        if sys.platform != "win32":
+            os.chown(path, os.getuid(), os.getgid())
+    assert read_log_at_start("ada") == VoteLog(5)
+
+
+def test_log_survives_a_crash_before_its_marker_is_renamed(run_loom, monkeypatch):
+    run_loom("keygen --data-directory ada")
+    with run_until_crash("ada") as write_log, monkeypatch.context() as patch:
+        write_log(VoteLog(9, prepared_view=3))
+        patch.setattr(Path, "rename", lambda *paths: sys.exit())
+        write_log(VoteLog(10))
+    assert read_log_at_start("ada") == VoteLog(10)
+
+
+def test_store_restored_after_the_key_has_run_with_another_store_has_no_log(run_loom):
+    run_loom("keygen --data-directory ada")
+    vote_in_epoch("ada", 5)
+    shutil.copytree("ada/store", "backup")
+    shutil.rmtree("ada/store")
+    vote_in_epoch("ada", 9)
+    shutil.rmtree("ada/store")
+    shutil.copytree("backup", "ada/store")
+    assert read_log_at_start("ada") is None
+
+
 @pytest.mark.xfail(strict=True, reason="a store that only release 0.2.0 has run has no marker")
 def test_restored_store_without_a_recorded_origin_has_no_vote_log(run_loom):
     create_key_file(Path("ada/node.key"))
@@ -142,12 +225,24 @@ def test_explicit_first_start_resets_no_log_and_is_refused_beside_a_chain(run_lo
     assert read_log_at_start("ada") is None
 
 
-def test_migration_transfers_a_log_once_and_creates_none(generate_key):
-    def migrate(name):
-        directory = DataDirectory(Path(name))
-        with DiskStore(directory.get_successor_store_path(b"seed")) as store:
-            return transfer_vote_log(directory, store, b"run id")
+def migrate(name):
+    directory = DataDirectory(Path(name))
+    with DiskStore(directory.get_successor_store_path(b"seed")) as store:
+        return transfer_vote_log(directory, store, b"run id")
 
+
+@pytest.mark.parametrize("has_database", [False, True])
+def test_backup_from_before_a_migration_gives_the_successor_no_second_log(run_loom, has_database):
+    run_loom("keygen --data-directory ada")
+    vote_in_epoch("ada", 5)
+    shutil.copytree("ada", "backup", ignore=None if has_database else shutil.ignore_patterns("index.*"))
+    assert migrate("ada")
+    delete_files_not_in_backup("ada")
+    shutil.copytree("backup", "ada", dirs_exist_ok=True)
+    assert not migrate("ada")
+
+
+def test_migration_transfers_a_log_once_and_creates_none(generate_key):
     generate_key("ada")
     assert migrate("ada") and migrate("ada")
     shutil.rmtree(DataDirectory(Path("ada")).get_successor_store_path(b"seed"))

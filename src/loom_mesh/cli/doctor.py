@@ -161,7 +161,10 @@ class Doctor:
 
     def _check_disk(self, genesis: Genesis) -> Finding:
         path = next(path for path in (self._directory.path, *self._directory.path.parents) if path.exists())
-        stored_bytes = sum(file.stat().st_size for file in self._directory.store_path.rglob("*"))
+        stored_bytes = 0
+        for file in self._directory.store_path.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):  # A running node renames and deletes files.
+                stored_bytes += file.stat().st_size
         usable_bytes = shutil.disk_usage(path).free + stored_bytes
         epoch_count = resources.get_epoch_count(genesis.config)
         required_bytes = resources.estimate_disk_bytes(genesis.config, genesis.plan, epoch_count)

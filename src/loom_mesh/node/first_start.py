@@ -3,12 +3,14 @@
 A quorum of nodes with outdated logs finalizes a second chain. So a log is valid only for its key, and not in a copy of
 the store, which may be the backup of a node that has voted since. Each use of a store leaves a new marker file in it.
 A clean stop leaves another beside it, which proves that a moved store has not been used at its old location.
+A marker's name holds the version of the latest log, which reveals a backup that was copied over the store in place.
 """
 
 import contextlib
 import logging
 import secrets
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from pathlib import Path
 
 import msgspec
 
@@ -30,6 +32,7 @@ from loom_mesh.storage.record_mirror import read_mirror, write_mirror
 logger = logging.getLogger(__name__)
 
 _ORIGIN_FILE_NAME = "vote_log_origin"  # Outside the database, which a damaged write-ahead log rolls back.
+_MARKER_PREFIX = ".marker-"
 _INITIAL_LOG, _DISCARDED_LOG = msgspec.msgpack.encode(VoteLog(1)), msgspec.msgpack.encode(None)
 
 
@@ -50,7 +53,7 @@ def declare_first_start(directory: DataDirectory) -> None:
                 "start the node, which catches up and registers again"
             )
         create_initial_log(store)
-        _write_origin(directory, store, is_stopped=True)
+        _write_origin(directory, store.directory, _INITIAL_LOG, is_stopped=True)
 
 
 def declare_move(directory: DataDirectory) -> None:
@@ -66,8 +69,8 @@ def declare_move(directory: DataDirectory) -> None:
 @contextlib.contextmanager
 def use_vote_log(directory: DataDirectory, store: DiskStore) -> Iterator[None]:
     """Enclose a node's run. A log or nonce of another key is discarded first, and a copied log is set aside."""
-    log, origin = store.read_record(VOTE_LOG_KEY) or _DISCARDED_LOG, _read_origin(store)
-    if not _is_original(directory, store):
+    log, origin = store.read_record(VOTE_LOG_KEY) or _DISCARDED_LOG, _read_origin(store.directory)
+    if not _is_original(directory, store.directory, log):
         records = dict.fromkeys((VOTE_LOG_KEY, RECOVERY_NONCE_KEY), _DISCARDED_LOG)
         if origin and origin.public_key != _read_public_key(directory):
             logger.warning("the vote log in %s belongs to another key; discarding it", store.directory)
@@ -78,14 +81,13 @@ def use_vote_log(directory: DataDirectory, store: DiskStore) -> Iterator[None]:
             )
             records[COPIED_LOG_KEY] = log
         store.write_batch(records)
-    if origin:
-        (directory.path / origin.marker_name).unlink(missing_ok=True)
-        sync_directory(directory.path)
+    _delete_markers(directory.path)
     with contextlib.suppress(OSError):  # On a full disk, the previous marker in the store stays valid.
-        _write_origin(directory, store, is_stopped=False)
-    yield
+        _write_origin(directory, store.directory, store.read_record(VOTE_LOG_KEY), is_stopped=False)
+    with _track_log_version(store, _find_markers(directory, store.directory)):
+        yield
     with contextlib.suppress(OSError):
-        _write_origin(directory, store, is_stopped=True)
+        _write_origin(directory, store.directory, store.read_record(VOTE_LOG_KEY), is_stopped=True)
 
 
 def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, successor_run_id: bytes) -> bool:
@@ -98,9 +100,13 @@ def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, success
         return False
     marker_path = source.store_path / f"successor-{successor_run_id[:8].hex()}"
     was_transferred = marker_path.exists() or directory.store_path == successor_store.directory
-    if successor_store.read_record(VOTE_LOG_KEY) is None and not was_transferred and _holds_own_log(source):
-        create_initial_log(successor_store)
-        _write_origin(directory, successor_store, is_stopped=True)
+    source_log = _read_stored_log(source)
+    if not was_transferred and _is_own_log(source, source.store_path, source_log):
+        # New markers invalidate the backups, which lack `marker_path`.
+        _write_origin(source, source.store_path, source_log, is_stopped=False)
+        if successor_store.read_record(VOTE_LOG_KEY) is None:
+            create_initial_log(successor_store)
+            _write_origin(directory, successor_store.directory, _INITIAL_LOG, is_stopped=True)
     if marker_path.parent.is_dir():
         write_atomic_file(marker_path, b"")
     return _has_own_log(directory, successor_store)
@@ -116,28 +122,32 @@ def has_run_started(directory: DataDirectory) -> bool:
     return False
 
 
-def _holds_own_log(directory: DataDirectory) -> bool:
+def _read_stored_log(directory: DataDirectory) -> bytes | None:
     try:
         with directory.open_store(read_only=True) as store:
-            return _has_own_log(directory, store)
+            return store.read_record(VOTE_LOG_KEY)
     except (FileNotFoundError, CorruptStoreError):
-        return read_mirror(directory.store_path / VOTE_LOG_KEY) not in (None, _DISCARDED_LOG, _INITIAL_LOG)
+        log = read_mirror(directory.store_path / VOTE_LOG_KEY)
+        return None if log == _INITIAL_LOG else log
+
+
+def _is_own_log(directory: DataDirectory, store_path: Path, log: bytes | None) -> bool:
+    return log not in (None, _DISCARDED_LOG) and _is_original(directory, store_path, log)
 
 
 def _has_own_log(directory: DataDirectory, store: DiskStore) -> bool:
-    return store.read_record(VOTE_LOG_KEY) not in (None, _DISCARDED_LOG) and _is_original(directory, store)
+    return _is_own_log(directory, store.directory, store.read_record(VOTE_LOG_KEY))
 
 
-def _is_original(directory: DataDirectory, store: DiskStore) -> bool:
-    if origin := _read_origin(store):
-        return origin.public_key == _read_public_key(directory) and any(
-            read_file_identity(parent / origin.marker_name) == identity
-            for parent, identity in zip((store.directory, directory.path), origin.marker_identities, strict=False)
-        )
-    if store.read_record(VOTE_LOG_KEY) != _INITIAL_LOG:
+def _is_original(directory: DataDirectory, store_path: Path, log: bytes | None) -> bool:
+    if origin := _read_origin(store_path):
+        versions = [_parse_marker_name(path)[1] for path in _find_markers(directory, store_path)]
+        is_current = bool(versions) and max(versions) <= _get_log_version(log)
+        return is_current and origin.public_key == _read_public_key(directory)
+    if log != _INITIAL_LOG:
         return True
     # Without a recorded origin, an initial log must have been written after the key, and not have been touched since.
-    path = store.directory / VOTE_LOG_KEY
+    path = store_path / VOTE_LOG_KEY
     return path.exists() and directory.key_path.stat().st_ctime_ns <= path.stat().st_ctime_ns <= path.stat().st_mtime_ns
 
 
@@ -145,17 +155,67 @@ def _read_public_key(directory: DataDirectory) -> bytes:
     return NodeKey(read_key_file(directory.key_path)).public_key
 
 
-def _read_origin(store: DiskStore) -> _LogOrigin | None:
-    return decode_value(read_mirror(store.directory / _ORIGIN_FILE_NAME) or b"", _LogOrigin)
+def _read_origin(store_path: Path) -> _LogOrigin | None:
+    return decode_value(read_mirror(store_path / _ORIGIN_FILE_NAME) or b"", _LogOrigin)
 
 
-def _write_origin(directory: DataDirectory, store: DiskStore, is_stopped: bool) -> None:
-    previous, name = _read_origin(store), f".marker-{secrets.token_hex(8)}"
-    paths = [store.directory / name, directory.path / name][: 1 + is_stopped]
+def _write_origin(directory: DataDirectory, store_path: Path, log: bytes | None, is_stopped: bool) -> None:
+    name = _MARKER_PREFIX + secrets.token_hex(8)
+    paths = [parent / _format_marker_name(name, log) for parent in (store_path, directory.path)][: 1 + is_stopped]
     for path in paths:
         write_atomic_file(path, b"")
     origin = _LogOrigin(_read_public_key(directory), name, tuple(map(read_file_identity, paths)))
-    write_mirror(store.directory / _ORIGIN_FILE_NAME, msgspec.msgpack.encode(origin))
-    if previous:
-        for parent in (store.directory, directory.path):
-            (parent / previous.marker_name).unlink(missing_ok=True)
+    write_mirror(store_path / _ORIGIN_FILE_NAME, msgspec.msgpack.encode(origin))
+    for parent in (store_path, directory.path):
+        _delete_markers(parent, retained_paths=paths)
+
+
+def _delete_markers(parent: Path, retained_paths: Collection[Path] = ()) -> None:
+    for path in set(parent.glob(f"{_MARKER_PREFIX}*")).difference(retained_paths):
+        path.unlink()
+    sync_directory(parent)
+
+
+def _find_markers(directory: DataDirectory, store_path: Path) -> list[Path]:
+    """Return the files that the origin of `store_path` records, but no copies of them."""
+    if not (origin := _read_origin(store_path)):
+        return []
+    return [
+        path
+        for parent, identity in zip((store_path, directory.path), origin.marker_identities, strict=False)
+        for path in parent.glob(f"{origin.marker_name}*")
+        if read_file_identity(path) == identity
+    ]
+
+
+def _get_log_version(encoded_log: bytes | None) -> tuple[int, ...]:
+    """Return a tuple that increases with every signature that the log records."""
+    if not (log := decode_value(encoded_log or b"", VoteLog)):
+        return ()
+    return log.epoch, log.view, log.prepared_view, log.lock_view, log.proposed_view, log.template_epoch
+
+
+def _format_marker_name(name: str, log: bytes | None) -> str:
+    return "_".join(map(str, (name, *_get_log_version(log))))
+
+
+def _parse_marker_name(path: Path) -> tuple[str, tuple[int, ...]]:
+    name, *version = path.name.split("_")
+    return name, tuple(map(int, version))
+
+
+@contextlib.contextmanager
+def _track_log_version(store: DiskStore, marker_paths: list[Path]) -> Iterator[None]:
+    """Rename the marker after each write of the log and before its vote is sent, so a crash never leaves it ahead."""
+
+    def rename_markers(log: bytes) -> None:
+        for index, path in enumerate(marker_paths):
+            with contextlib.suppress(FileNotFoundError):  # After a crash, the store then counts as a copy.
+                marker_paths[index] = path.rename(path.with_name(_format_marker_name(_parse_marker_name(path)[0], log)))
+            sync_directory(path.parent)
+
+    store.on_vote_log_written = rename_markers
+    try:
+        yield
+    finally:
+        store.on_vote_log_written = None

@@ -11,7 +11,7 @@ import re
 import secrets
 import shutil
 import sqlite3
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from hashlib import sha256
 from pathlib import Path
 from threading import Lock
@@ -61,6 +61,7 @@ class DiskStore:
         self.is_corrupt = (
             False  # Set when SQLite finds damage while open, or fails to read or sync. Reopening recovers.
         )
+        self.on_vote_log_written: Callable[[bytes], None] | None = None  # An OSError from it fails the batch.
         self._read_only = read_only
         self._files_directory = directory / "files"
         self._write_lock, self._read_lock, self._blob_file_lock = Lock(), Lock(), Lock()
@@ -103,6 +104,8 @@ class DiskStore:
         if VOTE_LOG_KEY in records:  # A crash may leave the log ahead of its batch, but not behind it.
             with self._guard_write():
                 write_mirror(self.directory / VOTE_LOG_KEY, records[VOTE_LOG_KEY])
+                if self.on_vote_log_written:
+                    self.on_vote_log_written(records[VOTE_LOG_KEY])
         with (
             self._blob_file_lock if large_blobs else contextlib.nullcontext(),
             self._guard_write(),
