@@ -12,6 +12,9 @@ unknown token was counted.
 differences are reported with the lost characters. Such documents are kept, because a normalizer may be intended.
 Parquet checksums are verified.
 
+An independent tester of this fix found that the copy lost every space with the tokenizers of T5 and XLM-RoBERTa, whose
+prefix marks each word. Such a tokenizer is now used unchanged.
+
 **Cost.** One decoding per document.
 
 **Tests.** `test_random_text_round_trips`, `test_characters_outside_the_vocabulary_are_reported` and

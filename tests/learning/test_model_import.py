@@ -115,3 +115,13 @@ def test_data_with_another_pre_tokenizer_is_refused(tmp_path):
     path.write_text(json.dumps(json.loads(path.read_text()) | {"pre_tokenizer": {"type": "Whitespace"}}))
     with pytest.raises(DataError, match="another tokenizer"):
         import_model(tmp_path / "model", tmp_path / "data")
+
+
+def test_own_export_and_its_resaved_tokenizer_are_accepted(tmp_path):
+    model, weights_hash = import_model(tmp_path / "model", tmp_path / "data")
+    data = DataConfig("shards", str(tmp_path / "data"))
+    export_model(load_exported_weights(model, data, weights_hash), model, data, tmp_path / "export")
+    for _ in range(2):
+        (tmp_path / "data/model.safetensors").unlink()
+        assert import_model(tmp_path / "export", tmp_path / "data")[0] == model
+        transformers.AutoTokenizer.from_pretrained(tmp_path / "export").save_pretrained(tmp_path / "export")

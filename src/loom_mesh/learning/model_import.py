@@ -1,6 +1,7 @@
 """Makes a published Hugging Face Llama model the initial weights of a run."""
 
 import contextlib
+import json
 import tempfile
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,12 @@ from msgspec.structs import replace
 from loom_mesh.filesystem.directories import sync_directory, sync_tree
 from loom_mesh.learning.data.config import DataError
 from loom_mesh.learning.data.shard_format import MANIFEST_FILE_NAME, decode_manifest
-from loom_mesh.learning.data.tokenizer import read_tokenizer_file
+from loom_mesh.learning.data.tokenizer import (
+    HuggingFaceTokenizer,
+    create_byte_tokenizer_definition,
+    name_byte_markers,
+    read_tokenizer_file,
+)
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, hash_weights_file, write_weights_file
 from loom_mesh.learning.exported_weights import read_llama_tensors
 from loom_mesh.learning.llama_config import parse_llama_config
@@ -23,6 +29,10 @@ from loom_mesh.learning.weights import MAX_WEIGHT
 IMPORTED_LEARNING_RATE_SCALE = 0.1  # The default rates are for random weights. See journal/model-import.md.
 _EMBEDDING = "model.embed_tokens.weight"
 _OUTPUT_LAYER = "lm_head.weight"
+_SAMPLE_TEXT = (
+    "def get_Value(self, x=1024):\n\n    # It's the caller's 100% of 3.14159, in 2024.  \n\treturn x[10:20] != 'None'\n"
+    "Größe cafe\u0301 \ufb01n 你好 😀\n"
+)
 
 
 def import_model(model_directory: Path, data_directory: Path) -> tuple[ModelConfig, str]:
@@ -66,9 +76,23 @@ def _has_output_layer(path: Path) -> bool:
     return False  # Reading the tensors reports the damage.
 
 
-def _read_encoding_rules(directory: Path) -> list[object]:
-    document = read_tokenizer_file(directory)
-    return [document.get(name) for name in ("model", "normalizer", "pre_tokenizer")]
+def _read_vocabulary_and_merges(document: dict[str, Any]) -> tuple[object, object]:
+    byte_tokenizer, model = json.loads(create_byte_tokenizer_definition().content), document["model"]
+    is_exported = model["vocab"] == name_byte_markers(byte_tokenizer)["model"]["vocab"]
+    merges = [item if isinstance(item, str) else " ".join(item) for item in model.get("merges", ())]
+    return byte_tokenizer["model"]["vocab"] if is_exported else model["vocab"], merges
+
+
+def _have_same_tokenizer(directories: tuple[Path, Path], separator_token: str) -> bool:
+    """One normalizer or pre-tokenizer has several stored forms, so those are compared by their results."""
+    first, second = map(read_tokenizer_file, directories)
+    if _read_vocabulary_and_merges(first) != _read_vocabulary_and_merges(second):
+        return False
+    if all(first.get(name) == second.get(name) for name in ("normalizer", "pre_tokenizer")):
+        return True
+    tokenizers = (HuggingFaceTokenizer(directory, separator_token) for directory in directories)
+    first_ids, second_ids = (tokenizer.encode_texts([_SAMPLE_TEXT], False)[0] for tokenizer in tokenizers)
+    return np.array_equal(first_ids, second_ids)
 
 
 def _check_tokenizers(model: ModelConfig, model_directory: Path, data_directory: Path) -> None:
@@ -76,11 +100,11 @@ def _check_tokenizers(model: ModelConfig, model_directory: Path, data_directory:
     manifest_paths = [*data_directory.glob(MANIFEST_FILE_NAME), *data_directory.glob(f"*/{MANIFEST_FILE_NAME}")]
     if not manifest_paths:
         raise DataError(f"{data_directory} has no prepared data; first {advice}")
-    expected_rules = _read_encoding_rules(model_directory)
     for path in manifest_paths:
-        if _read_encoding_rules(path.parent) != expected_rules:
+        manifest = decode_manifest(path.read_bytes())
+        if not _have_same_tokenizer((path.parent, model_directory), manifest.separator_token):
             raise DataError(f"the data in {path.parent} has another tokenizer than the model; {advice}")
-        if (token_count := decode_manifest(path.read_bytes()).vocabulary_size) > model.vocabulary_size:
+        if (token_count := manifest.vocabulary_size) > model.vocabulary_size:
             raise DataError(
                 f"the data in {path.parent} has {token_count} token ids, but the model has {model.vocabulary_size}; "
                 f"{advice} and without --fill-in-middle-rate"

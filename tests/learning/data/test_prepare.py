@@ -307,3 +307,35 @@ def test_data_files_of_a_source_tree_are_skipped_and_reported(tmp_path):
         (tmp_path / name).write_bytes(content)
     summary = prepare_shards([tmp_path], tmp_path / "output")
     assert (summary.document_count, len(summary.skipped_file_errors)) == (1, 3)
+
+
+def test_tokenizer_that_marks_every_word_keeps_the_spaces_of_a_long_document(tmp_path, monkeypatch):
+    monkeypatch.setattr("loom_mesh.learning.data.encoding.MAX_PIECE_LENGTH", 16)
+    document, special_tokens = create_tokenizer_document("metaspace")
+    steps = [{"type": "WhitespaceSplit"}, document["pre_tokenizer"] | {"prepend_scheme": "always", "split": True}]
+    write_tokenizer(
+        tmp_path, document | {"pre_tokenizer": {"type": "Sequence", "pretokenizers": steps}}, special_tokens
+    )
+    (tmp_path / "input.txt").write_text(text := " ".join(["ab"] * 40))
+    tokens, _ = prepare_tokens(tmp_path / "input.txt", tmp_path / "output", tokenizer=tmp_path, fill_in_middle_rate=0)
+    assert decode_documents(tokens, "metaspace", tmp_path / "output/tokenizer.json") == [text]
+
+
+def test_corpus_with_nested_fields_and_a_damaged_first_record_stops_the_command(tmp_path, json_lines_path):
+    (tmp_path / "a.jsonl").write_text("{\n" + '{"meta": {"id": 1}, "text": "a"}\n')
+    with pytest.raises(DataError, match="line 1"):
+        prepare_shards([tmp_path], tmp_path / "output")
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        '{"code": "E1", "content": "a"}',
+        '[{"code": "E1", "content": "a"}]',
+        '[\n {\n  // Comment\n  "text": "a"\n }\n]',
+        '[{"text": "a",}]',
+    ],
+)
+def test_json_fixture_with_a_text_field_is_skipped(tmp_path, json_lines_path, content):
+    (tmp_path / "fixture.json").write_text(content)
+    assert len(prepare_shards([tmp_path], tmp_path / "output").skipped_file_errors) == 1

@@ -154,10 +154,14 @@ def _check_record_length(length: int) -> None:
         raise ValueError(f"the record is longer than {MAX_RECORD_LENGTH} bytes; split it, or store it as a .txt file")
 
 
-def _resembles_corpus(head: bytes, text_field: str | None) -> bool:
-    """Return whether a line of `head`, or the first element of its array, is an object with a text field."""
+def _resembles_corpus(head: bytes, text_field: str | None, is_malformed: bool) -> bool:
+    """Return whether a file that starts with `head` holds documents, although its first record is unusable."""
     names = "|".join(map(re.escape, DEFAULT_TEXT_FIELDS if text_field is None else [text_field]))
-    return bool(re.search(rb'(?:\A\s*\[\s*\{[^{}]*|^\{[^{}\n]*)"(?:%b)"\s*:\s*"' % names.encode(), head, re.MULTILINE))
+    field = rb'"(?:%b)"\s*:\s*"' % names.encode()
+    if re.search(rb"\n\{[^\n]*" + field, head):
+        return True
+    is_configuration = re.search(rb"\n[ \t]*/[/*]|[^\\]\",\s*(?:[}\]]|//)", head)  # Comments or trailing commas.
+    return is_malformed and not is_configuration and bool(re.match(rb"(?s)\s*\[\s*\{.*" + field, head))
 
 
 def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
@@ -170,10 +174,9 @@ def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None,
         elif has_suffix(path.name, [".zst", ".zstd"]):
             stream = zstd.ZstdFile(file, options={zstd.DecompressionParameter.window_log_max: 31})
         stream = io.BufferedReader(stream, _READ_LENGTH)
-        is_corpus = True
+        head, has_records = b"", False
         try:
             head = stream.peek().removeprefix(codecs.BOM_UTF8)
-            is_corpus = _resembles_corpus(head, text_field)
             if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
                 raise DataError(f"{path} is UTF-16 text; save it as UTF-8")
             reader = _JsonArrayReader(stream) if head.lstrip().startswith(b"[") else _JsonLinesReader(stream)
@@ -185,11 +188,12 @@ def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None,
                 if record_index % _PROGRESS_RECORD_COUNT == 0:
                     file_offset = file.tell()
                 yield _validate_text(record[text_field], text_field, origin), file_offset
-                is_corpus = True
+                has_records = True
         except (ValueError, RecursionError) as error:
             message = str(error)
             if not isinstance(error, DataError):
                 message = f"{path}, line {reader.line_number}: expected one JSON object per record: {error}"
+            is_corpus = has_records or _resembles_corpus(head, text_field, not isinstance(error, DataError))
             raise (DataError if is_corpus else NoCorpusError)(message) from error
         except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
             raise DataError(f"cannot read {path}: {error}") from error

@@ -137,7 +137,9 @@ class HuggingFaceTokenizer:
                 document |= {"added_tokens": ordinary_tokens, "post_processor": None}
                 self._tokenizer = self._load_document(document)
         steps = {name: _remove_prefix_space(document.get(name)) for name in ("normalizer", "pre_tokenizer", "decoder")}
-        has_prefix_space = any(step != document.get(name) for name, step in steps.items())
+        # After a pre-tokenizer that removes whitespace, the prefix stands for the space before every word.
+        marks_words = '"type": "Whitespace' in json.dumps(steps["pre_tokenizer"])
+        has_prefix_space = not marks_words and any(step != document.get(name) for name, step in steps.items())
         self._continuation = self._load_document(document | steps) if has_prefix_space else self._tokenizer
 
     def _load_document(self, document: dict[str, Any]) -> Any:
