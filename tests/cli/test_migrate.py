@@ -204,3 +204,16 @@ def test_successor_node_serves_the_retired_run(stored_chain, run_loom, continue_
 def test_steer_show_checks_the_trusted_checkpoint(stored_chain, run_loom):
     command = f"steer show --trusted-checkpoint 3:{stored_chain.tips[2].state.block_hash.hex()}"
     assert run_loom(command, stored_chain.directory.path).exit_status == 1
+
+
+@pytest.mark.parametrize("audit_fraction", [0.0, 1.0])
+def test_migration_raises_an_alarm_for_pending_audits(create_stored_chain, run_loom, audit_fraction):
+    chain = create_stored_chain(audit_fraction=audit_fraction).append_epochs(6)
+    pending_count = len(chain.tip.state.audits.pending)
+    assert (result := migrate_chain(run_loom, chain)).exit_status == 0, result.stderr
+    assert ("AUDIT ALARM" in result.stdout) == bool(pending_count) == bool(audit_fraction)
+    if pending_count:
+        assert f"{pending_count} sampled audits" in result.stdout
+        command = result.stdout.split("`")[-2].removeprefix("loom ").replace("DATA_DIRECTORY", "")
+        verification = run_loom(f"{command} --device numpy --workers 1", chain.directory.path)
+        assert verification.exit_status == 0 and chain.tip.state.block_hash.hex() in verification.stdout

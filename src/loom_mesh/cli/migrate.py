@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.checkpoints import Tip, compute_weights_root
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
@@ -23,6 +24,7 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration import records
+from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import FIRST_START_ADVICE, has_run_started, transfer_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket
@@ -87,6 +89,7 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
         successor = derive_genesis(run, arguments)
         predecessor = successor.predecessor
         assert predecessor is not None
+        audit_alarms = _list_audit_alarms(run, predecessor.epoch)
         replaced = None if source is directory else read_genesis(directory)
         has_epochs = has_run_started(source) or (replaced and replaced.predecessor and replaced.predecessor.epoch)
         if has_epochs and not predecessor.epoch:
@@ -105,6 +108,20 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
     if successor != replaced:
         successor = replace(successor, seed=_create_seed(directory, successor))
     _switch_run(source, successor, learner, checkpoint, predecessor.epoch)
+    if audit_alarms:
+        command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
+        print(f"AUDIT ALARM: in the old run, {', and '.join(audit_alarms)}; check it with `{command}`")
+
+
+def _list_audit_alarms(run: Archive | ReleasedRun, epoch: int) -> list[str]:
+    """The successor inherits the weights of `epoch`, but neither continues their audits nor shows their alarms."""
+    if isinstance(run, ReleasedRun):
+        return []
+    audits = load_verified_state(run, epoch).audits
+    alarms = [f"a merged update of epoch {case.epoch} failed replay" for case in audits.alarms]
+    if unfinished_count := len(audits.pending) + audits.dropped_count:
+        alarms.append(f"{unfinished_count} sampled audits were never completed")
+    return alarms
 
 
 def _get_nonce_path(directory: DataDirectory) -> Path:
