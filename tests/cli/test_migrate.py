@@ -210,7 +210,8 @@ def test_steer_show_checks_the_trusted_checkpoint(stored_chain, run_loom):
 def test_migration_raises_an_alarm_for_pending_audits(create_stored_chain, run_loom, audit_fraction):
     chain = create_stored_chain(audit_fraction=audit_fraction).append_epochs(6)
     pending_count = len(chain.tip.state.audits.pending)
-    assert (result := migrate_chain(run_loom, chain)).exit_status == 0, result.stderr
+    result = migrate_chain(run_loom, chain)
+    assert result.exit_status == 0, result.stderr
     assert ("AUDIT ALARM" in result.stdout) == bool(pending_count) == bool(audit_fraction)
     if pending_count:
         assert f"{pending_count} sampled audits" in result.stdout

@@ -14,7 +14,13 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
 import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.records import Steering, Upgrade
+from loom_mesh.cli.sources import open_stored_run
+from loom_mesh.node.data_directory import DataDirectory
 
 FINAL_CHECKPOINT = "epoch 104, hash df783e3c305d6aba203e5d7390e5959a9c5c475d6b0fad6d9f0f309072ff9663"
 NODE_NAMES = ("node0", "node1", "node2", "node5")
@@ -90,7 +96,8 @@ def run_nodes():
 
 def test_run_continues_through_the_upgrade_with_its_credit_and_bans(run_loom):
     def read_output(command):
-        assert (result := run_loom(command)).exit_status == 0, result.stderr
+        result = run_loom(command)
+        assert result.exit_status == 0, result.stderr
         return result.stdout
 
     def parse_accounts(text):
@@ -116,3 +123,21 @@ def test_run_continues_through_the_upgrade_with_its_credit_and_bans(run_loom):
         assert key in active_keys or final_accounts[key][0] == credit
     read_output("verify --device numpy --workers 1 node5")
     read_output("verify --device numpy --model export node0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the activating block already yields a protocol 2 state")
+def test_release_0_2_0_can_compute_the_state_that_activates_the_upgrade():
+    """A node of 0.2.0 that catches up needs this state's root to verify the next entry, at which it would exit."""
+    with open_stored_run(DataDirectory(Path("node0"))) as archive:
+        parent = replace(archive.read_state(103), pending_steering=(Steering(5, 0, Upgrade(2, "0.3.0")),))
+        state = archive.rules.apply_entry(
+            replace(
+                parent,
+                accounts=tuple(
+                    replace(item, profile=replace(item.profile, protocol_version=2)) for item in parent.accounts
+                ),
+            ),
+            archive.read_entry(104),
+        )
+    field_counts = [len(msgspec.msgpack.decode(item.encode_fields())) for item in (parent, state)]
+    assert (state.upgrade.protocol_version, field_counts[1]) == (2, field_counts[0])
