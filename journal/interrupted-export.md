@@ -10,4 +10,7 @@ collided. A failed write of the certificate left a model that blocked the repeti
 **Fix.** The download lives in the locked staging directory, and its epoch is continued unless `--epoch` names another. The
 certificate is staged with the model.
 
+An independent tester of this fix found that one byte from a stale source selected the epoch for any later source. A
+download now belongs to its source.
+
 **Tests.** `tests/cli/test_exports.py`.

@@ -76,3 +76,14 @@ def test_download_stays_in_the_output_directory_and_resumes_after_a_new_epoch(
     assert f"epoch {epoch}," in run_loom("export --output-directory model", url).stdout
     assert paths[-1] == f"/v1/checkpoints/{epoch}/weights?offset=1000"
     assert list(Path("model").glob(".*")) == []
+
+
+def test_download_from_another_source_does_not_select_the_epoch(run_loom, stored_chain, start_api, monkeypatch):
+    def write_one_byte(archive, epoch, weights_root, path):
+        path.with_name(f"{path.name}.0.partial").write_bytes(b"x")
+        raise ApiError("connection reset")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client.RemoteArchive, "download_checkpoint", write_one_byte)
+        assert run_loom("export --epoch 2 --output-directory model", start_api(stored_chain)).exit_status == 2
+    assert "epoch 6," in run_loom("export --output-directory model", start_api(stored_chain)).stdout

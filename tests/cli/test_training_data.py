@@ -6,9 +6,12 @@ import pytest
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import create_plan
+from loom_mesh.cli.data_locations import read_data_locations, store_data_locations
 from loom_mesh.cli.resources import estimate_disk_bytes
 from loom_mesh.learning.data.config import DataConfig, DataUnavailableError
+from loom_mesh.learning.data.dataset import open_dataset, pin_data_config
 from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.node.data_directory import DataDirectory
 
 SHORT_MIXTURE = 'mixture = [{directory = "long", weight = 1000}, {directory = "short", weight = 1}]\n'
 
@@ -84,3 +87,10 @@ def test_starting_node_waits_for_a_mirror_at_every_step(run_loom, monkeypatch):
     monkeypatch.setattr("loom_mesh.node.runtime._MIRROR_RETRY_SECONDS", 0)
     result = run_loom("node --device numpy --no-api --listen 127.0.0.1:0 --data-directory ada --genesis genesis.json")
     assert "error: status 404" in result.stderr
+
+
+@pytest.mark.parametrize("stored_location", ["data/short", "ada"], ids=["other data", "no data"])
+def test_stored_location_without_the_data_does_not_hide_that_of_the_genesis(stored_location):
+    config, directory = pin_data_config(DataConfig("shards", "data/long")), DataDirectory(Path("ada"))
+    store_data_locations(directory, [stored_location])
+    assert open_dataset(config, 256, read_data_locations(directory)).content_hash == config.content_hash

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from loom_mesh.learning.data.dataset import StoredLocations
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.files import write_atomic_file
@@ -33,4 +34,4 @@ def read_data_locations(directory: DataDirectory) -> list[str] | None:
     missing = [item for item in locations if not (is_url(item) or Path(item).is_dir())]
     for location in missing:
         logger.warning("ignoring the stored --training-data %s, which is not a directory", location)
-    return [item for item in locations if item not in missing] or None
+    return StoredLocations(item for item in locations if item not in missing) or None

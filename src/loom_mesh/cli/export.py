@@ -1,6 +1,7 @@
 """Write a finalized checkpoint, with its certificate, as a Llama model that `transformers` loads."""
 
 import argparse
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -15,6 +16,7 @@ from loom_mesh.cli.files import write_json
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_untrusted_source, select_epoch
+from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file, write_model_files
 from loom_mesh.learning.interface import Checkpoint
@@ -36,7 +38,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         config, certificate = genesis.config, None
         json_files = create_json_files(config.model, config.data, arguments.training_data)
         # It outlasts a failure, under the lock of `directory`.
-        download_directory = directory.with_name("download") / genesis.run_id[:8].hex()
+        download_directory = (
+            directory.with_name("download")
+            / hash_values("source", genesis.run_id, os.fsencode(arguments.source))[:8].hex()
+        )
         epoch = _select_export_epoch(source, arguments, download_directory)
         if isinstance(source, ReleasedRun):
             checkpoint_hash = source.load_ledger(epoch).block_hash.hex()

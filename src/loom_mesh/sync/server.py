@@ -27,6 +27,7 @@ NODES_PER_ADMISSION = 32  # A smaller mesh cannot feed two downloads faster than
 MAX_DOWNLOAD_COUNT = 256
 IDLE_TIMEOUT_WINDOWS = 3  # An admitted download that sends no request for this long yields its slot.
 RETENTION_WINDOWS = 32  # Of an idle download's rank, and of its snapshot.
+MIN_LIMITED_SERVER_COUNT = 3  # Fewer public nodes serve as much as their budgets allow.
 LONG_PAUSE_WINDOWS = 16  # A shorter pause spends its renewals only on registered nodes.
 MAX_VOTER_LAG_EPOCHS = 3
 MAX_URGENT_LAG_EPOCHS = 16
@@ -238,10 +239,12 @@ class SyncServer:
             return None
         reserved_bytes = 0 if self._is_preferred(peer, key) else self._archive.layout.delta_bytes // 2
         plan = self._archive.rules.genesis.plan
-        if self._epoch_bytes >= plan.max_sync_bytes and not (self._overdue_count > 1 or self._state.is_finished):
-            return None
-        if self._window_bytes >= plan.urgent_sync_bytes and not (is_voter or key.stream == Stream.ENTRY):
-            reserved_bytes = max(reserved_bytes, plan.repair_reserve_bytes)
+        # A peer behind a symmetric NAT has only the public nodes as servers, and together they must outrun the chain.
+        if len(self._state.roster.public_nodes) >= MIN_LIMITED_SERVER_COUNT:
+            if self._epoch_bytes >= plan.max_sync_bytes and not (self._overdue_count > 1 or self._state.is_finished):
+                return None
+            if self._window_bytes >= plan.urgent_sync_bytes and not (is_voter or key.stream == Stream.ENTRY):
+                reserved_bytes = max(reserved_bytes, plan.repair_reserve_bytes)
         return size if size + reserved_bytes <= budget.get_available_bytes(TrafficAccount.SYNC) else None
 
     def _is_overdue(self) -> bool:

@@ -414,3 +414,10 @@ def test_malformed_response_is_an_ordinary_failure_in_bounded_memory(mirror, mon
         assert tracemalloc.get_traced_memory()[1] < 2**22
     finally:
         tracemalloc.stop()
+
+
+def test_outage_of_several_given_mirrors_is_temporary(config, mirror, tmp_path):
+    mirror.transform_response = lambda *_: (503, {}, b"")
+    with pytest.raises(DataUnavailableError) as failure:
+        open_dataset(msgspec.structs.replace(config, location=str(tmp_path / "missing")), 256, [mirror.url] * 2)
+    assert failure.value.is_temporary

@@ -8,7 +8,7 @@ from typing import TypeAlias
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from loom_mesh.learning.data.config import DataConfig, DataError, check_content_hash
+from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError, check_content_hash
 from loom_mesh.learning.data.directory import DirectoryDataset
 from loom_mesh.learning.data.file_store import ReplicatedStore
 from loom_mesh.learning.data.mirror_cache import MirrorCache
@@ -24,6 +24,10 @@ from loom_mesh.learning.data.tokenizer import (
 from loom_mesh.learning.data.urls import create_public_url, is_url, redact_url
 
 DataLocations: TypeAlias = str | Path | Sequence[str] | None  # Of several, the content hash selects one.
+
+
+class StoredLocations(list[str]):
+    """The locations of an earlier start. They may lack the data by now, so `data.location` remains a fallback."""
 
 
 def open_dataset(
@@ -55,8 +59,11 @@ def open_dataset(
 def list_locations(config: DataConfig, location_override: DataLocations) -> list[str]:
     location = resolve_location(config, location_override)
     if is_url(location) or Path(location).is_dir():
-        return [location, *config.mirrors]
-    if len(list_overrides(location_override)) == 1 or not config.mirrors:  # Mirrors must not hide a typo.
+        has_fallback = not _is_mandatory(location_override) and (
+            is_url(config.location) or Path(config.location).is_dir()
+        )
+        return list(dict.fromkeys([location, *[resolve_location(config, None)] * has_fallback, *config.mirrors]))
+    if _is_mandatory(location_override) or not config.mirrors:  # Mirrors must not hide a typo.
         raise FileNotFoundError(f"{location} is not a directory")
     return list(config.mirrors)
 
@@ -130,8 +137,13 @@ def list_overrides(location_override: DataLocations) -> list[str]:
     return [str(location) for location in locations if location]
 
 
+def _is_mandatory(location_override: DataLocations) -> bool:
+    return len(list_overrides(location_override)) == 1 and not isinstance(location_override, StoredLocations)
+
+
 def find_data_copy(config: DataConfig, location_override: DataLocations) -> str | None:
-    """Return the first location that has the hashes of `config`."""
+    """Return the first location that has the hashes of `config`, or else the first mirror that has an outage."""
+    unavailable_location = None
     for location in list_overrides(location_override) if config.source != "synthetic" else ():
         if not (is_url(location) or Path(location).expanduser().is_dir()):
             raise FileNotFoundError(f"{location} is not a directory")
@@ -141,14 +153,17 @@ def find_data_copy(config: DataConfig, location_override: DataLocations) -> str 
             else:
                 _open_shards(config, ReplicatedStore([resolve_location(config, location)]))
             return location
-        except (DataError, OSError):
-            continue
-    return None
+        except (DataError, OSError) as error:
+            if isinstance(error, DataUnavailableError) and error.is_temporary:
+                unavailable_location = unavailable_location or location
+    return unavailable_location
 
 
 def resolve_location(config: DataConfig, location_override: DataLocations) -> str:
     locations = list_overrides(location_override)
-    location = (locations[0] if len(locations) == 1 else find_data_copy(config, locations)) or config.location
+    location = (
+        locations[0] if _is_mandatory(location_override) else find_data_copy(config, locations)
+    ) or config.location
     if not is_url(location):
         return str(Path(location).expanduser().resolve())
     if config.source != "shards":

@@ -1,0 +1,14 @@
+# A stored `--training-data` hid the run's own data
+
+**Found by** an independent tester of the fix that stores the option.
+
+**Symptom.** After a migration to new data, or once the stored copy was gone, every start exited. With two given mirrors,
+a restart during an outage exited too.
+
+**Cause.** One stored location was mandatory, like one that the user has just typed. Selecting among several took an outage
+for absent data.
+
+**Fix.** Stored locations are selected by hash, and `data.location` stays a fallback. A mirror with an outage stays a candidate.
+
+**Tests.** `test_stored_location_without_the_data_does_not_hide_that_of_the_genesis` in `tests/cli/test_training_data.py`,
+`test_outage_of_several_given_mirrors_is_temporary` in `tests/learning/data/test_shards.py`.

@@ -1,0 +1,22 @@
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.planner import Plan
+from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def test_node_behind_a_symmetric_nat_catches_up_from_the_only_public_node(monkeypatch):
+    monkeypatch.setattr(Plan, "max_sync_bytes", 1000)  # Less than one delta and its entry.
+    run = RunConfig(mesh=MeshConfig(payload_bytes=11_900, uplink_bits_per_second=1e6))
+    simulation = Simulation(
+        SimulationConfig(
+            node_count=5, run=run, checkpoint_bytes=1_000_000, outbound_only_fraction=0.8, symmetric_nat_fraction=1
+        )
+    )
+    assert simulation.run_to_epoch(10)
+    (public_node,) = simulation.monitor.latest_state.roster.public_nodes
+    host = simulation.hosts[public_node - 1]
+    simulation.set_paused(host, True)
+    assert simulation.run_to_epoch(22)
+    simulation.set_paused(host, False)
+    assert simulation.run_to_epoch(54)
+    assert host.process.core.tip.state.epoch >= 52
