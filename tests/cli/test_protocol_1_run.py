@@ -141,3 +141,14 @@ def test_release_0_2_0_can_compute_the_state_that_activates_the_upgrade():
         )
     field_counts = [len(msgspec.msgpack.decode(item.encode_fields())) for item in (parent, state)]
     assert (state.upgrade.protocol_version, field_counts[1]) == (2, field_counts[0])
+
+
+def test_state_that_release_0_2_0_stored_at_the_activation_is_ignored():
+    """That release applies the activating block by the rules of protocol 1, and stores only the fields of those."""
+    directory = DataDirectory(Path("node0"))
+    with open_stored_run(directory) as archive, directory.open_store() as store:
+        expected_state, state = archive.read_state(104), archive.find_stored_state(95)
+        field_count = len(msgspec.msgpack.decode(state.encode_fields()))
+        fields = msgspec.structs.astuple(replace(state, upgrade=Upgrade(2, "0.3.0")))[:field_count]
+        store.write_batch({"state/95": msgspec.msgpack.encode(fields)})
+        assert archive.read_state(104).state_root == expected_state.state_root

@@ -145,7 +145,11 @@ class Archive:
         return data
 
     def find_stored_state(self, epoch: int) -> ChainState | None:
-        state = self.read_value(f"state/{epoch}", ChainState) if epoch else self.rules.create_initial_state()
+        if not epoch:
+            return self.rules.create_initial_state()
+        state = decode_value(data := self.store.read_record(f"state/{epoch}") or b"", ChainState)
+        if state and state.has_protocol_2 and len(data) < len(state.encode_fields()):
+            return None  # Release 0.2.0 computed it, under protocol 1, for the block that activated protocol 2.
         return state if state and state.epoch == epoch else None
 
     def read_nearest_state(self, epoch: int) -> ChainState:
