@@ -70,6 +70,37 @@ def test_pause_cancels_the_training(run_loom, monkeypatch):
     assert cores[0]._trainer._is_stopped
 
 
+@pytest.mark.parametrize("is_signaled", [False, True])
+def test_unfinished_departure_stops_at_the_daily_traffic_limit(run_loom, monkeypatch, is_signaled):
+    cap_bytes = json.loads(Path("genesis.json").read_bytes())["plan"]["traffic_cap_bytes"]
+    limit_bytes, endpoints, status_errors = 5_000_000, [], []
+
+    def start_endpoint(endpoint, *arguments):
+        endpoints.append(endpoint)
+        if is_signaled:
+            signal.raise_signal(signal.SIGTERM)
+        else:
+            endpoint.received_bytes = limit_bytes - node.LEAVE_EPOCH_COUNT * cap_bytes + 1
+
+    def advance_departure(core):
+        endpoints[0].sent_bytes += cap_bytes
+        return endpoints[0].sent_bytes > 2 * limit_bytes
+
+    def inspect_and_terminate(seconds):
+        status_errors.append(run_loom("status").stderr)
+        signal.raise_signal(signal.SIGTERM)
+
+    monkeypatch.setattr(runtime, "start_endpoint", start_endpoint)
+    monkeypatch.setattr(runtime.NodeCore, "has_left", property(advance_departure))
+    monkeypatch.setattr(node, "time", SimpleNamespace(sleep=inspect_and_terminate))
+    options = "--device numpy --no-api --outbound-only --listen 127.0.0.1:0 --daily-traffic 5MB"
+    assert (result := run_loom(f"node --genesis genesis.json {options}")).exit_status == 0, result.stderr
+    byte_count = json.loads(Path("default/traffic.json").read_bytes())["byte_count"]
+    assert limit_bytes <= byte_count <= limit_bytes + cap_bytes
+    assert ["--daily-traffic is used up" in error for error in status_errors] == ([] if is_signaled else [True])
+    assert any(DataDirectory(Path("default")).store_path.iterdir())
+
+
 def test_start_on_a_full_disk_frees_the_reserve_and_then_waits_for_space(run_loom, monkeypatch):
     usage, attempts = SimpleNamespace(free=2**40), []
 

@@ -177,7 +177,16 @@ def _run_when_allowed(
         participation.record_traffic(status.sent_bytes + status.received_bytes, datetime.datetime.now())
         return explain_pause() is not None
 
-    components = NodeComponents(on_event=progress.log_event, on_started=on_started, inspect_status=inspect_status)
+    def is_traffic_exhausted(total_bytes: int) -> bool:
+        participation.record_traffic(total_bytes, now := datetime.datetime.now())
+        return participation.is_traffic_exhausted(now)
+
+    components = NodeComponents(
+        on_event=progress.log_event,
+        on_started=on_started,
+        inspect_status=inspect_status,
+        is_traffic_exhausted=is_traffic_exhausted,
+    )
     while True:
         _wait_while_paused(directory, explain_pause)
         create_reserve(directory.reserve_path)

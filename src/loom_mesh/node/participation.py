@@ -80,9 +80,13 @@ class Participation:
                 f"{self._traffic_path} is damaged, so today's traffic is unknown; wait until midnight, "
                 "or delete it and restart the node"
             )
-        if self._daily_limit_bytes is not None and self._get_used_bytes(now) + reserve_bytes > self._daily_limit_bytes:
+        if self.is_traffic_exhausted(now, reserve_bytes):
             return "--daily-traffic is used up until midnight"
         return None
+
+    def is_traffic_exhausted(self, now: datetime.datetime, reserve_bytes: int = 0) -> bool:
+        limit_bytes = self._daily_limit_bytes
+        return limit_bytes is not None and self._get_used_bytes(now) + reserve_bytes > limit_bytes
 
     def _get_used_bytes(self, now: datetime.datetime) -> int:
         return self._traffic.byte_count if self._traffic.date == now.date() else 0

@@ -77,6 +77,8 @@ class NodeComponents:
     on_started: Callable[[NodeCore], object] = lambda core: None
     # Receives the status every second, and at the end. If it returns True, the node leaves the mesh.
     inspect_status: Callable[[NodeStatus], bool] | None = None
+    # Receives the bytes sent and received so far, while the node leaves. If it returns True, the node stops at once.
+    is_traffic_exhausted: Callable[[int], bool] = lambda total_bytes: False
 
 
 def run_node(options: NodeOptions, components: NodeComponents | None = None) -> StopReason:
@@ -237,6 +239,9 @@ class _NodeProcess:
             logger.warning("leaving the mesh; this node votes until the chain has removed it. Signal again to stop now")
         logged_reason, log_time = None, time.monotonic() + _WAIT_LOG_INTERVAL_SECONDS
         while not (self._core.has_left or self._stop_requested.is_set()):
+            if self._components.is_traffic_exhausted(self._endpoint.sent_bytes + self._endpoint.received_bytes):
+                logger.warning("--daily-traffic is used up, so the departure is aborted; keep the data directory")
+                return
             if time.monotonic() >= log_time:
                 reason = self._core.get_status().leave_wait_reason
                 if reason and reason != logged_reason:
