@@ -54,6 +54,21 @@ def test_direct_exchange_verifies_unless_a_sketch_was_altered(create_stored_chai
     assert [failure[:2] for failure in verify_chain(chain.archive, chain.create_learner).failures] == expected_failures
 
 
+def test_tasks_that_a_reset_discarded_are_not_replayed(create_stored_chain, monkeypatch):
+    chain, task_epochs = create_stored_chain().append_epochs(1), set()
+    while chain.tip.state.assignments[0].residual_start_epochs == (1, 1):
+        chain.append_epoch(contributors=((), ()))
+    chain.append_epoch()
+
+    def compute_update(base, task, residual, compute=chain.learner.compute_update):
+        task_epochs.add(task.epoch)
+        return compute(base, task, residual)
+
+    monkeypatch.setattr(chain.learner, "compute_update", compute_update)
+    result = verify_chain(chain.archive, lambda: chain.learner)
+    assert (result.failures, result.update_count, task_epochs) == ([], 4, {1, chain.tip.state.epoch})
+
+
 def test_verification_stops_its_workers_or_lists_every_failure(create_stored_chain):
     chain = create_stored_chain()
     for forged_group in (0, None, 1, None):

@@ -35,6 +35,12 @@ def test_credit_table_lists_every_key_and_no_formula(create_stored_chain, start_
     assert "has no account" in run_loom(f"credits {url} --key {'0' * 192}").stderr
 
 
+def test_credit_table_has_no_formula_after_a_semicolon(create_stored_chain, run_loom):
+    chain = create_stored_chain(names=("ada;=1+1;x", 'b;" @x', "c;d", "dee")).append_epochs(1)
+    rows = csv.DictReader(io.StringIO(run_loom("credits", chain.directory.path).stdout))
+    assert [row["name"] for row in rows] == ["ada;'=1+1;x", "b;'\" @x", "c;d", "dee"]
+
+
 def test_interrupted_download_resumes(stored_chain, start_api, tmp_path, monkeypatch):
     mesh_client, path, byte_counts = MeshClient(start_api(stored_chain), stored_chain.run_id), tmp_path / "weights", []
     stream_response = client.stream_response

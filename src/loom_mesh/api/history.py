@@ -33,7 +33,7 @@ class NodeView(Protocol):
     def get_status(self) -> NodeStatus: ...
 
     def fetch_epoch(self, epoch: int, needs_delta: bool) -> bool:
-        """Start to download an old entry, and its delta if `needs_delta`. Return False if there is no peer."""
+        """Start to download an old entry, and its delta if `needs_delta`. Return False if no peer serves it."""
 
 
 class History:
@@ -52,6 +52,12 @@ class History:
 
     async def run_job(self, job: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job, *arguments)
+
+    async def run_throttled_job(self, job: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+        """Run `job` within the time budget that it shares with the replay."""
+        budget = self._restorer.budget
+        await asyncio.sleep(budget.get_throttle_seconds())
+        return await self.run_job(budget.charge_time()(job), *arguments)
 
     async def read_restored(self, epoch: int, read: Callable[[], Result]) -> Result:
         """Return `read()`. While it raises ChainError, fetch the entry of `epoch` and its proof from peers."""
@@ -82,7 +88,13 @@ class History:
         archive, deadline = self._node.archive, None
         load_nearest_tip = functools.partial(self._load_nearest_tip, epoch, self._cached_tip)
         is_fetchable = may_restore and archive.rules.genesis.predecessor  # Its initial weights cannot be recomputed.
-        tip = await (self.read_restored(0, load_nearest_tip) if is_fetchable else self.run_job(load_nearest_tip))
+        run_job = self.run_throttled_job if may_restore else self.run_job  # The loss curve has its own time share.
+        try:
+            tip = await run_job(load_nearest_tip)
+        except ChainError:
+            if not is_fetchable:
+                raise
+            tip = await self.read_restored(0, load_nearest_tip)
         try:
             while tip.state.epoch < epoch:
                 if may_restore:
@@ -93,7 +105,7 @@ class History:
                     deadline = await self.restore_delta(entry, deadline)
                 change = tip.state.assignments[0].adoption
                 adopted = (await self.load_tip(change.source_epoch, may_restore)).checkpoint if change else None
-                tip = await self.run_job(archive.advance_tip, self._learner, tip, adopted)
+                tip = await run_job(archive.advance_tip, self._learner, tip, adopted)
         finally:
             self._cache_tip(tip)  # A repeated request continues from here.
         return tip

@@ -2,6 +2,8 @@
 
 import contextlib
 import http.client
+import logging
+import threading
 import time
 from collections.abc import Iterator
 from typing import TypeVar
@@ -12,10 +14,13 @@ import msgspec
 from loom_mesh.learning.data.http_deadline import StrictResponse
 from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url
 
+logger = logging.getLogger(__name__)
+
 DEFAULT_TIMEOUT_SECONDS = 30.0
 MAX_JSON_BYTES = 32 << 20
 _READ_CHUNK_BYTES = 2**20
 _RETRY_INTERVAL_SECONDS = 1.0
+_WARNING_INTERVAL_SECONDS = 35.0  # Requests with the default timeout end before it.
 
 Value = TypeVar("Value")
 
@@ -41,15 +46,28 @@ _ERROR_TYPES: dict[int, type[ApiError]] = {
 
 def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
     """`timeout_seconds` limits each socket operation, and the time for which the request is repeated to a busy node."""
-    deadline = time.monotonic() + timeout_seconds
+    deadline, warning_time = time.monotonic() + timeout_seconds, time.monotonic() + _WARNING_INTERVAL_SECONDS
     while True:
         try:
             yield from _send_request(url, path, max_bytes, timeout_seconds)
             return
-        except NodeBusyError:
+        except NodeBusyError as error:
             if time.monotonic() + _RETRY_INTERVAL_SECONDS > deadline:
                 raise
+            if time.monotonic() >= warning_time:
+                warning_time = time.monotonic() + _WARNING_INTERVAL_SECONDS
+                logger.warning("%s; retrying for up to %.0f s", error, deadline - time.monotonic())
         time.sleep(_RETRY_INTERVAL_SECONDS)
+
+
+def _wait_for_response(connection: http.client.HTTPConnection, url: str) -> http.client.HTTPResponse:
+    message = "GET %s has no response yet; the node may be rebuilding an old epoch; waiting for up to %.0f s"
+    timer = threading.Timer(_WARNING_INTERVAL_SECONDS, logger.warning, (message, url, connection.timeout))
+    try:
+        timer.start()
+        return connection.getresponse()
+    finally:
+        timer.cancel()
 
 
 def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
@@ -62,7 +80,7 @@ def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -
         with contextlib.closing(connection_type(parts.hostname, port, timeout=timeout_seconds)) as connection:
             connection.response_class = StrictResponse
             connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path, headers=headers)
-            with connection.getresponse() as response:
+            with _wait_for_response(connection, url.rstrip("/") + path) as response:
                 if response.status != http.HTTPStatus.OK:
                     error_type = _ERROR_TYPES.get(response.status, ApiError)
                     error_type = NodeBusyError if response.getheader("Retry-After") else error_type

@@ -1,6 +1,7 @@
 """Gets the old deltas that clients need and this node lacks, with bounds on the work that the clients can cause."""
 
 import asyncio
+import contextlib
 import math
 import threading
 import time
@@ -13,7 +14,7 @@ from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
 
-# All requests together replay on one thread: for a burst, and then for this share of the time.
+# All requests together recompute old epochs for a burst, and then for this share of one thread's time.
 REPLAY_TIME_SHARE = 0.25
 REPLAY_BURST_SECONDS = 30.0
 REPLAY_IDLE_TIMEOUT_SECONDS = 600.0  # Then the replay's checkpoint and residuals are freed. Its deltas stay stored.
@@ -24,17 +25,37 @@ class RestorationPendingError(Exception):
     """A delta was not restored in time. Another request continues the work."""
 
 
+class TimeBudget:
+    """Limits the time that threads spend on old epochs."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._refill_time = -math.inf  # When the whole burst is available again.
+
+    def get_throttle_seconds(self) -> float:
+        return max(0.0, self._refill_time - REPLAY_BURST_SECONDS / REPLAY_TIME_SHARE - time.monotonic())
+
+    @contextlib.contextmanager
+    def charge_time(self) -> Iterator[None]:
+        start_time = time.monotonic()
+        try:
+            yield
+        finally:
+            refill_seconds = (time.monotonic() - start_time) / REPLAY_TIME_SHARE
+            with self._lock:
+                self._refill_time = max(self._refill_time, start_time) + refill_seconds
+
+
 class DeltaRestorer:
     def __init__(self, archive: Archive, learner: Learner, fetch_epoch: Callable[[int, bool], bool]) -> None:
         self._archive, self._learner, self._fetch_epoch = archive, learner, fetch_epoch
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-replay")
-        self._closed = threading.Event()
+        self._closed, self.budget = threading.Event(), TimeBudget()
         self._expiry_timer: asyncio.TimerHandle | None = None
         # Only the executor's thread changes these.
         self._replay: Iterator[int] | None = None
         self._restored_epoch, self._can_replay = 0, True
         self._missing_entry_epoch: int | None = None  # The replay needs every entry, also of other nodes' segments.
-        self._budget_refill_time = -math.inf  # When the whole burst is available again.
 
     def close(self) -> None:
         self._closed.set()
@@ -52,7 +73,7 @@ class DeltaRestorer:
         self._fetch_epoch(entry.block.epoch, True)
         try:
             async with asyncio.timeout_at(deadline):
-                while not await loop.run_in_executor(self._executor, self._continue_replay, entry):
+                while not await self._run_replay_step(entry):
                     if missing_epoch := self._missing_entry_epoch:
                         self._fetch_epoch(missing_epoch, False)
                     await asyncio.sleep(POLL_INTERVAL_SECONDS * (not self._can_replay))
@@ -62,8 +83,17 @@ class DeltaRestorer:
                 f"recomputed the chain up to epoch {self._restored_epoch}; repeat the request to continue"
             ) from None
 
-    def _get_throttle_seconds(self) -> float:
-        return max(0.0, self._budget_refill_time - REPLAY_BURST_SECONDS / REPLAY_TIME_SHARE - time.monotonic())
+    async def _run_replay_step(self, entry: LedgerEntry) -> bool:
+        """A failed replay ends the request only if no peer can supply the delta."""
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, self._continue_replay, entry)
+        except ChainError as error:
+            if not self._fetch_epoch(entry.block.epoch, True):
+                raise
+            if error.epoch == 0 and self._archive.rules.genesis.predecessor:
+                self._fetch_epoch(0, False)
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return False
 
     def _continue_replay(self, entry: LedgerEntry) -> bool:
         """Return True if the delta of `entry` is stored. Otherwise run one task or delta, if the budget allows it."""
@@ -71,19 +101,17 @@ class DeltaRestorer:
             return True
         next_epoch = self._restored_epoch + 1 if self._replay and self._restored_epoch < entry.block.epoch else 1
         self._missing_entry_epoch = None if self._archive.find_entry(next_epoch) else next_epoch
-        self._can_replay = not self._get_throttle_seconds() and self._missing_entry_epoch is None
+        self._can_replay = not self.budget.get_throttle_seconds() and self._missing_entry_epoch is None
         if not self._can_replay:
             return False
-        start_time, replay, self._replay = time.monotonic(), self._replay, None  # A failed replay starts again.
+        replay, self._replay = self._replay, None  # A failed replay starts again.
         if replay is None or self._restored_epoch >= entry.block.epoch:  # A part may have been damaged since.
             replay = restore_deltas(self._archive, self._learner, self._closed.is_set)
         try:
-            self._restored_epoch, self._replay = next(replay), replay
+            with self.budget.charge_time():
+                self._restored_epoch, self._replay = next(replay), replay
         except OSError as error:  # An unreachable data mirror.
             raise ChainError(entry.block.epoch, f"the delta is missing and cannot be recomputed: {error}") from None
-        finally:
-            refill_seconds = (time.monotonic() - start_time) / REPLAY_TIME_SHARE
-            self._budget_refill_time = max(self._budget_refill_time, start_time) + refill_seconds
         return False
 
     def _discard_replay(self) -> None:

@@ -21,6 +21,7 @@ from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.network.interface import Address
 
@@ -64,6 +65,9 @@ class _Routes:
             return await self._route_request(path, _parse_query(path, query), resources)
         except ChainError as error:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, f"{error}; ask another node") from None
+        except (DataError, DataUnavailableError):  # Its message names this node's paths and mirrors.
+            message = "this node cannot read the training data that rebuilding the epoch needs; ask another node"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message) from None
         except RestorationPendingError as error:
             raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, str(error)) from None
 
@@ -167,7 +171,7 @@ class _Routes:
             return latest
         await self._admit_history_request(resources)
         await self._history.restore_entry(epoch + 1)
-        return await self._history.run_job(self._node.archive.read_state, epoch)
+        return await self._history.run_throttled_job(self._node.archive.read_state, epoch)
 
     def _read_overview(self, state: ChainState, node_id: int | None) -> Response:
         entries = []

@@ -1,7 +1,7 @@
 """Replays the tasks of groups in order, and passes each group's residual on until its era ends."""
 
 import dataclasses
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import Generic, TypeVar
 
 from loom_mesh.chain.audit_cases import find_replay_start
@@ -32,16 +32,16 @@ class Replayer(Generic[Result]):
         self._genesis, self._read_tip, self._compute_update = genesis, read_tip, compute_update
         self._previous: dict[int, Result] = {}
 
-    def iterate_updates(self, epoch: int, only_group: int | None = None) -> Iterator[tuple[int, Result]]:
-        """Yield each group with its update of `epoch`.
+    def iterate_updates(self, epoch: int, groups: Container[int] | None = None) -> Iterator[tuple[int, Result]]:
+        """Yield each of `groups`, by default all, with its update of `epoch`.
 
-        The sketches and residuals are the chain's only if the preceding calls covered all earlier epochs of the era.
+        The sketches and residuals are the chain's only if earlier calls covered the group's epochs since its reset.
         """
         state, checkpoint = self._read_tip(get_base_epoch(self._genesis, epoch))
         for group, start_epoch in enumerate(state.get_assignment(epoch).residual_start_epochs):
             if start_epoch == epoch:
                 self._previous.pop(group, None)
-            if only_group in (None, group):
+            if groups is None or group in groups:
                 task = create_task(state, epoch, group)
                 self._previous[group] = self._compute_update(checkpoint, task, self._previous.get(group))
                 yield group, self._previous[group]

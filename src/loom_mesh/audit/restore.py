@@ -31,7 +31,8 @@ def restore_deltas(
                     cursor.read_tip(cursor_epoch)
                     yield epoch - 1
                 updates = {}
-                for group, update in replayer.iterate_updates(task_epoch):
+                groups = {group for group, start in enumerate(assignment.residual_start_epochs) if start <= task_epoch}
+                for group, update in replayer.iterate_updates(task_epoch, groups):
                     updates[group] = update
                     yield epoch - 1
             replayed_epoch = epoch

@@ -1,11 +1,11 @@
 """Verifies a chain from its genesis: certificates, weights roots, and the replay of every update and merge.
 
-A group's residual passes through every epoch of its era, so updates that were not merged are replayed too.
+An update that was not merged is replayed only if its residual passes into a merged one.
 """
 
 import collections
 import functools
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -78,13 +78,13 @@ def verify_chain(
     result = Verification(0, genesis.run_id)
     change_hashes: dict[int, dict[int, bytes]] = {}
     try:
-        _check_records(source, last_epoch)
+        list_groups = functools.partial(_list_used_groups, _check_records(source, last_epoch))
         learner = create_learner()
         epochs = replayed_epochs or range(1, last_epoch + 1)
         tip = load_verified_tip(source, learner, get_base_epoch(genesis, epochs.start), lambda _, items: items)
         parent = load_verified_state(source, epochs.start - 1)
         with open_update_pool(learner, create_learner, worker_count) as submit_update:
-            pending_epochs = _submit_epochs(source, learner, tip, epochs, submit_update)
+            pending_epochs = _submit_epochs(source, learner, tip, epochs, submit_update, list_groups)
             for pending in _read_ahead(pending_epochs, worker_count):
                 entry, updates = pending.entry, pending.wait_for_updates()
                 result.last_epoch, result.last_hash = entry.block.epoch, hash_block(entry.block)
@@ -126,14 +126,18 @@ def replay_update(
     if group not in (merged_groups := list(list_merged_groups(entry.manifest))):
         raise ValueError(f"{epoch=} has no merged update of {group=}; it has those of groups {merged_groups}")
     commitment, start_epochs = merged.commitments[group], merged.assignment.residual_start_epochs
-    only_group, groups = (group, [group]) if commitment else (None, merged_groups)
+    groups = [group] if commitment else merged_groups
     epochs = range(min(find_sketch_start(epoch, item, start_epochs[item]) for item in groups), epoch + 1)
+
+    def list_groups(assignment: Assignment) -> set[int]:
+        return {item for item in groups if start_epochs[item] <= assignment.epoch}
+
     learner = create_learner()
     base_epoch = get_base_epoch(source.rules.genesis, epochs[0])
     tip = load_verified_tip(source, learner, base_epoch, track_progress)
     with open_update_pool(learner, create_learner, min(worker_count, len(epochs))) as submit_update:
         pending_epochs = _read_ahead(
-            _submit_epochs(source, learner, tip, epochs, submit_update, only_group), worker_count
+            _submit_epochs(source, learner, tip, epochs, submit_update, list_groups), worker_count
         )
         for _, pending in zip(track_progress("Replaying", epochs), pending_epochs, strict=True):
             updates = pending.wait_for_updates()
@@ -154,15 +158,31 @@ def check_snapshots(archive: Archive, last_epoch: int) -> None:
                 raise ChainError(epoch, f"the stored snapshot does not match weights_root={root.hex()}") from None
 
 
-def _check_records(source: ChainSource, last_epoch: int) -> None:
-    """Find damaged records at once, not after replaying all epochs before them."""
+def _check_records(source: ChainSource, last_epoch: int) -> dict[tuple[int, int], int]:
+    """Find damaged records before any replay. Return the last merged epoch, by group and residual start epoch."""
+    last_merged_epochs = {}
     parent = source.rules.create_initial_state()
     for entry, state in iterate_ledger(source, last_epoch):
         if entry.block.beacon_signature and not source.rules.is_valid_header(parent, entry.block):
             raise ChainError(state.epoch, "the beacon_signature is not that of the block's leader")
+        committed_groups = {group for item in entry.manifest for group, _ in item.commitments}
+        used_groups = committed_groups.union(list_merged_groups(entry.manifest))
+        for group, start_epoch in enumerate(parent.assignments[0].residual_start_epochs):
+            if group in used_groups:
+                last_merged_epochs[group, start_epoch] = state.epoch
         parent = state
         for digest in list_part_digests(entry.manifest):
             source.read_blob(state.epoch, digest)
+    return last_merged_epochs
+
+
+def _list_used_groups(last_merged_epochs: Mapping[tuple[int, int], int], assignment: Assignment) -> set[int]:
+    """A credit period ends at a merged update and spans no reset, so the result covers all credited tasks too."""
+    return {
+        group
+        for group, start_epoch in enumerate(assignment.residual_start_epochs)
+        if assignment.epoch <= last_merged_epochs.get((group, start_epoch), 0)
+    }
 
 
 def _submit_epochs(
@@ -171,7 +191,7 @@ def _submit_epochs(
     first_base: Tip,
     epochs: range,
     submit_update: SubmitUpdate,
-    only_group: int | None = None,
+    list_groups: Callable[[Assignment], Container[int]],
 ) -> Iterator[_PendingEpoch]:
     genesis, tips = source.rules.genesis, collections.deque([first_base])
 
@@ -184,7 +204,8 @@ def _submit_epochs(
     for entry, tip in iterate_checkpoints(source, learner, first_base, epochs.stop - 1):
         tips.append(tip)
         if entry.block.epoch in epochs:
-            yield _PendingEpoch(entry, tip.state, dict(replayer.iterate_updates(entry.block.epoch, only_group)))
+            groups = list_groups(tip.state.recent[-1].assignment)
+            yield _PendingEpoch(entry, tip.state, dict(replayer.iterate_updates(entry.block.epoch, groups)))
 
 
 def _read_ahead(pending_epochs: Iterable[_PendingEpoch], worker_count: int) -> Iterator[_PendingEpoch]:

@@ -12,7 +12,8 @@ from loom_mesh.cli.formatting import escape_text
 from loom_mesh.cli.options import add_source_options, parse_count
 from loom_mesh.cli.sources import open_untrusted_source, require_current_run, select_epoch
 
-_FORMULA_PREFIXES = ("=", "+", "-", "@")  # A spreadsheet would evaluate a name that starts with one.
+# A spreadsheet would evaluate a cell that starts here. In many locales, it splits cells at semicolons.
+_FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-=+@])')
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -43,7 +44,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     for account in accounts:
         name = escape_text(account.name)
         credit = account.credit - earlier_credits.get(account.key_hash, 0)
-        name = "'" * name.lstrip().startswith(_FORMULA_PREFIXES) + name
+        name = _FORMULA_START.sub("'", name)
         writer.writerow([account.key_hash, account.public_key, name, credit, str(account.is_banned).lower()])
     return 0
 

@@ -198,7 +198,8 @@ class NodeCore:
     def fetch_epoch(self, epoch: int, needs_delta: bool) -> bool:
         self._sync.history.request_epoch(epoch, needs_delta)
         self.apply_effects()
-        return self.ledger.state.registry != (self.local.node_id,)
+        may_wait = self._sync.history.extend_client_wait(epoch, self.local.timing.epoch_seconds)
+        return may_wait and self.ledger.state.registry != (self.local.node_id,)
 
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying

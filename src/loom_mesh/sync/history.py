@@ -33,6 +33,8 @@ PARALLEL_BLOB_COUNT = 4
 MAX_TIMED_OUT_BLOB_COUNT = 2 * PARALLEL_BLOB_COUNT  # Per holding and scan.
 MAX_REQUEST_COUNT = 16
 REPAIR_TIMEOUT_TICKS = 8  # Without progress for this long, the next holding is repaired.
+CLIENT_TIMEOUT_TICKS = 4 * REPAIR_TIMEOUT_TICKS  # Without progress for this long, a client gets an error.
+MIN_CLIENT_TIMEOUT_SECONDS = 60.0
 SHARE_TIMEOUT_COUNT = 8  # After so many timeouts in a row, the rest of the share is unobtainable and blocks no join.
 WITNESS_COUNT = 6  # While over a third of these peers hold a part of the share, its timeouts do not count.
 MAX_LEAVER_COUNT = 32
@@ -57,6 +59,7 @@ class History:
         self._entries = EntryDownload(channels[Stream.OLD_LEDGER], archive.rules, self._store_entries)
         self._sources: list[bytes] = []
         self._requests: deque[Holding] = deque()
+        self._client_waits: dict[int, tuple[float, float]] = {}  # By epoch: the times of the first and last request.
         self._share: deque[Holding] = deque()
         self._scan: Iterator[Holding] = iter(())
         self._scan_state, self._scan_first_epoch, self._scan_tick_count = ledger.state, -1, 0
@@ -124,6 +127,14 @@ class History:
                 self.cancel_repair()
             self._requests.append(holding)
             self._check_next_holding()
+
+    def extend_client_wait(self, epoch: int, epoch_seconds: float) -> bool:
+        """Return False once clients have kept requesting `epoch` for the timeout, and no download has progressed."""
+        now = self._outbox.time()
+        waits = {key: times for key, times in self._client_waits.items() if now - times[1] < MIN_CLIENT_TIMEOUT_SECONDS}
+        start_time, _ = waits.get(epoch, (now, now))
+        self._client_waits = waits | {epoch: (start_time, now)}
+        return now - start_time < max(MIN_CLIENT_TIMEOUT_SECONDS, CLIENT_TIMEOUT_TICKS * epoch_seconds)
 
     def request_entry_for_peer(self, epoch: int) -> None:
         """Any peer can prompt this, so it must leave time for the scan."""
@@ -293,6 +304,7 @@ class History:
             self._store_entries()
 
     def _record_progress(self) -> None:
+        self._client_waits.clear()
         self._idle_tick_count = self._share_timeout_count = 0
 
     def _end_download(self) -> None:

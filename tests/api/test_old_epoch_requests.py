@@ -1,0 +1,76 @@
+"""Requests for epochs that a node must fetch or recompute."""
+
+import asyncio
+import contextlib
+import functools
+import time
+from types import SimpleNamespace
+from unittest.mock import MagicMock, Mock
+
+import pytest
+
+from loom_mesh.api import http_client, restoration
+from loom_mesh.api.history import History
+from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.sync import history as sync_history
+
+
+def test_peer_supplies_a_part_after_the_replay_has_failed(create_stored_chain, start_api, monkeypatch):
+    chain, replay = create_stored_chain().append_epochs(1), MagicMock()
+    part = chain.archive.read_blob(1, digest := chain.archive.read_entry(1).manifest[0].digest)
+    chain.archive.store.delete_blobs([digest])
+    replay.__next__.side_effect = ChainError(0, "the snapshot chunk is missing")
+
+    def fetch_epoch(epoch, needs_delta):
+        if replay.__next__.called:
+            chain.archive.write_values({}, [part])
+        return True
+
+    monkeypatch.setattr(restoration, "restore_deltas", lambda *arguments: replay)
+    monkeypatch.setattr(chain, "fetch_epoch", fetch_epoch)
+    path = f"/v1/checkpoints/1/parts/{digest.hex()}"
+    assert b"".join(http_client.stream_response(start_api(chain), path, len(part), 60)) == part
+
+
+def test_mirror_outage_gives_status_503(create_stored_chain, start_api, monkeypatch):
+    chain = create_stored_chain().append_epochs(2)
+    monkeypatch.setattr(chain.archive, "advance_tip", Mock(side_effect=DataUnavailableError("the mirror is down")))
+    with pytest.raises(http_client.MissingDataError, match=r"503.*training data"):
+        next(http_client.stream_response(start_api(chain), "/v1/checkpoints/1/weights", 2**30, 60))
+
+
+def test_applying_deltas_is_limited_to_the_time_share(create_stored_chain, monkeypatch):
+    chain, start_times, delta_seconds = create_stored_chain().append_epochs(3), [], 0.2
+
+    def advance_tip(learner, tip, adopted):
+        start_times.append(time.monotonic())
+        time.sleep(delta_seconds)
+        return chain.tips[tip.state.epoch + 1]
+
+    async def load_tip():
+        with contextlib.closing(History(chain, chain.learner)) as history:
+            await history.load_tip(2)
+
+    monkeypatch.setattr(restoration, "REPLAY_BURST_SECONDS", 0)
+    monkeypatch.setattr(chain.archive, "advance_tip", advance_tip)
+    asyncio.run(load_tip())
+    assert start_times[1] - start_times[0] >= 0.99 * delta_seconds / restoration.REPLAY_TIME_SHARE
+
+
+def test_client_reports_why_it_waits(create_stored_chain, start_api, monkeypatch, caplog):
+    chain, delays = create_stored_chain(), []
+    chain.status_fields = {"phase": "syncing", "is_caught_up": False}
+    monkeypatch.setattr(http_client, "time", SimpleNamespace(monotonic=lambda: sum(delays), sleep=delays.append))
+    with pytest.raises(http_client.NodeBusyError):
+        http_client.fetch_json(start_api(chain), "/v1/checkpoints/latest", dict, 100)
+    assert sum("catching up" in message for message in caplog.messages) == 2
+
+
+def test_wait_for_an_unobtainable_epoch_ends_and_a_later_request_waits_again():
+    outbox = Mock()
+    history = sync_history.History(outbox, b"key", Mock(), Mock(), Mock(), MagicMock(), False)
+    extend_wait = functools.partial(history.extend_client_wait, epoch_seconds=1)
+    requests = [(0, 5, True), (40, 5, True), (70, 5, False), (70, 6, True), (200, 5, True)]
+    for outbox.time.return_value, epoch, expected in requests:
+        assert extend_wait(epoch) == expected
