@@ -104,6 +104,20 @@ def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody
     assert "damaged" in run_loom(f"node --invitation {used[:-9]}").stderr
 
 
+@pytest.mark.parametrize("invitation_state", ["used", "revoked"])
+def test_doctor_fails_an_invitation_that_admits_no_key(run_loom, start_node, founder, request, invitation_state):
+    invitation = run_loom("invite --source ada").stdout.strip()
+    if invitation_state == "used":
+        wait_for_log(start_node("bob", f"--invitation {invitation}"), "bob", "2 nodes")
+    else:
+        assert submit_change(run_loom, f"revoke {invitation}").exit_status == 0
+    output = run_loom(f"doctor --device numpy --data-directory cyd --invitation {invitation}").stdout
+    (level,) = re.findall(r"^(\w+) +admission ", output, re.MULTILINE)
+    reason = "doctor does not read the used invitations of the chain"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert level == "FAIL"
+
+
 def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_node, founder):
     keys = [run_loom(f"steer keygen {index}.key").stdout.strip() for index in range(3)]
     Path("new.toml").write_text("[data]\nseed = 7")

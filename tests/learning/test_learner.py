@@ -1,6 +1,8 @@
+import contextlib
 import dataclasses
 import functools
 import hashlib
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -9,7 +11,7 @@ from msgspec.structs import replace
 
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.checkpoint import CheckpointFormatError
-from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.config import DataConfig, DataUnavailableError
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
 from loom_mesh.learning.interface import Task, TaskCancelledError, WeightedSlice
@@ -214,6 +216,21 @@ def test_deltas_need_no_data_after_a_prefetch():
         delta = merge_sketches(voter, settings, {0: update.slices})
         actual = voter.apply_delta(actual, settings, delta, voter.refresh_factors(actual))
     assert encode_checkpoint(voter, actual) == encode_checkpoint(learner, expected)
+
+
+def test_deltas_apply_during_a_mirror_outage_of_over_64_epochs(monkeypatch, request):
+    learner, settings, epoch_count = create_learner(depth=1), create_settings(), 70
+    checkpoint = learner.create_initial_checkpoint()
+    delta = merge_sketches(learner, settings, {0: run_epoch(learner, checkpoint, settings)[1].slices})
+    learner.prefetch_batches(checkpoint)
+    monkeypatch.setattr(learner, "dataset", Mock(sample_batch=Mock(side_effect=DataUnavailableError("status 503"))))
+    with contextlib.suppress(DataUnavailableError):
+        for _ in range(epoch_count):
+            checkpoint = learner.apply_delta(checkpoint, settings, delta)
+    assert checkpoint.epoch >= 64
+    reason = "deltas need shared batches, and a node prefetches those of 64 steps"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert checkpoint.epoch == epoch_count
 
 
 def test_inflated_sketch_takes_a_bounded_step():

@@ -1,0 +1,42 @@
+"""Departures must not give a hostile minority, or keys outside the registry, control of the chain."""
+
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from loom_mesh.audit.light_client import LightClient
+from loom_mesh.chain.transition import ChainError
+
+
+def test_departures_of_one_block_do_not_raise_a_hostile_tenth_over_a_third(create_chain, request):
+    chain, hostile_ids = create_chain(node_count=40), set(range(4))
+    registry = chain.append_block(chain.create_departure(*range(11, 40))).registry
+    assert hostile_ids <= set(registry)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="departures have no rate limit"))
+    assert 3 * len(hostile_ids) < len(registry)
+
+
+def test_new_client_refuses_a_history_that_only_departed_keys_signed(create_chain, request):
+    chain, fork = (create_chain(node_count=16, snapshot_interval_epochs=1) for _ in range(2))
+    departed_ids, remaining_ids, epoch = tuple(range(6)), tuple(range(6, 16)), 20
+    chain.append_block(chain.create_departure(*departed_ids))
+    # The source serves none of the fork's earlier blocks. They only construct a state with the forged registry.
+    fork.append_block(fork.create_departure(*remaining_ids))
+    for _ in range(epoch - 2):
+        chain.append_block()
+        fork.append_block()
+    chain.append_block()
+    assert (chain.state.registry, fork.state.registry) == (remaining_ids, departed_ids)
+    del fork.keys[len(departed_ids) :]
+    forged_entry = fork.create_entry()
+    source = SimpleNamespace(
+        rules=chain.rules,
+        trusted_checkpoint=None,
+        read_entry=lambda epoch: forged_entry,
+        read_parent_state=lambda block: fork.state,
+    )
+    reason = "a client trusts the keys of its latest known registry without a time limit"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    with contextlib.suppress(ChainError):
+        assert LightClient(source).read_state(epoch).registry == remaining_ids
