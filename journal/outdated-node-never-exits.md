@@ -1,7 +1,7 @@
 # A node of 0.2.0 that catches up after the upgrade never exits (open)
 
 **Found by** an independent tester of upgrades. A node of 0.2.0 that returns or joins after `loom steer upgrade 2 0.3.0` keeps
-syncing, far above its traffic cap, and does not name the release. One that runs during the activation exits as documented.
+syncing, far above its traffic cap, and does not name the release. One that runs during the activation usually exits.
 
 **Cause.** The activating block already yields a state of protocol 2, so 0.2.0 computes another root for it. A downloaded entry omits
 that root. The next entry's certificate therefore seems invalid, and 0.2.0 fetches it again, before it checks the protocol version.
