@@ -208,3 +208,11 @@ def test_watch_reports_a_full_disk(create_stored_chain, start_api, tmp_path, cap
     monkeypatch.setattr("tensorboardX.record_writer.RecordWriter.write", write_record)
     assert main(["watch", start_api(chain), "--tensorboard", str(tmp_path / "logs")]) == 2
     assert "No space left" in capsys.readouterr().err
+
+
+def test_adoption_of_diverged_weights_keeps_the_alarm(create_stored_chain, start_api, monkeypatch):
+    chain, losses = create_stored_chain().append_epochs(1), [5.5, 10.4]
+    state = chain.tip.state
+    chain.tips[-1] = chain.tip._replace(state=replace(state, controls=replace(state.controls, adoption_epoch=1)))
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
+    assert measure_alarms(chain, start_api) == ["divergence"]

@@ -239,7 +239,8 @@ class Monitor:
         loop, archive, epoch = asyncio.get_running_loop(), self.node.archive, tip.state.epoch
         if (adoption_epoch := tip.state.controls.adoption_epoch) > epoch:
             return
-        if not (self._baseline or adoption_epoch) and epoch and loss > DIVERGENCE_RATIO * self._uniform_loss:
+        has_baseline = self._baseline and self._baseline.adoption_epoch >= adoption_epoch
+        if not has_baseline and epoch and loss > DIVERGENCE_RATIO * self._uniform_loss:
             with contextlib.suppress(ChainError, OSError):  # The loss has either risen, or started even higher.
                 initial = await loop.run_in_executor(self._executor, archive.read_nearest_snapshot, self.learner, 0)
                 loss = min(loss, await self._compute_loss(initial, VALIDATION_TOKEN_COUNT) or loss)

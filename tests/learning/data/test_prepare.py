@@ -334,6 +334,7 @@ def test_corpus_with_nested_fields_and_a_damaged_first_record_stops_the_command(
         '[{"code": "E1", "content": "a"}]',
         '[\n {\n  // Comment\n  "text": "a"\n }\n]',
         '[{"text": "a",}]',
+        '{"features": [\n{"properties": {"code": "a"}}\n]}',
     ],
 )
 def test_json_fixture_with_a_text_field_is_skipped(tmp_path, json_lines_path, content):

@@ -74,6 +74,7 @@ def test_ignoring_senders_of_invalid_signatures_bounds_their_cost(monkeypatch, r
         NodeCore, "_route_effect", lambda core, effect: isinstance(effect, IgnoreSender) or route_effect(core, effect)
     )
     assert max(attacked_seconds, 1.05 * usual_seconds) < measure_busy_seconds("invalid_signatures")
+    assert attacked_seconds < 1.3 * usual_seconds
     request.applymarker(pytest.mark.xfail(strict=True, reason="two attackers add 10 to 25% to the processor time"))
     assert attacked_seconds < 1.05 * usual_seconds
 

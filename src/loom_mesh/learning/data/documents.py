@@ -1,6 +1,7 @@
 """Reading documents from source files, JSON and Parquet."""
 
 import codecs
+import contextlib
 import functools
 import gzip
 import io
@@ -156,10 +157,12 @@ def _check_record_length(length: int) -> None:
 
 def _resembles_corpus(head: bytes, text_field: str | None, is_malformed: bool) -> bool:
     """Return whether a file that starts with `head` holds documents, although its first record is unusable."""
-    names = "|".join(map(re.escape, DEFAULT_TEXT_FIELDS if text_field is None else [text_field]))
-    field = rb'"(?:%b)"\s*:\s*"' % names.encode()
-    if re.search(rb"\n\{[^\n]*" + field, head):
-        return True
+    names = DEFAULT_TEXT_FIELDS if text_field is None else [text_field]
+    for line in re.findall(rb"\n(\{.*)", head):
+        with contextlib.suppress(ValueError, RecursionError):
+            if sum(isinstance(value, str) for value in map(json.loads(line).get, names)) == 1:
+                return True
+    field = rb'"(?:%b)"\s*:\s*"' % "|".join(map(re.escape, names)).encode()
     is_configuration = re.search(rb"\n[ \t]*/[/*]|[^\\]\",\s*(?:[}\]]|//)", head)  # Comments or trailing commas.
     return is_malformed and not is_configuration and bool(re.match(rb"(?s)\s*\[\s*\{.*" + field, head))
 
