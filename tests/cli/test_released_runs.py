@@ -189,3 +189,18 @@ def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_we
         checkpoint = archive.read_snapshot(create_learner(genesis.config, device="numpy"), 0).checkpoint
     np.testing.assert_equal(dict(checkpoint.tensors), dict(stored_chain.tip.checkpoint.tensors))
     assert run_loom("verify empty --last-epoch 3 --device numpy --workers 1").exit_status == 0
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("directory", ["diverged"], indirect=True)
+def test_overflow_is_not_reported_as_a_mismatch(directory, run_loom):
+    result = run_loom("verify --device numpy", directory.path)
+    assert (result.exit_status, "epoch 2 cannot be replayed" in result.stderr) == (2, True)
+    assert run_loom("verify --device numpy --last-epoch 1", directory.path).exit_status == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the results of release 0.1.0 after an overflow are not reproduced")
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("directory", ["diverged"], indirect=True)
+def test_verify_replays_an_overflow(directory, run_loom):
+    assert run_loom("verify --device numpy --last-epoch 2", directory.path).exit_status == 0

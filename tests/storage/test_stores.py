@@ -269,3 +269,22 @@ def test_crash_before_the_mirror_is_written_does_not_commit_the_rest_of_the_batc
         with pytest.raises(SystemExit):
             store.write_batch({VOTE_LOG_KEY: b"new log", "nonce": b"discarded"})
         assert (store.read_record(VOTE_LOG_KEY), store.read_record("nonce")) == (b"discarded", b"pending")
+
+
+def test_reader_on_a_read_only_mount_follows_a_node_that_starts_later(tmp_path, monkeypatch):
+    with DiskStore(tmp_path / "store") as writer:
+        writer.write_batch({"old": b"1"})
+
+    def open_without_shared_index(store, read_only, lockless_options, open_connection=DiskStore._open_connection):
+        if not lockless_options:
+            raise sqlite3.OperationalError("unable to open database file")
+        return open_connection(store, read_only, lockless_options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(DiskStore, "_open_connection", open_without_shared_index)
+        reader = DiskStore(tmp_path / "store", read_only=True)
+    with reader:
+        assert reader.read_record("old") == b"1"
+        with DiskStore(tmp_path / "store") as writer:
+            writer.write_batch({"new": b"2"})
+            assert (reader.read_record("new"), reader.read_record("old"), reader.is_corrupt) == (b"2", b"1", False)

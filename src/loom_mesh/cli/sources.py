@@ -22,6 +22,8 @@ from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
 
+MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
+
 
 @contextlib.contextmanager
 def open_any_source(
@@ -136,7 +138,12 @@ def get_run_id(source: ChainSource | ReleasedRun) -> bytes:
 def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_count: int) -> LearnerFactory:
     thread_count = None if worker_count == 1 else 1
     return functools.partial(
-        create_learner, source.rules.genesis.config, arguments.training_data, arguments.device, thread_count
+        create_learner,
+        source.rules.genesis.config,
+        arguments.training_data,
+        arguments.device,
+        thread_count,
+        outage_timeout_seconds=MIRROR_OUTAGE_TIMEOUT_SECONDS,
     )
 
 

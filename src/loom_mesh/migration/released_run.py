@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.transition import ChainError
@@ -132,6 +133,12 @@ class ReleasedReplayer:
         checkpoint = self._learner.apply_delta(parent, block.epoch, slices)
         encoding = self._learner.codec.encode_checkpoint(checkpoint)
         if hash_bytes(build_index_blobs(encoding, self._plan.chunk_bytes)[-1]) != block.weights_root:
+            if _has_overflow(checkpoint):
+                raise ValueError(
+                    f"epoch {block.epoch} cannot be replayed: the training diverged and overflowed, where the results "
+                    f"of release 0.1.0 depend on the backend; verify with --last-epoch {parent.epoch}, or export that "
+                    f"epoch or one of the snapshots {self._run.store.list_snapshots()}"
+                )
             raise ChainError(block.epoch, f"the weights do not match weights_root={block.weights_root.hex()}")
         return checkpoint
 
@@ -151,6 +158,11 @@ class ReleasedReplayer:
         for index in range(len(masks)):
             if merge_stage(index, len(fan_ins), 0 if fan_ins else index) != self._read_slice(entry, index):
                 raise ChainError(epoch, f"delta slice {index} is not the merge of its contributors' sketches")
+
+
+def _has_overflow(checkpoint: SketchCheckpoint) -> bool:
+    steps = np.array([basis.step for basis in checkpoint.bases.dense.values()])
+    return not all(np.isfinite(array).all() for array in (steps, checkpoint.overlap, *checkpoint.weights.values()))
 
 
 def _create_commitment(update: Update) -> Commitment:

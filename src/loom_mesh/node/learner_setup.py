@@ -27,10 +27,13 @@ def create_learner(
     device: str = "auto",
     thread_count: int | None = None,
     cache_directory: Path | None = None,
+    outage_timeout_seconds: float = 0.0,
 ) -> SketchLearner:
     """Raise ValueError if the device fails the self-test or the data differs. `thread_count` limits the process."""
     try:
-        dataset = open_dataset(config.data, config.model.vocabulary_size, data_location, cache_directory)
+        dataset = open_dataset(
+            config.data, config.model.vocabulary_size, data_location, cache_directory, outage_timeout_seconds
+        )
     except (DataError, OSError) as error:
         advice = "pass a copy or a mirror of the run's data as --training-data"
         raise DataError(f"cannot use the training data: {error}; {advice}") from error
@@ -57,7 +60,7 @@ def create_learner(
         """A mistake in steered data must cost tasks only, so that the mesh can finalize its correction."""
         try:
             location = data_location if data.location == config.data.location else find_data_copy(data, data_location)
-            return open_dataset(data, config.model.vocabulary_size, location, cache_directory)
+            return open_dataset(data, config.model.vocabulary_size, location, cache_directory, outage_timeout_seconds)
         except (DataError, OSError) as error:
             raise DataUnavailableError(f"cannot use the run's new data: {error}", NEW_DATA_RETRY_SECONDS) from error
 

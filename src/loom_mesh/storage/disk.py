@@ -67,19 +67,14 @@ class DiskStore:
         self._write_lock, self._read_lock, self._blob_file_lock = Lock(), Lock(), Lock()
         if read_only and not (directory / DATABASE_NAME).is_file():
             raise FileNotFoundError(f"{directory} holds no node store: {DATABASE_NAME} is missing")
+        self._lockless_versions: dict[str, tuple[int, int]] | None = None  # Set for a reader without locks.
         with self._translate_errors("open"):
+            if read_only:
+                self._open_read_only()
+                return
             try:
                 self._open_connections(read_only)
-            except sqlite3.OperationalError:
-                if not read_only:
-                    raise
-                # On a full or read-only disk, SQLite cannot create the shared index of its log. No node runs there,
-                # since that index would exist, so the reader needs no lock and can index the log in its own memory.
-                has_log = (directory / f"{DATABASE_NAME}-wal").exists()
-                self._open_connections(read_only, "&vfs=unix-none" if has_log else "&immutable=1")
             except CorruptStoreError as error:
-                if read_only:
-                    raise
                 logger.warning("%s; moved it to %s and starting with an empty store", error, self._move_aside())
                 self._open_connections(read_only)
                 if vote_log := read_mirror(directory / VOTE_LOG_KEY):
@@ -200,6 +195,18 @@ class DiskStore:
     def _query_rows(self, query: str, *parameters: object) -> list[Any]:
         try:
             with self._translate_errors("read from"), self._read_lock:
+                while self._lockless_versions is not None:
+                    try:
+                        rows = self._reader.execute(query, parameters).fetchall()
+                        if self._lockless_versions == self._read_file_versions():
+                            return rows
+                    except sqlite3.Error:
+                        if self._lockless_versions == self._read_file_versions():
+                            raise
+                    # A node has started, so cached pages may be stale.
+                    self._reader.close()
+                    self._writer.close()
+                    self._open_read_only()
                 return self._reader.execute(query, parameters).fetchall()
         except StorageError as error:
             logger.warning("%s", error)
@@ -238,6 +245,26 @@ class DiskStore:
             with contextlib.suppress(OSError):  # SQLite reports some writes to a full disk as a plain I/O error.
                 message += f" ({shutil.disk_usage(self.directory.parent).free >> 20} MiB free)"
             raise StorageError(message) from error
+
+    def _open_read_only(self) -> None:
+        versions = self._read_file_versions()
+        try:
+            self._open_connections(True)
+            self._lockless_versions = None
+        except sqlite3.OperationalError:
+            # On a full or read-only disk, SQLite cannot create the shared index of its log. No node runs there,
+            # since that index would exist, so the reader needs no lock and can index the log in its own memory.
+            self._open_connections(True, "&vfs=unix-none" if "-wal" in versions else "&immutable=1")
+            self._lockless_versions = versions
+
+    def _read_file_versions(self) -> dict[str, tuple[int, int]]:
+        """Return the size and modification time of the database and its log, by suffix."""
+        versions = {}
+        for suffix in ("", "-wal"):
+            with contextlib.suppress(FileNotFoundError):
+                status = (self.directory / f"{DATABASE_NAME}{suffix}").stat()
+                versions[suffix] = status.st_size, status.st_mtime_ns
+        return versions
 
     def _open_connections(self, read_only: bool, lockless_options: str = "") -> None:
         if not read_only:

@@ -421,3 +421,23 @@ def test_outage_of_several_given_mirrors_is_temporary(config, mirror, tmp_path):
     with pytest.raises(DataUnavailableError) as failure:
         open_dataset(msgspec.structs.replace(config, location=str(tmp_path / "missing")), 256, [mirror.url] * 2)
     assert failure.value.is_temporary
+
+
+@pytest.mark.parametrize(("status", "outage_seconds"), [(503, 60), (503, 700), (404, 60)])
+def test_open_dataset_waits_only_for_a_temporary_outage_within_its_timeout(
+    config, mirror, status, outage_seconds, monkeypatch
+):
+    dataset = open_dataset(config, 2**16, mirror.url, outage_timeout_seconds=600)
+    end_time = file_store.time.monotonic() + outage_seconds
+
+    def read_range(store, *arguments, read=file_store.HttpStore.read_range):
+        if file_store.time.monotonic() < end_time:
+            raise DataUnavailableError(f"{status=}", is_temporary=status == 503)
+        return read(store, *arguments)
+
+    monkeypatch.setattr(file_store.HttpStore, "read_range", read_range)
+    if (status, outage_seconds) == (503, 60):
+        assert (dataset.sample_batch(b"", 4, 8) == open_dataset(config, 2**16).sample_batch(b"", 4, 8)).all()
+    else:
+        with pytest.raises(DataUnavailableError, match=f"{status=}"):
+            dataset.sample_batch(b"", 4, 8)

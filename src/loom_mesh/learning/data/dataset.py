@@ -35,10 +35,12 @@ def open_dataset(
     vocabulary_size: int,
     location_override: DataLocations = None,
     cache_directory: Path | None = None,
+    outage_timeout_seconds: float = 0.0,
 ) -> Dataset:
     """Open the data at `location_override` or `config.location`, and check it against the hashes in `config`.
 
     Reads from a mirror are kept in `cache_directory`, from which the data later opens without a request.
+    Once the data is open, a read waits for up to `outage_timeout_seconds` while the mirrors are down.
     """
     if config.source == "synthetic":
         return SyntheticDataset(config.seed, vocabulary_size)
@@ -53,6 +55,7 @@ def open_dataset(
         _check_vocabulary_size(store.location, dataset.manifest.vocabulary_size, vocabulary_size)
         if not dataset.is_cached:
             dataset.probe_shards()
+    store.outage_timeout_seconds = outage_timeout_seconds
     return MixtureDataset(datasets, [item.weight for item in config.mixture]) if config.mixture else datasets[0]
 
 

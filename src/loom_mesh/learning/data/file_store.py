@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import logging
 import math
 import os
 import random
@@ -15,6 +16,8 @@ from urllib.parse import quote, urlsplit
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url, remove_credentials
+
+logger = logging.getLogger(__name__)
 
 HTTP_CONNECTION_COUNT = 16
 HTTP_TIMEOUT_SECONDS = 20.0
@@ -141,6 +144,7 @@ class ReplicatedStore:
         ]
         self._backoffs = {store: _Backoff() for store in self._stores if is_url(store.location)}
         self.location = self._stores[0].location
+        self.outage_timeout_seconds = 0.0  # A read retries temporary failures for this much longer.
 
     def read_verified(self, read_data: Callable[[FileStore], Result]) -> Result:
         """Return the first result of `read_data` that passes its checks, or raise DataUnavailableError."""
@@ -156,7 +160,10 @@ class ReplicatedStore:
                     errors.append(error)
             failure = combine_errors(errors)
             if time.monotonic() + failure.retry_after_seconds > deadline:
-                raise failure
+                end_time = deadline + self.outage_timeout_seconds
+                if not failure.is_temporary or time.monotonic() + failure.retry_after_seconds > end_time:
+                    raise failure
+                logger.warning("%r; retrying for up to %.0f s", str(failure), end_time - time.monotonic())
             time.sleep(failure.retry_after_seconds)
 
 
