@@ -37,6 +37,7 @@ from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update
+from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
@@ -48,7 +49,7 @@ from loom_mesh.storage.archive import Archive
 class StoredChain:
     """Signs whatever it is told to with every key, and stands in for the node behind the API."""
 
-    def __init__(self, path, names=("ada", "bob", "cyd", "dee"), **mesh_settings):
+    def __init__(self, path, names=("ada", "bob", "cyd", "dee"), data=None, **mesh_settings):
         self.keys = [NodeKey(hash_values("stored chain", index)) for index in range(len(names))]
         members = [create_member(key, names[i], ("127.0.0.1", 1 + i)) for i, key in enumerate(self.keys)]
         defaults = {
@@ -60,6 +61,7 @@ class StoredChain:
         }
         config = RunConfig(
             model=MODEL_PRESETS["tiny"],
+            data=data or DataConfig(),
             training=TrainingConfig(local_step_count=4, sequences_per_step=2),
             mesh=MeshConfig(group_count=2, **defaults | mesh_settings),
         )

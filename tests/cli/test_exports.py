@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from loom_mesh.api import client
 from loom_mesh.api.http_client import ApiError
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.model_config import MODEL_PRESETS
 
 
@@ -87,3 +89,17 @@ def test_download_from_another_source_does_not_select_the_epoch(run_loom, stored
         patch.setattr(client.RemoteArchive, "download_checkpoint", write_one_byte)
         assert run_loom("export --epoch 2 --output-directory model", start_api(stored_chain)).exit_status == 2
     assert "epoch 6," in run_loom("export --output-directory model", start_api(stored_chain)).stdout
+
+
+def test_export_proves_its_tokenizer_without_the_shards(run_loom, create_stored_chain):
+    Path("input.txt").write_text("value = 1\n" * 1000)
+    run_loom("data prepare input.txt --output-directory data")
+    chain = create_stored_chain(data=pin_data_config(DataConfig("shards", "data"))).append_epochs(1)
+    assert run_loom("export --device numpy --output-directory model", chain.directory.path).exit_status == 0
+    Path("data").rename("elsewhere")
+    assert run_loom("verify --model model", chain.directory.path).exit_status == 0
+    manifest, tokenizer = json.loads(Path("model/certificate.json").read_text())["tokenizer_proof"]
+    for proof in ([manifest, manifest], [tokenizer, tokenizer]):
+        update_json("certificate.json", tokenizer_proof=proof)
+        result = run_loom("verify --model model", chain.directory.path)
+        assert (result.exit_status, "tokenizer_proof" in result.stderr) == (1, True)

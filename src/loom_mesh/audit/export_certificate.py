@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import NDArray
 
 from loom_mesh.chain.genesis import Genesis
@@ -13,6 +13,7 @@ from loom_mesh.crypto.blob_tree import Buffer, build_index_over_digests, split_c
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.checkpoint import CheckpointCodec, list_tensor_types
+from loom_mesh.learning.data.tokenizer_proof import TokenizerProof
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.matrices import list_matrices
 
@@ -27,6 +28,7 @@ class ExportCertificate(Struct, frozen=True, forbid_unknown_fields=True):
     # Per chunk of the checkpoint: its digest if it holds no weights, and otherwise its other bytes.
     remainders: tuple[bytes, ...]
     version: Literal[1] = 1
+    tokenizer_proof: TokenizerProof | UnsetType = UNSET  # Of a run on shards. Release 0.2.0 wrote none.
 
 
 def create_export_certificate(genesis: Genesis, checkpoint: Checkpoint, block_hash: str) -> ExportCertificate:

@@ -7,6 +7,8 @@ import sys
 from pathlib import Path
 
 import safetensors.numpy
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from loom_mesh.api.client import RemoteArchive
 from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, create_export_certificate
@@ -17,7 +19,9 @@ from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_untrusted_source, select_epoch
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.learning.data.dataset import load_tokenizer_definition
 from loom_mesh.learning.data.output_directory import create_output_directory
+from loom_mesh.learning.data.tokenizer_proof import create_tokenizer_proof
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file, write_model_files
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.weights import view_weights
@@ -36,7 +40,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     with open_untrusted_source(arguments) as source, create_output_directory(arguments.output_directory) as directory:
         genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
         config, certificate = genesis.config, None
-        json_files = create_json_files(config.model, config.data, arguments.training_data)
+        tokenizer = load_tokenizer_definition(config.data, config.model.vocabulary_size, arguments.training_data)
+        tokenizer_proof = create_tokenizer_proof(config.data, arguments.training_data) or UNSET
         # It outlasts a failure, under the lock of `directory`.
         download_directory = (
             directory.with_name("download")
@@ -50,9 +55,9 @@ def run_command(arguments: argparse.Namespace) -> int:
             checkpoint, checkpoint_hash = _load_checkpoint(source, arguments, epoch, download_directory)
             weights = view_weights(config.model, checkpoint.tensors)
             certificate = create_export_certificate(source.rules.genesis, checkpoint, checkpoint_hash)
-        write_model_files(weights, config.model, json_files, directory)
+        write_model_files(weights, config.model, create_json_files(config.model, config.data, tokenizer), directory)
         if certificate and epoch:
-            write_json(directory / CERTIFICATE_FILE_NAME, certificate)
+            write_json(directory / CERTIFICATE_FILE_NAME, replace(certificate, tokenizer_proof=tokenizer_proof))
         shutil.rmtree(download_directory.parent, ignore_errors=True)
     weights_hash = hash_weights_file(arguments.output_directory / WEIGHTS_FILE_NAME)
     print_fields(

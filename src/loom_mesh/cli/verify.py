@@ -8,6 +8,7 @@ from loom_mesh.audit.export_files import check_export_files
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.audit.verify import Verification, check_snapshots, verify_chain
+from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
@@ -15,6 +16,9 @@ from loom_mesh.cli.options import add_replay_options, parse_count, parse_path
 from loom_mesh.cli.resources import select_worker_count
 from loom_mesh.cli.sources import bind_learner, open_untrusted_source, require_current_run, select_epoch
 from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import load_tokenizer_definition
+from loom_mesh.learning.data.tokenizer import TokenizerDefinition
+from loom_mesh.learning.data.tokenizer_proof import verify_tokenizer_proof
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file
 from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
@@ -92,7 +96,9 @@ def _verify_model(arguments: argparse.Namespace) -> int:
             raise ValueError(f"they do not match weights_root={entry.block.weights_root.hex()}")
     except ValueError as error:
         raise ChainError(epoch, f"{arguments.model} does not hold the weights of this epoch: {error}") from None
-    json_files = create_json_files(genesis.config.model, genesis.config.data, arguments.training_data)
+    json_files = create_json_files(
+        genesis.config.model, genesis.config.data, _load_tokenizer(genesis.config, certificate, arguments)
+    )
     try:
         check_export_files(arguments.model, genesis.config.model, json_files)
     except (ValueError, RecursionError) as error:
@@ -100,6 +106,16 @@ def _verify_model(arguments: argparse.Namespace) -> int:
     checkpoint = f"epoch {epoch}, hash {certificate.hash}"
     print_fields([("Run id", certificate.run_id), ("Checkpoint", checkpoint), ("Weights hash", weights_hash)])
     return 0
+
+
+def _load_tokenizer(
+    config: RunConfig, certificate: ExportCertificate, arguments: argparse.Namespace
+) -> TokenizerDefinition:
+    if not certificate.tokenizer_proof:
+        return load_tokenizer_definition(config.data, config.model.vocabulary_size, arguments.training_data)
+    if (tokenizer := verify_tokenizer_proof(config.data, certificate.tokenizer_proof)) is None:
+        raise ChainError(certificate.epoch, "the certificate's tokenizer_proof does not match the run's data")
+    return tokenizer
 
 
 def _verify_released_run(run: ReleasedRun, arguments: argparse.Namespace, last_epoch: int) -> Verification:

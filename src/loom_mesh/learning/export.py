@@ -11,9 +11,9 @@ import safetensors.numpy
 
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.data.config import DataConfig
-from loom_mesh.learning.data.dataset import DataLocations, load_tokenizer_definition
+from loom_mesh.learning.data.dataset import load_tokenizer_definition
 from loom_mesh.learning.data.output_directory import create_output_directory
-from loom_mesh.learning.data.tokenizer import create_byte_tokenizer_definition, name_byte_markers
+from loom_mesh.learning.data.tokenizer import TokenizerDefinition, create_byte_tokenizer_definition, name_byte_markers
 from loom_mesh.learning.llama_config import create_llama_config
 from loom_mesh.learning.model_config import ModelConfig, split_llama_tensors
 
@@ -28,14 +28,14 @@ def export_model(
     data_location_override: str | Path | None = None,
 ) -> None:
     """Create `output_directory`, which `AutoModelForCausalLM` and `AutoTokenizer` load with `from_pretrained`."""
-    json_files = create_json_files(model, data, data_location_override)
+    tokenizer = load_tokenizer_definition(data, model.vocabulary_size, data_location_override)
+    json_files = create_json_files(model, data, tokenizer)
     with create_output_directory(output_directory) as staging_directory:
         write_model_files(weights, model, json_files, staging_directory)
 
 
-def create_json_files(model: ModelConfig, data: DataConfig, data_location_override: DataLocations) -> dict[str, object]:
+def create_json_files(model: ModelConfig, data: DataConfig, tokenizer: TokenizerDefinition) -> dict[str, object]:
     """Return the content of the configuration and tokenizer files, by name."""
-    tokenizer = load_tokenizer_definition(data, model.vocabulary_size, data_location_override)
     tokenizer_config = {
         "tokenizer_class": "PreTrainedTokenizerFast",
         "model_max_length": model.sequence_length,

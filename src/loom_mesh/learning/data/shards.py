@@ -43,7 +43,7 @@ class ShardDataset(TokenStreamDataset):
         cached_content = cache.read_content(bytes.fromhex(expected_hash), None) if cache else None
         content = cached_content or store.read_verified(functools.partial(self._read_manifest, expected_hash))
         self.manifest, self.content_hash = decode_manifest(content), hashlib.sha256(content).hexdigest()
-        self.is_cached = cached_content is not None
+        self.manifest_content, self.is_cached = content, cached_content is not None
         if cache and not self.is_cached:
             cache.write_content(content, is_block=False)
         self._shard_offsets = [0, *itertools.accumulate(shard.token_count for shard in self.manifest.shards)]
