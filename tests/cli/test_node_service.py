@@ -96,9 +96,18 @@ def test_unfinished_departure_stops_at_the_daily_traffic_limit(run_loom, monkeyp
     options = "--device numpy --no-api --outbound-only --listen 127.0.0.1:0 --daily-traffic 5MB"
     assert (result := run_loom(f"node --genesis genesis.json {options}")).exit_status == 0, result.stderr
     byte_count = json.loads(Path("default/traffic.json").read_bytes())["byte_count"]
-    assert limit_bytes <= byte_count <= limit_bytes + cap_bytes
+    assert limit_bytes - cap_bytes <= byte_count <= limit_bytes
     assert ["--daily-traffic is used up" in error for error in status_errors] == ([] if is_signaled else [True])
     assert any(DataDirectory(Path("default")).store_path.iterdir())
+
+
+@pytest.mark.parametrize(("limit", "expected_cap_count"), [("1MB", 4), ("1GB", 16)])
+def test_departure_reserve_is_at_most_half_of_the_daily_limit(run_loom, monkeypatch, limit, expected_cap_count):
+    calls = []
+    monkeypatch.setattr(node, "_run_when_allowed", lambda *arguments: calls.append(arguments))
+    assert run_loom(f"node --genesis genesis.json --daily-traffic {limit}").exit_status == 0
+    reserve_bytes, cap_bytes = calls[0][2:4]
+    assert reserve_bytes // cap_bytes == expected_cap_count
 
 
 def test_start_on_a_full_disk_frees_the_reserve_and_then_waits_for_space(run_loom, monkeypatch):

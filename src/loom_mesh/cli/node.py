@@ -42,7 +42,8 @@ from loom_mesh.storage.interface import StorageError
 logger = logging.getLogger(__name__)
 
 PAUSE_POLL_SECONDS = 1.0
-LEAVE_EPOCH_COUNT = 4  # A node stops this many traffic caps short of its daily limit, since it votes while it leaves.
+LEAVE_EPOCH_COUNT = 16  # Traffic caps reserved for a departure, up to half of the daily limit.
+MIN_DAILY_EPOCH_COUNT = 8  # The smallest daily limit, in traffic caps.
 MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still has their facts.
 
 
@@ -136,16 +137,19 @@ def _run_node(arguments: argparse.Namespace) -> int:
     logger.info("secret key: %s", directory.key_path)
     if arguments.device == "auto" and (explanation := explain_unused_gpu()):
         logger.warning("%s", explanation)
-    reserve_bytes = LEAVE_EPOCH_COUNT * files.genesis.plan.traffic_cap_bytes
-    if (arguments.daily_traffic or math.inf) < 2 * reserve_bytes:
-        raise ValueError(f"--daily-traffic must be at least {format_bytes(2 * reserve_bytes)} for this run")
+    cap_bytes, limit_bytes = files.genesis.plan.traffic_cap_bytes, arguments.daily_traffic or math.inf
+    if limit_bytes < (min_limit_bytes := MIN_DAILY_EPOCH_COUNT * cap_bytes):
+        raise ValueError(f"--daily-traffic must be at least {format_bytes(min_limit_bytes)} for this run")
+    reserve_bytes = int(min(LEAVE_EPOCH_COUNT * cap_bytes, limit_bytes / 2))
 
     def store_options(_: object) -> None:
         if arguments.training_data:  # The start has validated it.
             store_data_locations(directory, arguments.training_data)
 
     try:
-        _run_when_allowed(options, participation, reserve_bytes, ProgressLog(key.transport_key), store_options)
+        _run_when_allowed(
+            options, participation, reserve_bytes, cap_bytes, ProgressLog(key.transport_key), store_options
+        )
     except (KeyboardInterrupt, Exception) as error:
         if not is_interruption(error):  # A signal during a pause or the start is a regular stop too.
             raise
@@ -157,6 +161,7 @@ def _run_when_allowed(
     options: NodeOptions,
     participation: Participation,
     reserve_bytes: int,
+    cap_bytes: int,
     progress: "ProgressLog",
     on_started: Callable[[object], None],
 ) -> None:
@@ -179,7 +184,7 @@ def _run_when_allowed(
 
     def is_traffic_exhausted(total_bytes: int) -> bool:
         participation.record_traffic(total_bytes, now := datetime.datetime.now())
-        return participation.is_traffic_exhausted(now)
+        return participation.is_traffic_exhausted(now, cap_bytes)  # A margin for the traffic between two checks.
 
     components = NodeComponents(
         on_event=progress.log_event,
