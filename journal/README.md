@@ -101,3 +101,147 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One scenario format, home routers and a progress verdict](one-scenario-format.md)
 - [The test bed's network and checker](testbed.md) †
 - [A simulator that reaches 10,000 nodes and can fail](simulator-design.md) †
+
+## Bugs
+
+- [Open bugs](open-bugs.md)
+- [One version for all changed rules](protocol-2.md)
+- [Two abandoned starts blocked an invitation](abandoned-joins.md)
+- [A filtered node was declared public](address-dependent-filtering.md)
+- [An adoption cleared a true divergence alarm](adoption-clears-alarm.md)
+- [An adoption never activated](adoption-single-source.md)
+- [An altered export passed `verify --model`](altered-export-verifies.md)
+- [Preparation altered text without a report](altered-training-text.md)
+- [A merge alternated between failed groups](alternating-merger.md)
+- [An honest node trained three epochs behind](chain-pace.md)
+- [A source could roll a client back](claimed-latest-epoch.md)
+- [A closed terminal counted as two signals](closed-terminal.md)
+- [Two commands replaced a new key](concurrent-keygen.md)
+- [A quorum did not vote without its public nodes](confirmation-without-relays.md)
+- [A restored store could vote twice](copied-store.md)
+- [Merged work lost its credit when peers were absent or unreachable](credit-needs-absent-peers.md)
+- [A damaged snapshot closed a finished run](damaged-last-snapshot.md)
+- [One damaged record read as an empty chain](damaged-latest-epoch.md)
+- [The dashboard mishandled pending requests](dashboard-pending-requests.md)
+- [A pass skipped and repeated training data](data-position.md)
+- [An era outlived its attestation collectors](departed-collectors.md)
+- [A clean departure removed the quorum](departure-removes-quorum.md)
+- [Clean departures lost finalized epochs](departures-lose-old-epochs.md)
+- [A directory passed forged weights under a trusted hash](directory-taken-on-trust.md)
+- [Verification needed data that no update had used](discarded-tasks-replayed.md)
+- [A diverged run of 0.1.0 was called invalid](diverged-released-run.md)
+- [`loom doctor` passed an expired invitation](doctor-expired-invitation.md)
+- [`loom doctor` trusted a stale process id](doctor-stale-process-id.md)
+- [Double votes were never banned](double-votes.md)
+- [Dropped bytes closed a node's accounts](dropped-bytes-close-accounts.md)
+- [The warning about a second process never ended](duplicate-key-warning.md)
+- [Old entries were on fewer than f + 1 nodes](entry-holders.md)
+- [A node whose account had expired never caught up](expired-account-never-returns.md)
+- [The API omitted expired accounts](expired-credit-omitted.md)
+- [The exported tokenizer was wrong or missing](exported-tokenizer.md)
+- [Healthy nodes refused old parts](failed-replay-ends-request.md)
+- [One false epoch halted a restarted mesh](false-epoch-claims.md)
+- [The history of a finished or halted run could not be copied](finished-run-history.md)
+- [A changed floating-point mode went unnoticed](float-mode.md)
+- [A forged state crashed nodes that caught up](forged-state-crash.md)
+- [What attestation and credit cannot guarantee](forgery-and-proof-of-work-limits.md)
+- [Nodes did not notice a second chain](fork-detection.md)
+- [A name could put a formula into the credit table](formula-after-semicolon.md)
+- [The only public founder could not hear its peers after losing its database](founder-without-peers.md)
+- [One start with a clock past 2106 prevented every restart](future-clock.md)
+- [An import dropped a trained output layer](import-drops-output-layer.md)
+- [A backup that was restored in place forked the run](in-place-restore.md)
+- [`loom init` accepted a weight that stops every node](init-oversized-weight.md)
+- [The scan left out a successor's initial weights](initial-weights-not-scanned.md)
+- [An interrupted export never resumed](interrupted-export.md)
+- [The cost of invalid signatures is above its target](invalid-signature-cost.md)
+- [An unreadable invitation file was not named](invitation-file-errors.md)
+- [Invitations named the retired run](invitation-to-retired-run.md)
+- [An invitation listed no peer](invitation-without-peers.md)
+- [Mergers behind symmetric NAT lacked inputs](isolated-mergers.md)
+- [`keygen --reuse-key` dropped the name or address](keygen-drops-fields.md)
+- [A large chain state never arrived](large-state-never-repaired.md)
+- [A much larger task stopped training](larger-task-stops-training.md)
+- [The last era of a run was never audited](last-audits-never-run.md)
+- [The last public node could leave the registry](last-public-node.md)
+- [A late joiner's directory was called corrupt](late-joiner-operator-commands.md)
+- [A leaver forfeited its last tasks](leaver-forfeits-credit.md)
+- [A malformed HTTP response ended nodes](malformed-mirror-response.md)
+- [A migration accepted an altered member file](migration-altered-member.md)
+- [`migrate --config` damaged the model](migration-config.md)
+- [A migration discarded audits without an alarm](migration-discards-audits.md)
+- [A migration lifted a ban](migration-lifts-ban.md)
+- [Members were refused after a migration](migration-locks-out-members.md)
+- [A migration dropped open credit](migration-open-credit.md)
+- [Two migrations shared a run id](migration-rehearsal.md)
+- [A node could not follow a successor](migration-source-run.md)
+- [A brief mirror error ended a verification](mirror-error-ends-verification.md)
+- [A mirror's failure ended or stalled nodes](mirror-failures.md)
+- [A mirror outage gave status 500](mirror-outage-status-500.md)
+- [A partly merged update had no commitment](missing-commitments.md)
+- [A mistyped key was removed](mistyped-removal.md)
+- [The divergence alarm compared with an assumed loss](monitor-divergence-baseline.md)
+- [`status --json` printed control codes](monitor-json-control-codes.md)
+- [The loss curve stayed incomplete without a note](monitor-loss-curve.md)
+- [NaN logits raised no alarm](monitor-nan-logits.md)
+- [Rates included stalls and frozen tips](monitor-rates.md)
+- [`watch --tensorboard` hung on a full disk](monitor-watch-full-disk.md)
+- [A falling MTU was never detected](mtu-decrease.md)
+- [A block omitted the only group while nodes joined](newcomers-miss-views.md)
+- [Old weights took a whole thread](old-weights-thread-share.md)
+- [Release 0.2.0 can store a wrong state at the upgrade](outdated-activation-state.md)
+- [A node of 0.2.0 that catches up after the upgrade never exits (open)](outdated-node-never-exits.md)
+- [A pause used up the run](pause-consumes-run.md)
+- [Preparation exceeded its memory bound](preparation-memory.md)
+- [Audits stopped once nodes pruned](pruning-stops-audits.md)
+- [Replacing the public node halted the run](public-node-replacement.md)
+- [A mirror's password was published in the genesis](published-mirror-password.md)
+- [A starting node broke verification on a read-only mount](read-only-reader-and-node-start.md)
+- [Path requests, and the denial of service that remains](remaining-denial-of-service.md)
+- [Polls filled the window after a pause](repeated-poll-rounds.md)
+- [A later lease cancelled an earlier one](replaced-lease.md)
+- [A restarted node accepted replays](replays-after-restart.md)
+- [A restart recomputed the whole chain](restart-recomputes-chain.md)
+- [A restored founder finalized a second chain](restored-founder-fork.md)
+- [A failed proposal could serve as a base](retained-proposed-tip.md)
+- [A retired key regained control](retired-key-schedule.md)
+- [A migration lost pruned checkpoints](retired-run-pruned-deltas.md)
+- [A revoked key kept receiving checkpoints](revoked-key-keeps-access.md)
+- [Full windows failed the views that would have ended them](room-for-repairs.md)
+- [A run finished before its adoption](run-end-discards-adoption.md)
+- [`mesh.daily_traffic_bytes` ended at 2 GB](service-daily-traffic-bound.md)
+- [A departure could exceed `--daily-traffic`](service-departure-traffic-limit.md)
+- [A paused node looked absent and exited with 130](service-pause-exits-with-failure.md)
+- [A service could not restart a node with local data](service-restart-lacks-data.md)
+- [A node could not start on a full disk](service-start-on-full-disk.md)
+- [A crash could reset the day's traffic count](service-traffic-count-reset.md)
+- [A short mixture component ended every node](short-mixture-component.md)
+- [A skip discarded an intact vote log or nonce](skip-discards-vote-log.md)
+- [Corpus files were skipped, and other files stopped the command](skipped-corpus-files.md)
+- [A serving limit starved a node with one server](sole-server-limit.md)
+- [A frozen tip was served as `latest`](stale-latest.md)
+- [A backup from before a migration forked the successor](stale-store-marker.md)
+- [Figures contradicted the node's state](status-contradictory-figures.md)
+- [The status misreported mirror outages](status-data-errors.md)
+- [A task outlived a pause](status-pause-keeps-training.md)
+- [Refused and banned nodes were told to wait](status-refused-node.md)
+- [The status denied credit that it could not see](status-unknown-credit.md)
+- [`steer show` ignored a trusted checkpoint](steer-show-trusted-checkpoint.md)
+- [Nodes could not use a copy of steered data](steered-data-copy.md)
+- [Changes were reported as done](steering-without-effect.md)
+- [The store treated its whole directory as its own](store-deletes-foreign-files.md)
+- [A stored `--training-data` hid the run's own data](stored-data-location.md)
+- [A node that opened a port could not resume the run](substitute-relays.md)
+- [A successor forgot the state of its run](successor-drops-state.md)
+- [A successor's founders never got its weights](successor-weights-on-a-volunteer.md)
+- [One ticket replaced another](ticket-overwritten.md)
+- [Unavailable data was reported as an invalid chain](unavailable-reported-as-invalid.md)
+- [The checker passed a run without updates](unchecked-progress.md)
+- [A block that nothing could decode](undecodable-block.md)
+- [Clients waited silently for an hour](unobtainable-epoch.md)
+- [Unreadable data stopped an auditor for good](unreadable-data-stops-audits.md)
+- [Errors printed passwords and terminal escapes](unsanitized-errors.md)
+- [Outputs were not synced, and a killed command blocked its repetition](unsynced-outputs.md)
+- [The upgrade banned an honest node of 0.2.0](upgrade-bans-outdated-node.md)
+- [A data directory accepted UTF-16 files](utf-16-directory.md)
+- [A crash could lose both the vote log and the nonce](vote-log-write-order.md)
