@@ -10,3 +10,7 @@
 
 **Tests.** `test_tampered_directory_gives_the_true_result_or_fails`, `test_initial_weights_are_those_of_the_genesis` and
 `test_export_refuses_a_forged_snapshot_with_the_state_of_a_later_epoch` in `tests/cli/test_untrusted_sources.py`.
+
+The first version also distrusted the point to which a node had skipped, so `export` refused a late joiner's own directory. That
+point is now trusted without `--run-id` if the store's markers show that a node wrote it in place (`tests/cli/test_own_directory.py`).
+`migrate`, `admit` and `steer` always trust it.

@@ -22,6 +22,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | A newcomer cannot replace the last public node | `membership/test_departure_liveness.py` |
 | A long mirror outage | `learning/test_learner.py` |
 | A returning node of 0.2.0 does not exit | `cli/test_protocol_1_run.py` |
+| A moved store counts as a copy after an interrupted start | `cli/test_own_directory.py` |
 | The cap in pauses and failed rounds | `consensus/test_traffic_cap.py`, `testbed/simulator/test_timeline.py` |
 
 Of `home_long_tasks` seeds 200000 to 200005, one stalls, another merges 63%, and four exceed the cap, by up to 2.6 times
@@ -33,6 +34,8 @@ Of `home_long_tasks` seeds 200000 to 200005, one stalls, another merges 63%, and
   24 epochs behind for 300 epochs. Under 0.2.0 it caught up in 160. Only real processes show it; see [the partial fix](sole-server-limit.md).
 - Meshes that shrink under churn, lagging nodes in the soak, evictions on slow links, slow recovery after a restart of all
   nodes, timed release of withheld certificates, congestion control's goals and the estimates of `loom plan` were not worked on.
+- A running node of 0.2.0 can exit with a decoding error, because the first block of protocol 2 holds a new operation.
+- `migrate`, `admit` and `steer` trust the point to which a directory has skipped (from the code).
 - The chain has no rule against joins of nodes that cannot vote yet.
 - [Remaining denial of service](remaining-denial-of-service.md) and [replays after a restart](replays-after-restart.md).
 

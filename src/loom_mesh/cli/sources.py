@@ -18,6 +18,7 @@ from loom_mesh.migration.records import RELEASED_VERSION
 from loom_mesh.migration.records import Genesis as ReleasedGenesis
 from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import is_local_store
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
@@ -44,11 +45,13 @@ def open_any_source(
 
 @contextlib.contextmanager
 def open_untrusted_source(arguments: argparse.Namespace) -> Iterator[ChainSource | ReleasedRun]:
-    """Trust only the options. Within the context, data that a directory does not hold raises FileNotFoundError."""
+    """Trust only the options, or without them a local node's skip. Data that a directory lacks raises OSError."""
     with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
         try:
             if isinstance(source, Archive) and not arguments.trusted_checkpoint:
-                _verify_skipped_checkpoint(source)
+                directory = DataDirectory(parse_path(arguments.source))
+                if arguments.run_id or not is_local_store(directory, directory.store_path):
+                    _verify_skipped_checkpoint(source)
             yield source
         except (MissingBlobError, MissingRecordError) as error:
             advice = "if this node is catching up or holds only part of the history, verify its URL or name an epoch"

@@ -112,6 +112,11 @@ def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, success
     return _has_own_log(directory, successor_store)
 
 
+def is_local_store(directory: DataDirectory, store_path: Path) -> bool:
+    """Return whether a node wrote the store where it now is. A copy from elsewhere lacks the markers' identities."""
+    return any(read_file_identity(path) is not None for path in _find_markers(directory, store_path))
+
+
 def has_run_started(directory: DataDirectory) -> bool:
     """Return whether the files of `directory` show that its current run has finalized an epoch."""
     log = decode_value(read_mirror(directory.store_path / VOTE_LOG_KEY) or b"", VoteLog)

@@ -8,7 +8,7 @@ from threadpoolctl import threadpool_limits
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
-from loom_mesh.learning.data.dataset import DataLocations, find_data_copy, open_dataset
+from loom_mesh.learning.data.dataset import DataLocations, StoredLocations, list_overrides, open_dataset
 from loom_mesh.learning.data.sampling import Dataset
 from loom_mesh.learning.exported_weights import WeightsSource
 from loom_mesh.learning.learner import SketchLearner
@@ -59,7 +59,8 @@ def create_learner(
     def open_task_data(data: DataConfig) -> Dataset:
         """A mistake in steered data must cost tasks only, so that the mesh can finalize its correction."""
         try:
-            location = data_location if data.location == config.data.location else find_data_copy(data, data_location)
+            is_same_location = data.location == config.data.location
+            location = data_location if is_same_location else StoredLocations(list_overrides(data_location))
             return open_dataset(data, config.model.vocabulary_size, location, cache_directory, outage_timeout_seconds)
         except (DataError, OSError) as error:
             raise DataUnavailableError(f"cannot use the run's new data: {error}", NEW_DATA_RETRY_SECONDS) from error

@@ -18,7 +18,7 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning import exported_weights
 from loom_mesh.learning.data import file_store
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
-from loom_mesh.learning.data.dataset import load_tokenizer_definition, open_dataset, pin_data_config
+from loom_mesh.learning.data.dataset import StoredLocations, load_tokenizer_definition, open_dataset, pin_data_config
 from loom_mesh.learning.data.prepare import prepare_shards
 from loom_mesh.learning.export import hash_weights_file, write_weights_file
 from loom_mesh.learning.model import initialize_weights
@@ -441,3 +441,19 @@ def test_open_dataset_waits_only_for_a_temporary_outage_within_its_timeout(
     else:
         with pytest.raises(DataUnavailableError, match=f"{status=}"):
             dataset.sample_batch(b"", 4, 8)
+
+
+def test_outage_of_a_given_mirror_does_not_hide_steered_data(config, mirror):
+    mirror.transform_response = lambda *_: (503, {}, b"")
+    learner = create_learner(RunConfig(model=MODEL_PRESETS["tiny"]), mirror.url, "numpy")
+    assert learner._open_task_data(config).content_hash == config.content_hash
+
+
+def test_cache_serves_a_restart_while_the_stored_mirror_answers_404(config, mirror, tmp_path):
+    config, locations = (
+        msgspec.structs.replace(config, location=str(tmp_path / "missing")),
+        StoredLocations([mirror.url]),
+    )
+    open_dataset(config, 256, locations, tmp_path / "cache")
+    mirror.transform_response = lambda *_: (404, {}, b"")
+    assert open_dataset(config, 256, locations, tmp_path / "cache").content_hash == config.content_hash

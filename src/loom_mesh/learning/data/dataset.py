@@ -27,7 +27,7 @@ DataLocations: TypeAlias = str | Path | Sequence[str] | None  # Of several, the 
 
 
 class StoredLocations(list[str]):
-    """The locations of an earlier start. They may lack the data by now, so `data.location` remains a fallback."""
+    """Locations given at an earlier start, or for earlier data. `data.location` remains a fallback."""
 
 
 def open_dataset(
@@ -145,7 +145,7 @@ def _is_mandatory(location_override: DataLocations) -> bool:
 
 
 def find_data_copy(config: DataConfig, location_override: DataLocations) -> str | None:
-    """Return the first location that has the hashes of `config`, or else the first mirror that has an outage."""
+    """Return the first location that has the hashes of `config`, or else the first mirror, whose data may be cached."""
     unavailable_location = None
     for location in list_overrides(location_override) if config.source != "synthetic" else ():
         if not (is_url(location) or Path(location).expanduser().is_dir()):
@@ -157,7 +157,7 @@ def find_data_copy(config: DataConfig, location_override: DataLocations) -> str 
                 _open_shards(config, ReplicatedStore([resolve_location(config, location)]))
             return location
         except (DataError, OSError) as error:
-            if isinstance(error, DataUnavailableError) and error.is_temporary:
+            if isinstance(error, DataUnavailableError) and is_url(location):
                 unavailable_location = unavailable_location or location
     return unavailable_location
 

@@ -1,0 +1,41 @@
+"""What follows from the markers that a node leaves in its store."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import pytest
+
+from loom_mesh.cli import sources
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import use_vote_log
+from loom_mesh.node.key_file import create_key_file
+from loom_mesh.storage.archive import MissingRecordError
+from loom_mesh.storage.interface import VOTE_LOG_KEY
+
+
+def test_skip_is_trusted_only_in_the_store_that_the_node_wrote(run_loom, stored_chain, monkeypatch):
+    def fail_to_link(*arguments):
+        raise MissingRecordError(1, "the founders have left")
+
+    archive, directory = stored_chain.archive, stored_chain.directory
+    archive.write_values(archive.encode_skip(stored_chain.tips[3].state) | {"latest_epoch": 6})
+    create_key_file(directory.key_path, bytes(range(32)))
+    monkeypatch.setattr(sources, "load_verified_state", fail_to_link)
+    with use_vote_log(directory, archive.store):
+        assert run_loom("credits", directory.path).exit_status == 0
+        assert "--trusted-checkpoint" in run_loom("credits --run-id", stored_chain.run_id, directory.path).stderr
+        assert "--trusted-checkpoint" in run_loom("credits", shutil.copytree(directory.path, "copy")).stderr
+
+
+def test_store_can_move_after_an_interrupted_start(run_loom, request):
+    assert run_loom("keygen --data-directory ada").exit_status == 0
+    directory = DataDirectory(Path("ada"))
+    with contextlib.suppress(KeyboardInterrupt), directory.open_store() as store, use_vote_log(directory, store):
+        log = store.read_record(VOTE_LOG_KEY)
+        raise KeyboardInterrupt
+    for path in directory.store_path.glob(".marker-*"):  # A move to another disk makes them copies.
+        path.unlink()
+    request.applymarker(pytest.mark.xfail(strict=True, reason="an interrupted start leaves no marker of a clean stop"))
+    with directory.open_store() as store, use_vote_log(directory, store):
+        assert store.read_record(VOTE_LOG_KEY) == log
