@@ -6,7 +6,7 @@ signature. The only founder, restored from before the first join, was its own qu
 **Cause.** Nothing in a store's contents tells a backup from the original.
 
 **Fix.** Each start and clean stop creates a marker file in the store, and records its time of birth (its inode outside Linux) with
-the public key. A copy has another one. Its log is set aside, and the node registers with a nonce. A clean stop also leaves a marker
+the public key. A copy has another one. Its log is set aside, and the node registers with a nonce. A second marker is
 in the data directory, so `store/` alone can move to another disk. `loom keygen --reuse-key --moved` accepts any other copy.
 See also [restores in place](in-place-restore.md) and [stale markers](stale-store-marker.md).
 

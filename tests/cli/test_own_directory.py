@@ -4,9 +4,12 @@ import contextlib
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from loom_mesh.cli import sources
+from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.node import first_start
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import use_vote_log
 from loom_mesh.node.key_file import create_key_file
@@ -28,7 +31,7 @@ def test_skip_is_trusted_only_in_the_store_that_the_node_wrote(run_loom, stored_
         assert "--trusted-checkpoint" in run_loom("credits", shutil.copytree(directory.path, "copy")).stderr
 
 
-def test_store_can_move_after_an_interrupted_start(run_loom, request):
+def test_store_can_move_after_an_interrupted_start(run_loom):
     assert run_loom("keygen --data-directory ada").exit_status == 0
     directory = DataDirectory(Path("ada"))
     with contextlib.suppress(KeyboardInterrupt), directory.open_store() as store, use_vote_log(directory, store):
@@ -36,6 +39,35 @@ def test_store_can_move_after_an_interrupted_start(run_loom, request):
         raise KeyboardInterrupt
     for path in directory.store_path.glob(".marker-*"):  # A move to another disk makes them copies.
         path.unlink()
-    request.applymarker(pytest.mark.xfail(strict=True, reason="an interrupted start leaves no marker of a clean stop"))
     with directory.open_store() as store, use_vote_log(directory, store):
         assert store.read_record(VOTE_LOG_KEY) == log
+
+
+def test_moved_store_keeps_its_log_after_a_crash_in_its_first_start(run_loom, monkeypatch):
+    def crash_process(*arguments):
+        raise SystemExit
+
+    assert run_loom("keygen --data-directory ada").exit_status == 0
+    directory = DataDirectory(Path("ada"))
+    shutil.copytree(directory.store_path.rename("old"), directory.store_path)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit), directory.open_store() as store:
+        patch.setattr(first_start, "write_atomic_file", crash_process)
+        use_vote_log(directory, store).__enter__()
+    with directory.open_store() as store, use_vote_log(directory, store):
+        assert store.read_record(VOTE_LOG_KEY) == msgspec.msgpack.encode(VoteLog(1))
+
+
+@pytest.mark.parametrize("later_logs", [[], [VoteLog(9)], [VoteLog(9), None]])
+def test_copy_of_a_crashed_store_keeps_its_log_only_if_that_is_the_latest(run_loom, later_logs):
+    assert run_loom("keygen --data-directory ada").exit_status == 0
+    directory, encode_log = DataDirectory(Path("ada")), msgspec.msgpack.encode
+    with contextlib.suppress(SystemExit), directory.open_store() as store, use_vote_log(directory, store):
+        store.write_batch({VOTE_LOG_KEY: encode_log(VoteLog(5))})
+        shutil.copytree(directory.store_path, "copy")
+        for log in later_logs:
+            store.write_batch({VOTE_LOG_KEY: encode_log(log)})
+        raise SystemExit
+    shutil.rmtree(directory.store_path)
+    Path("copy").rename(directory.store_path)
+    with directory.open_store() as store, use_vote_log(directory, store):
+        assert store.read_record(VOTE_LOG_KEY) == encode_log(None if later_logs else VoteLog(5))

@@ -53,7 +53,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise ValueError("--genesis fixes the settings and the founders, so it excludes --config and --members")
     successor = read_json(arguments.genesis, Genesis) if arguments.genesis else None
     if not directory.genesis_path.is_file():
-        raise ValueError(f"{directory.path} holds no run: {directory.genesis_path.name} is missing")
+        advice = f"; a new key starts with `loom node --genesis {arguments.genesis}`" if successor else ""
+        raise ValueError(f"{directory.path} holds no run: {directory.genesis_path.name} is missing{advice}")
     with directory.hold_lock():
         if successor and successor.run_id != _read_run_id(directory):
             _follow_successor(directory, successor, arguments)
@@ -142,8 +143,12 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
     """The node may have missed successors, or lost its store."""
     runs = {_read_run_id(run): run for run in _list_continuable_runs(directory)}
     source = next(filter(None, map(runs.get, successor.ancestor_run_ids)), None)
-    is_retired = not _is_released(directory) and successor.run_id in read_genesis(directory).ancestor_run_ids
-    if is_retired or source is None or (predecessor := successor.predecessor) is None:
+    ancestor_run_ids = () if _is_released(directory) else read_genesis(directory).ancestor_run_ids
+    first_run = list(runs.values())[-1]
+    first_predecessor = first_run.read_genesis_header().predecessor
+    if first_predecessor and first_predecessor.run_id in successor.ancestor_run_ids and not has_run_started(first_run):
+        source = source or first_run  # The node's first run was a successor, which has been replaced.
+    if successor.run_id in ancestor_run_ids or source is None or (predecessor := successor.predecessor) is None:
         raise ValueError(f"{arguments.genesis} is no successor of the stored run {_read_run_id(directory).hex()}")
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, last_epoch = None, 0

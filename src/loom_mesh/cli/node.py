@@ -34,6 +34,7 @@ from loom_mesh.exact.backends import explain_unused_gpu, release_device_memory
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.disk_reserve import create_reserve, is_disk_full
+from loom_mesh.node.first_start import transfer_generated_log
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.options import DEFAULT_API_ADDRESS, NodeOptions
 from loom_mesh.node.participation import Participation, parse_hour_ranges
@@ -132,6 +133,7 @@ def _run_node(arguments: argparse.Namespace) -> int:
             loss_interval_epochs=arguments.loss_interval,
             data_location=arguments.training_data or read_data_locations(directory),
         )
+        transfer_generated_log(directory, files.genesis)
         store_run_files(files, directory)
     logger.info("run %s, id %s", escape_text(files.genesis.config.name), files.genesis.run_id.hex())
     logger.info("secret key: %s", directory.key_path)

@@ -43,6 +43,7 @@ class DataDirectory:
         self.genesis_path = path / (f"genesis-{retired_run_id[:8].hex()}.json" if retired_run_id else "genesis.json")
         self.key_path = path / "node.key"
         self.ticket_path = path / "ticket.json"  # Absent on a node that the genesis registers.
+        self.first_store_path = path / "store"  # A successor has its own.
         self.known_mesh_path = path / "known-mesh.json"
         self.steering_path = path / "steering.json"  # Written by `loom steer submit`.
         self.mirror_cache_path = path / "mirror-cache"
@@ -55,7 +56,7 @@ class DataDirectory:
     @property
     def store_path(self) -> Path:
         header = self.read_genesis_header()
-        return self.get_successor_store_path(header.seed) if header.predecessor else self.path / "store"
+        return self.get_successor_store_path(header.seed) if header.predecessor else self.first_store_path
 
     def get_successor_store_path(self, genesis_seed: bytes) -> Path:
         return self.path / f"store-{genesis_seed[:8].hex()}"

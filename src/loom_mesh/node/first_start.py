@@ -2,7 +2,7 @@
 
 A quorum of nodes with outdated logs finalizes a second chain. So a log is valid only for its key, and not in a copy of
 the store, which may be the backup of a node that has voted since. Each use of a store leaves a new marker file in it.
-A clean stop leaves another beside it, which proves that a moved store has not been used at its old location.
+A second marker beside the store proves that a moved store has not been used at its old location.
 A marker's name holds the version of the latest log, which reveals a backup that was copied over the store in place.
 """
 
@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from loom_mesh.chain.genesis import Genesis
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.filesystem.directories import sync_directory
@@ -39,7 +40,7 @@ _INITIAL_LOG, _DISCARDED_LOG = msgspec.msgpack.encode(VoteLog(1)), msgspec.msgpa
 class _LogOrigin(msgspec.Struct, frozen=True):
     public_key: bytes
     marker_name: str
-    marker_identities: tuple[int | None, ...]  # In the store, and after a clean stop in the data directory.
+    marker_identities: tuple[int | None, ...]  # In the store and in the data directory.
 
 
 def declare_first_start(directory: DataDirectory) -> None:
@@ -53,7 +54,7 @@ def declare_first_start(directory: DataDirectory) -> None:
                 "start the node, which catches up and registers again"
             )
         create_initial_log(store)
-        _write_origin(directory, store.directory, _INITIAL_LOG, is_stopped=True)
+        _write_origin(directory, store.directory, _INITIAL_LOG)
 
 
 def declare_move(directory: DataDirectory) -> None:
@@ -81,13 +82,13 @@ def use_vote_log(directory: DataDirectory, store: DiskStore) -> Iterator[None]:
             )
             records[COPIED_LOG_KEY] = log
         store.write_batch(records)
-    _delete_markers(directory.path)
-    with contextlib.suppress(OSError):  # On a full disk, the previous marker in the store stays valid.
-        _write_origin(directory, store.directory, store.read_record(VOTE_LOG_KEY), is_stopped=False)
-    with _track_log_version(store, _find_markers(directory, store.directory)):
+    _delete_markers(directory.path, retained_paths=_find_markers(directory, store.directory))
+    with contextlib.suppress(OSError):  # On a full disk, the previous markers stay valid.
+        _write_origin(directory, store.directory, store.read_record(VOTE_LOG_KEY))
+    with _track_log_version(directory, store):
         yield
     with contextlib.suppress(OSError):
-        _write_origin(directory, store.directory, store.read_record(VOTE_LOG_KEY), is_stopped=True)
+        _write_origin(directory, store.directory, store.read_record(VOTE_LOG_KEY))
 
 
 def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, successor_run_id: bytes) -> bool:
@@ -99,17 +100,43 @@ def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, success
     if not directory.key_path.exists():
         return False
     marker_path = source.store_path / f"successor-{successor_run_id[:8].hex()}"
-    was_transferred = marker_path.exists() or directory.store_path == successor_store.directory
+    was_followed = DataDirectory(source.path, successor_run_id).genesis_path.exists()
+    was_transferred = was_followed or marker_path.exists() or directory.store_path == successor_store.directory
     source_log = _read_stored_log(source)
     if not was_transferred and _is_own_log(source, source.store_path, source_log):
         # New markers invalidate the backups, which lack `marker_path`.
-        _write_origin(source, source.store_path, source_log, is_stopped=False)
-        if successor_store.read_record(VOTE_LOG_KEY) is None:
-            create_initial_log(successor_store)
-            _write_origin(directory, successor_store.directory, _INITIAL_LOG, is_stopped=True)
+        _write_origin(source, source.store_path, source_log)
+        _create_missing_log(directory, successor_store)
     if marker_path.parent.is_dir():
         write_atomic_file(marker_path, b"")
     return _has_own_log(directory, successor_store)
+
+
+def transfer_generated_log(directory: DataDirectory, genesis: Genesis) -> None:
+    """Move the log of a new key to the store of its first run, if that is a successor.
+
+    Call this before each start, and before `genesis` is stored. The log is discarded, so it serves no second store.
+    """
+    path = directory.first_store_path
+    if not genesis.predecessor or read_mirror(path / VOTE_LOG_KEY) != _INITIAL_LOG:
+        return
+    with DiskStore(path) as store:
+        if store.read_record("run_id"):  # The store of an earlier run is the source of `transfer_vote_log`.
+            return
+        # Release 0.2.0 ran a successor without discarding this log, for which it recorded no origin.
+        if _read_origin(path) and _has_own_log(directory, store) and not has_run_started(directory):
+            with DiskStore(directory.get_successor_store_path(genesis.seed)) as successor_store:
+                _create_missing_log(directory, successor_store)
+        # An origin without markers invalidates the backups of this store.
+        write_mirror(path / _ORIGIN_FILE_NAME, msgspec.msgpack.encode(_LogOrigin(b"", "", ())))
+        _delete_markers(path)
+        store.write_batch({VOTE_LOG_KEY: _DISCARDED_LOG})
+
+
+def _create_missing_log(directory: DataDirectory, store: DiskStore) -> None:
+    if store.read_record(VOTE_LOG_KEY) is None:
+        create_initial_log(store)
+        _write_origin(directory, store.directory, _INITIAL_LOG)
 
 
 def is_local_store(directory: DataDirectory, store_path: Path) -> bool:
@@ -164,9 +191,9 @@ def _read_origin(store_path: Path) -> _LogOrigin | None:
     return decode_value(read_mirror(store_path / _ORIGIN_FILE_NAME) or b"", _LogOrigin)
 
 
-def _write_origin(directory: DataDirectory, store_path: Path, log: bytes | None, is_stopped: bool) -> None:
+def _write_origin(directory: DataDirectory, store_path: Path, log: bytes | None) -> None:
     name = _MARKER_PREFIX + secrets.token_hex(8)
-    paths = [parent / _format_marker_name(name, log) for parent in (store_path, directory.path)][: 1 + is_stopped]
+    paths = [parent / _format_marker_name(name, log) for parent in (store_path, directory.path)]
     for path in paths:
         write_atomic_file(path, b"")
     origin = _LogOrigin(_read_public_key(directory), name, tuple(map(read_file_identity, paths)))
@@ -210,10 +237,14 @@ def _parse_marker_name(path: Path) -> tuple[str, tuple[int, ...]]:
 
 
 @contextlib.contextmanager
-def _track_log_version(store: DiskStore, marker_paths: list[Path]) -> Iterator[None]:
-    """Rename the marker after each write of the log and before its vote is sent, so a crash never leaves it ahead."""
+def _track_log_version(directory: DataDirectory, store: DiskStore) -> Iterator[None]:
+    """Rename the markers after each write of the log and before its vote is sent, so a crash leaves none ahead."""
+    marker_paths = _find_markers(directory, store.directory)
 
     def rename_markers(log: bytes) -> None:
+        if log == _DISCARDED_LOG:  # A marker without a version would match every backup made since the start.
+            _write_origin(directory, store.directory, log)
+            marker_paths[:] = _find_markers(directory, store.directory)
         for index, path in enumerate(marker_paths):
             with contextlib.suppress(FileNotFoundError):  # After a crash, the store then counts as a copy.
                 marker_paths[index] = path.rename(path.with_name(_format_marker_name(_parse_marker_name(path)[0], log)))
