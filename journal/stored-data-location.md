@@ -13,5 +13,8 @@ for absent data.
 A further tester found that such a candidate then hid steered data, and that status 404 still ended a node with cached data.
 Steered data now has the same fallback, and any failing mirror stays a candidate.
 
-**Tests.** The last two of `tests/learning/data/test_shards.py`, `test_stored_location_without_the_data_does_not_hide_that_of_the_genesis` in `tests/cli/test_training_data.py`,
+A later review found that only one of several given locations was ever read, and that a mirror with other data preceded
+the run's own. `list_locations` now orders all of them: matching hashes, failing mirrors, the run's mirrors, the rest.
+
+**Tests.** Those of `tests/learning/data/test_shards.py` with `given` or `stored` in their names, `test_stored_location_without_the_data_does_not_hide_that_of_the_genesis` in `tests/cli/test_training_data.py`,
 `test_outage_of_several_given_mirrors_is_temporary` in `tests/learning/data/test_shards.py`.

@@ -18,7 +18,13 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning import exported_weights
 from loom_mesh.learning.data import file_store
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
-from loom_mesh.learning.data.dataset import StoredLocations, load_tokenizer_definition, open_dataset, pin_data_config
+from loom_mesh.learning.data.dataset import (
+    StoredLocations,
+    list_locations,
+    load_tokenizer_definition,
+    open_dataset,
+    pin_data_config,
+)
 from loom_mesh.learning.data.prepare import prepare_shards
 from loom_mesh.learning.export import hash_weights_file, write_weights_file
 from loom_mesh.learning.model import initialize_weights
@@ -457,3 +463,23 @@ def test_cache_serves_a_restart_while_the_stored_mirror_answers_404(config, mirr
     open_dataset(config, 256, locations, tmp_path / "cache")
     mirror.transform_response = lambda *_: (404, {}, b"")
     assert open_dataset(config, 256, locations, tmp_path / "cache").content_hash == config.content_hash
+
+
+def test_second_given_location_serves_once_the_first_fails(config, mirror, data_directory, tmp_path):
+    expected = open_dataset(config, 256).sample_batch(b"", 4, 8)
+    config = msgspec.structs.replace(config, location=str(tmp_path / "missing"))
+    dataset = open_dataset(config, 256, [mirror.url, str(data_directory)])
+    mirror.transform_response = lambda *_: (503, {}, b"")
+    assert (dataset.sample_batch(b"", 4, 8) == expected).all()
+
+
+@pytest.mark.parametrize("response", [(200, {}, b"other manifest"), (503, {}, b"")], ids=["other-data", "outage"])
+def test_local_copy_precedes_a_stored_mirror_without_the_data(config, mirror, response):
+    mirror.transform_response = lambda *_: response
+    assert list_locations(config, StoredLocations([mirror.url])) == [config.location, mirror.url]
+
+
+def test_mirrors_of_the_run_precede_a_stored_mirror_with_other_data(config, mirror):
+    mirror.transform_response = lambda *_: (200, {}, b"other manifest")
+    config = msgspec.structs.replace(config, location=f"{mirror.url}new", mirrors=(f"{mirror.url}backup",))
+    assert list_locations(config, StoredLocations([mirror.url])) == [config.location, *config.mirrors, mirror.url]

@@ -8,13 +8,13 @@ from typing import TypeAlias
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError, check_content_hash
+from loom_mesh.learning.data.config import DataConfig, DataError, check_content_hash
 from loom_mesh.learning.data.directory import DirectoryDataset
 from loom_mesh.learning.data.file_store import ReplicatedStore
 from loom_mesh.learning.data.mirror_cache import MirrorCache
 from loom_mesh.learning.data.mixture import MixtureDataset
 from loom_mesh.learning.data.sampling import Dataset
-from loom_mesh.learning.data.shards import ShardDataset
+from loom_mesh.learning.data.shards import ShardDataset, has_manifest
 from loom_mesh.learning.data.synthetic import SyntheticDataset
 from loom_mesh.learning.data.tokenizer import (
     BYTE_VOCABULARY_SIZE,
@@ -44,11 +44,11 @@ def open_dataset(
     """
     if config.source == "synthetic":
         return SyntheticDataset(config.seed, vocabulary_size)
-    location = resolve_location(config, location_override)
+    locations = list_locations(config, location_override)
     if config.source == "directory":
-        _check_vocabulary_size(location, BYTE_VOCABULARY_SIZE, vocabulary_size)
-        return (_open_pinned_directory if config.content_hash else _open_directory)(config, location)
-    store = ReplicatedStore(list_locations(config, location_override))
+        _check_vocabulary_size(locations[0], BYTE_VOCABULARY_SIZE, vocabulary_size)
+        return (_open_pinned_directory if config.content_hash else _open_directory)(config, locations[0])
+    store = ReplicatedStore(locations)
     cache = MirrorCache(cache_directory) if cache_directory and is_url(store.location) else None
     datasets = _open_shards(config, store, cache)
     for dataset in datasets:
@@ -60,19 +60,52 @@ def open_dataset(
 
 
 def list_locations(config: DataConfig, location_override: DataLocations) -> list[str]:
-    location = resolve_location(config, location_override)
-    if is_url(location) or Path(location).is_dir():
-        has_fallback = not _is_mandatory(location_override) and (
-            is_url(config.location) or Path(config.location).is_dir()
-        )
-        return list(dict.fromkeys([location, *[resolve_location(config, None)] * has_fallback, *config.mirrors]))
-    if _is_mandatory(location_override) or not config.mirrors:  # Mirrors must not hide a typo.
+    """Return the locations of the data, in the order in which a read tries them."""
+    if config.source == "synthetic" or _is_mandatory(location_override):  # Mirrors must not hide a typo.
+        location = list_overrides(location_override)[0] if _is_mandatory(location_override) else config.location
+        return list(dict.fromkeys([_check_location(resolve_location(config, location)), *config.mirrors]))
+    overrides = [_check_location(resolve_location(config, item)) for item in list_overrides(location_override)]
+    default = resolve_location(config, config.location)
+    if config.source == "directory":
+        return [next((item for item in overrides if _has_data(config, item)), None) or _check_location(default)]
+    has_directory = not is_url(default) and Path(default).is_dir()
+    results = {item: _has_data(config, item) for item in [*overrides, *[default] * has_directory]}
+    locations = [
+        *(item for item, has_data in results.items() if has_data),
+        *(item for item, has_data in results.items() if has_data is None),
+        *[default] * is_url(default),
+        *config.mirrors,
+        *filter(is_url, overrides),  # Their data may be cached, or arrive later.
+        *[default] * has_directory,
+    ]
+    return list(dict.fromkeys(locations)) or [_check_location(default)]
+
+
+def _check_location(location: str) -> str:
+    if not (is_url(location) or Path(location).is_dir()):
         raise FileNotFoundError(f"{location} is not a directory")
-    return list(config.mirrors)
+    return location
+
+
+def _has_data(config: DataConfig, location: str) -> bool | None:
+    """Return whether `location` has the hashes of `config`, or None for a mirror that fails."""
+    try:
+        if config.source == "directory":
+            _open_pinned_directory(config, location)
+            return True
+        store = ReplicatedStore([location])
+        return all(has_manifest(store, *item) for item in _get_manifest_hashes(config).items())
+    except (DataError, OSError):
+        return None if is_url(location) else False
+
+
+def _get_manifest_hashes(config: DataConfig) -> dict[str, str]:
+    """Return the content hashes by path prefix."""
+    return {f"{item.directory}/": item.content_hash for item in config.mixture} or {"": config.content_hash}
 
 
 def _open_shards(config: DataConfig, store: ReplicatedStore, cache: MirrorCache | None = None) -> list[ShardDataset]:
-    hashes = {f"{item.directory}/": item.content_hash for item in config.mixture} or {"": config.content_hash}
+    hashes = _get_manifest_hashes(config)
     datasets = [ShardDataset(store, path_prefix, content_hash, cache) for path_prefix, content_hash in hashes.items()]
     if len({dataset.manifest.tokenizer_hash for dataset in datasets}) > 1:
         raise DataError(
@@ -90,7 +123,7 @@ def pin_data_config(config: DataConfig, show_progress: bool = False) -> DataConf
         raise DataError("data.row_offsets is set only by the chain; remove it")
     if config.source == "synthetic":
         return config
-    location = resolve_location(config, None)
+    location = resolve_location(config, config.location)
     if config.source == "directory":
         return replace(config, location=location, content_hash=_open_directory(config, location).content_hash)
     datasets = _open_shards(config, ReplicatedStore([location]))
@@ -144,29 +177,7 @@ def _is_mandatory(location_override: DataLocations) -> bool:
     return len(list_overrides(location_override)) == 1 and not isinstance(location_override, StoredLocations)
 
 
-def find_data_copy(config: DataConfig, location_override: DataLocations) -> str | None:
-    """Return the first location that has the hashes of `config`, or else the first mirror, whose data may be cached."""
-    unavailable_location = None
-    for location in list_overrides(location_override) if config.source != "synthetic" else ():
-        if not (is_url(location) or Path(location).expanduser().is_dir()):
-            raise FileNotFoundError(f"{location} is not a directory")
-        try:
-            if config.source == "directory":
-                _open_pinned_directory(config, resolve_location(config, location))
-            else:
-                _open_shards(config, ReplicatedStore([resolve_location(config, location)]))
-            return location
-        except (DataError, OSError) as error:
-            if isinstance(error, DataUnavailableError) and is_url(location):
-                unavailable_location = unavailable_location or location
-    return unavailable_location
-
-
-def resolve_location(config: DataConfig, location_override: DataLocations) -> str:
-    locations = list_overrides(location_override)
-    location = (
-        locations[0] if _is_mandatory(location_override) else find_data_copy(config, locations)
-    ) or config.location
+def resolve_location(config: DataConfig, location: str) -> str:
     if not is_url(location):
         return str(Path(location).expanduser().resolve())
     if config.source != "shards":

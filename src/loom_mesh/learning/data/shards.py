@@ -33,6 +33,15 @@ MAX_METADATA_BYTES = 2**26
 CACHED_HASH_BLOCK_COUNT = 4096  # 16 MiB
 
 
+def has_manifest(store: ReplicatedStore, path_prefix: str, expected_hash: str) -> bool:
+    content = store.read_verified(functools.partial(_read_manifest_file, path_prefix))
+    return expected_hash in ("", hashlib.sha256(content).hexdigest())
+
+
+def _read_manifest_file(path_prefix: str, store: FileStore) -> bytes:
+    return store.read_range(path_prefix + MANIFEST_FILE_NAME, 0, MAX_METADATA_BYTES).content
+
+
 class ShardDataset(TokenStreamDataset):
     """The prepared data under `path_prefix` in `store`. An empty `expected_hash` accepts any manifest."""
 
@@ -51,7 +60,7 @@ class ShardDataset(TokenStreamDataset):
         self._read_hash_blocks = functools.lru_cache(CACHED_HASH_BLOCK_COUNT)(self._read_blocks)
 
     def _read_manifest(self, expected_hash: str, store: FileStore) -> bytes:
-        content = store.read_range(self._path_prefix + MANIFEST_FILE_NAME, 0, MAX_METADATA_BYTES).content
+        content = _read_manifest_file(self._path_prefix, store)
         check_content_hash(f"{store.location}/{self._path_prefix}", hashlib.sha256(content).hexdigest(), expected_hash)
         return content
 
