@@ -5,8 +5,10 @@ restart ended a true one.
 
 **Cause.** The lowest loss started at that of a uniform guess in each process.
 
-**Fix.** The baseline is measured and stored. A first loss far above the uniform one is compared with epoch 0. An
+**Fix.** The baseline is measured and stored. A first loss above the uniform one is compared with epoch 0; a margin of 20%
+there hid a divergence after an adoption, as a further tester found. An
 adoption starts a new baseline. Open: a newcomer misses an earlier mild rise, and its status calls that time unknown.
 
-**Test.** `test_high_first_loss_is_compared_with_the_initial_one`,
+**Test.** `test_first_loss_slightly_above_uniform_does_not_hide_a_divergence`,
+`test_high_first_loss_is_compared_with_the_initial_one`,
 `test_mild_divergence_raises_the_alarm_after_a_restart` in `tests/api/test_monitor.py`.

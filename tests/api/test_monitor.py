@@ -216,3 +216,12 @@ def test_adoption_of_diverged_weights_keeps_the_alarm(create_stored_chain, start
     chain.tips[-1] = chain.tip._replace(state=replace(state, controls=replace(state.controls, adoption_epoch=1)))
     monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
     assert measure_alarms(chain, start_api) == ["divergence"]
+
+
+def test_first_loss_slightly_above_uniform_does_not_hide_a_divergence(create_stored_chain, start_api, monkeypatch):
+    chain, losses = create_stored_chain().append_epochs(1), {0: 5.5, 1: 6.5, 2: 7.5}
+    monkeypatch.setattr(Monitor, "_compute_loss", AsyncMock(side_effect=lambda tip, _: losses[tip.state.epoch]))
+    url = start_api(chain, loss_interval_epochs=1)
+    assert wait_for_training(url, lambda training: training.loss_epoch == 1).alarms == {}
+    chain.append_epoch()
+    assert list(wait_for_training(url, lambda training: training.loss_epoch == 2).alarms) == ["divergence"]

@@ -240,7 +240,7 @@ class Monitor:
         if (adoption_epoch := tip.state.controls.adoption_epoch) > epoch:
             return
         has_baseline = self._baseline and self._baseline.adoption_epoch >= adoption_epoch
-        if not has_baseline and epoch and loss > DIVERGENCE_RATIO * self._uniform_loss:
+        if not has_baseline and epoch and loss > self._uniform_loss:
             with contextlib.suppress(ChainError, OSError):  # The loss has either risen, or started even higher.
                 initial = await loop.run_in_executor(self._executor, archive.read_nearest_snapshot, self.learner, 0)
                 loss = min(loss, await self._compute_loss(initial, VALIDATION_TOKEN_COUNT) or loss)
