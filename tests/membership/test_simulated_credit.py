@@ -80,7 +80,6 @@ def test_mesh_without_faults_needs_no_result_proof():
     assert not any(isinstance(operation, ResultProof) for body in bodies for operation in body)
 
 
-@pytest.mark.xfail(strict=True, reason="a credit period expires while its member is offline")
 def test_node_that_returns_after_its_periods_have_expired_gets_all_credit():
     simulation = start_mesh({}, node_count=8)
     simulation.stop_process(simulation.hosts[0])

@@ -11,6 +11,9 @@ from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update, WeightedSlice
 
+# This prefix of a commitment does not depend on the sketch, so a member without its group's residual can open it.
+KEY_COMMITMENT_BYTES = 6
+
 
 class Tip(NamedTuple):
     """The chain state and the weights of one finalized epoch."""
@@ -30,12 +33,8 @@ def create_commitment_salt(epoch: int, group: int) -> bytes:
     return hash_values("commitment salt", epoch, group)
 
 
-def hash_sketch(slice_digests: list[bytes]) -> bytes:
-    return hash_values("sketch", slice_digests)[:COMMITMENT_BYTES]
-
-
-def hash_commitment(salt: bytes, update_key: bytes, sketch_digest: bytes) -> Commitment:
-    return hash_values("keyed update", salt, update_key, sketch_digest)[:COMMITMENT_BYTES]
+def hash_update_key(salt: bytes, update_key: bytes) -> bytes:
+    return hash_values("keyed update", salt, update_key)[:KEY_COMMITMENT_BYTES]
 
 
 def list_slice_digests(update: Update) -> list[bytes]:
@@ -43,10 +42,10 @@ def list_slice_digests(update: Update) -> list[bytes]:
 
 
 def create_commitment(update: Update) -> Commitment:
-    slice_digests = list_slice_digests(update)
+    digest = hash_values("update", update.change_hash, list_slice_digests(update))
     if salt := update.commitment_salt:
-        return hash_commitment(salt, derive_update_key(update.change_hash), hash_sketch(slice_digests))
-    return hash_values("update", update.change_hash, slice_digests)[:COMMITMENT_BYTES]
+        digest = hash_update_key(salt, derive_update_key(update.change_hash)) + digest
+    return digest[:COMMITMENT_BYTES]
 
 
 def adopt_weights(parent: Tip, read_checkpoint: Callable[[AdoptWeights], Checkpoint]) -> Tip:

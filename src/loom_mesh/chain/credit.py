@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.records import MAX_PERIOD_EPOCHS, Certificate, Kind, Receipt, Topic
+from loom_mesh.chain.retained_credit import get_retained_tasks
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
@@ -138,20 +139,25 @@ def apply_receipt(verifier: Verifier, period: CreditPeriod, receipt: Receipt) ->
 
 
 def iterate_credited_updates(state: ChainState) -> Iterator[tuple[int, int]]:
-    """Yield the epoch and node id of each credited update in the periods that `state` still holds."""
+    """Yield the epoch and node id of each credited update that `state` still holds."""
     for period in state.credit_periods:
         for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
             for epoch in select_members(epoch_mask, period.epochs):
                 yield epoch, node_id
+    for node_id in range(len(state.accounts)) if state.absentees else ():
+        yield from ((task.epoch, node_id) for task in get_retained_tasks(state, node_id) if task.is_credited)
 
 
 def get_credit_status(state: ChainState, epoch: int, node_id: int) -> Literal["credited", "pending", "overdue"] | None:
-    """It is pending until the first attempt to claim it has ended, and None if `state` holds no period with it."""
+    """It is pending until the first attempt to claim it has ended, and None if `state` does not hold it."""
     for period in state.credit_periods:
         if epoch in period.epochs and node_id in period.members:
             if period.credited[period.members.index(node_id)] >> epoch - period.first_epoch & 1:
                 return "credited"
             return "pending" if locate_attempt(period, state.epoch)[0] < 1 else "overdue"
+    for task in get_retained_tasks(state, node_id):
+        if task.epoch == epoch:
+            return "credited" if task.is_credited else "overdue"
     return None
 
 

@@ -41,7 +41,14 @@ from loom_mesh.chain.records import (
     hash_statement,
 )
 from loom_mesh.chain.registry import RegistryEditor
-from loom_mesh.chain.result_proofs import add_attested_commitment, add_proved_epochs, list_proved_epochs, verify_proof
+from loom_mesh.chain.result_proofs import (
+    add_attested_commitment,
+    add_proved_epochs,
+    list_proved_epochs,
+    list_proved_tasks,
+    mark_credited_tasks,
+    verify_proof,
+)
 from loom_mesh.chain.signing import bind_task, build_operation_message
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
@@ -169,16 +176,19 @@ class StateEditor:
         return True
 
     def _apply_result_proof(self, proof: ResultProof) -> bool:
-        results = self._state.merged_results
-        if (result := results.get((proof.group, proof.epoch))) is None:
+        if (result := self._state.merged_results.get((proof.group, proof.epoch))) is None:
             return False
         periods = [period for period in self._periods.values() if list_proved_epochs(period, proof, result)]
-        if not (periods and verify_proof(self._verifier.run_id, proof, result)):
+        node_id, tasks = proof.node_id, list_proved_tasks(self._state, proof, result)
+        if not ((periods or tasks) and verify_proof(self._verifier.run_id, proof, result)):
             return False
+        if self._verifier.accounts[node_id].identity != self._state.accounts[node_id].identity:
+            return False  # A Join in this block has taken the node id.
         for period in periods:
             self._credit_period(add_proved_epochs(period, proof, result))
-        opened = {(proof.group, proof.epoch): result._replace(sketch_digest=proof.sketch_digest)}
-        self._state = replace(self._state, merged_results=results | opened)
+        if tasks:
+            self._state = mark_credited_tasks(self._state, node_id, tasks)
+            self._registry.add_credit(node_id, len(tasks))
         return True
 
     def _credit_period(self, updated: CreditPeriod) -> None:

@@ -196,7 +196,6 @@ class ResultProof(Record, frozen=True, tag=61):
     epoch: Index
     group: Index
     key: Digest
-    sketch_digest: Annotated[bytes, Meta(max_length=COMMITMENT_BYTES)]
     signature: Ed25519Signature
 
 

@@ -7,11 +7,12 @@ journal/credit-needs-absent-peers.md.
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.bitmaps import build_mask, decode_mask
-from loom_mesh.chain.checkpoints import create_commitment_salt, hash_commitment, hash_sketch
-from loom_mesh.chain.records import COMMITMENT_BYTES, Commitment, Forgery, Manifest, ResultProof, hash_statement
+from loom_mesh.chain.bitmaps import build_mask
+from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
+from loom_mesh.chain.records import COMMITMENT_BYTES, Commitment, Forgery, ResultProof, hash_statement
+from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks, list_uncredited_epochs
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod, MergedEpoch, MergedResult
+from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod, MergedEpoch, MergedResult, RetainedTask
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import verify_update_signature
 from loom_mesh.learning.window import find_change_start
@@ -19,16 +20,8 @@ from loom_mesh.learning.window import find_change_start
 MergedResults = dict[tuple[int, int], MergedResult]  # By group and epoch.
 
 
-def _find_sketch_digest(merged: MergedEpoch, manifest: Manifest, group: int) -> bytes:
-    """Only the manifest of a direct exchange lists the slices of a sketch."""
-    digests = {item.slice_index: item.digest for item in manifest if decode_mask(item.contributors) == 1 << group}
-    is_complete = len(digests) == merged.assignment.settings.slice_count
-    return hash_sketch([digest for _, digest in sorted(digests.items())]) if is_complete else b""
-
-
-def _create_result(assignment: Assignment, group: int, commitment: Commitment, sketch_digest: bytes) -> MergedResult:
-    first_epoch = find_change_start(assignment.epoch, group, assignment.residual_start_epochs[group])
-    return MergedResult(first_epoch, commitment, sketch_digest)
+def _create_result(assignment: Assignment, group: int, commitment: Commitment) -> MergedResult:
+    return MergedResult(find_change_start(assignment.epoch, group, assignment.residual_start_epochs[group]), commitment)
 
 
 def lacks_commitment(state: ChainState, epoch: int, group: int) -> bool:
@@ -60,21 +53,18 @@ def add_attested_commitment(verifier: Verifier, state: ChainState, item: Forgery
     assignment = state.find_assignment(epoch) if lacks_commitment(state, epoch, group) else None
     if assignment is None or not verify_attested_commitment(verifier, assignment, item):
         return None
-    result = _create_result(assignment, group, item.statement.commitments, b"")
+    result = _create_result(assignment, group, item.statement.commitments)
     return replace(state, merged_results=state.merged_results | {(group, epoch): result})
 
 
-def advance_results(
-    results: MergedResults, periods: tuple[CreditPeriod, ...], merged: MergedEpoch, manifest: Manifest
-) -> MergedResults:
-    """Add the updates of `merged`, and keep only those for which a member of `periods` lacks credit."""
-    assignment, results = merged.assignment, dict(results)
-    is_direct = not assignment.era.exchange.topology.row_count
+def advance_results(state: ChainState, periods: tuple[CreditPeriod, ...], merged: MergedEpoch) -> MergedResults:
+    """Add the updates of `merged`, and keep only those for which an absentee or a member of `periods` lacks credit."""
+    assignment, results = merged.assignment, dict(state.merged_results)
     for group, commitment in enumerate(merged.commitments):
         if commitment:
-            sketch_digest = _find_sketch_digest(merged, manifest, group) if is_direct else b""
-            results[group, assignment.epoch] = _create_result(assignment, group, commitment, sketch_digest)
-    keys = ((item.group, epoch) for item in periods if min(item.credited) < item.epoch_mask for epoch in item.epochs)
+            results[group, assignment.epoch] = _create_result(assignment, group, commitment)
+    keys = [(task.group, task.epoch) for absentee in state.absentees.values() for task in absentee.tasks]
+    keys += ((item.group, epoch) for item in periods if min(item.credited) < item.epoch_mask for epoch in item.epochs)
     return {key: results[key] for key in keys if key in results}
 
 
@@ -84,19 +74,12 @@ def build_proof_message(run_id: bytes, node_id: int) -> bytes:
 
 def opens_commitment(proof: ResultProof, result: MergedResult) -> bool:
     salt = create_commitment_salt(proof.epoch, proof.group)
-    return hash_commitment(salt, proof.key, proof.sketch_digest) == result.commitment
+    return hash_update_key(salt, proof.key) == result.commitment[:KEY_COMMITMENT_BYTES]
 
 
 def verify_proof(run_id: bytes, proof: ResultProof, result: MergedResult) -> bool:
     message = build_proof_message(run_id, proof.node_id)
     return opens_commitment(proof, result) and verify_update_signature(proof.key, message, proof.signature)
-
-
-def list_uncredited_epochs(period: CreditPeriod, node_id: int | None) -> list[int]:
-    if node_id not in period.members:
-        return []
-    mask = period.credited[period.members.index(node_id)]
-    return [epoch for index, epoch in enumerate(period.epochs) if not mask >> index & 1]
 
 
 def list_proved_epochs(period: CreditPeriod, proof: ResultProof, result: MergedResult) -> list[int]:
@@ -109,3 +92,15 @@ def add_proved_epochs(period: CreditPeriod, proof: ResultProof, result: MergedRe
     credited, epochs = list(period.credited), list_proved_epochs(period, proof, result)
     credited[period.members.index(proof.node_id)] |= build_mask(epoch - period.first_epoch for epoch in epochs)
     return replace(period, credited=tuple(credited))
+
+
+def list_proved_tasks(state: ChainState, proof: ResultProof, result: MergedResult) -> list[RetainedTask]:
+    """Return the retained tasks that `proof` newly credits."""
+    tasks = (task for task in get_retained_tasks(state, proof.node_id) if not task.is_credited)
+    return [task for task in tasks if task.group == proof.group and result.first_epoch <= task.epoch <= proof.epoch]
+
+
+def mark_credited_tasks(state: ChainState, node_id: int, credited: list[RetainedTask]) -> ChainState:
+    absentee = state.absentees[key_hash := get_key_hash(state, node_id)]
+    tasks = tuple(task._replace(is_credited=True) if task in credited else task for task in absentee.tasks)
+    return replace(state, absentees=state.absentees | {key_hash: replace(absentee, tasks=tasks)})

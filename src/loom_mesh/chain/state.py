@@ -234,7 +234,20 @@ class CreditPeriod(Record, frozen=True):
 class MergedResult(NamedTuple):
     first_epoch: int  # The first task that affects the update's `change_hash`.
     commitment: Commitment
-    sketch_digest: bytes  # From the manifest or the first proof, for members without the group's residual.
+
+
+class RetainedTask(NamedTuple):
+    epoch: int
+    group: int
+    remaining_block_count: int  # Only blocks at which its owner is present count.
+    is_credited: bool = False  # The next such block deletes it then.
+
+
+class Absentee(Record, frozen=True):
+    """A key that has been absent, with its uncredited tasks of expired periods; see `chain.retained_credit`."""
+
+    last_epoch: int  # Its last task before it was removed, or due for eviction.
+    tasks: tuple[RetainedTask, ...] = ()
 
 
 class AuditCase(Record, frozen=True):
@@ -303,6 +316,7 @@ class ChainState(Record, frozen=True, dict=True):
     # Protocol 2 adds the fields below. Each keeps its default until `has_protocol_2`.
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
     merged_results: dict[tuple[int, int], MergedResult] = msgspec.field(default_factory=dict)  # By group and epoch.
+    absentees: dict[bytes, Absentee] = msgspec.field(default_factory=dict)  # By key hash, the earliest absence first.
 
     @property
     def has_protocol_2(self) -> bool:

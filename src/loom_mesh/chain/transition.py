@@ -34,6 +34,7 @@ from loom_mesh.chain.records import (
     list_merged_groups,
 )
 from loom_mesh.chain.result_proofs import advance_results
+from loom_mesh.chain.retained_credit import advance_absentees
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import (
     RECENT_EPOCH_COUNT,
@@ -201,8 +202,8 @@ class ChainRules:
         merged_groups = set(list_merged_groups(content.manifest))
         periods = advance_periods(state.credit_periods, merged.assignment, merged_groups, state.has_protocol_2)
         if state.has_protocol_2:
-            results = advance_results(state.merged_results, periods, merged, content.manifest)
-            state = replace(state, merged_results=results)
+            state = replace(state, absentees=advance_absentees(parent, state, periods))
+            state = replace(state, merged_results=advance_results(state, periods, merged))
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)
         state = replace(

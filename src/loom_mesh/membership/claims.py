@@ -29,7 +29,6 @@ COLLECTOR_COUNT = 2
 class TaskResult(NamedTuple):
     group: int
     change_hash: bytes
-    sketch_digest: bytes = b""  # The group's only if this node had the group's residual.
 
 
 @dataclass

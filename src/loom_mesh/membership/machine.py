@@ -35,6 +35,7 @@ from loom_mesh.chain.records import (
     Verdict,
 )
 from loom_mesh.chain.registry import count_valid_epochs, verify_departure
+from loom_mesh.chain.retained_credit import get_retained_tasks
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
@@ -222,12 +223,13 @@ class Membership:
             receivers = self._random.sample(relays, min(CATCH_UP_RELAY_COUNT, len(relays)))
             self._send_message(receivers, Submission(registration.operation), Priority.LIVENESS)
 
-    def record_result(self, epoch: int, group: int, change_hash: bytes, sketch_digest: bytes = b"") -> None:
+    def record_result(self, epoch: int, group: int, change_hash: bytes) -> None:
         """Call for every task or replay whose `change_hash` is exact. A wrong one forfeits its period's credit."""
         state = self._local.state
         first_epoch = min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in state.credit_periods)])
-        results = {key: result for key, result in self._log.results.items() if key >= first_epoch}
-        self._write_log(replace(self._log, results=results | {epoch: TaskResult(group, change_hash, sketch_digest)}))
+        retained = {task.epoch for task in get_retained_tasks(state, self._local.node_id)}
+        results = {key: result for key, result in self._log.results.items() if key >= first_epoch or key in retained}
+        self._write_log(replace(self._log, results=results | {epoch: TaskResult(group, change_hash)}))
         if epoch <= state.epoch:
             self._timers.schedule("claims", self._get_collection_seconds(), self._send_claims)
 

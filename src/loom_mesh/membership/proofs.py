@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.credit import PROOF_ATTEMPT, locate_attempt
 from loom_mesh.chain.records import ResultProof
-from loom_mesh.chain.result_proofs import build_proof_message, list_uncredited_epochs, opens_commitment
+from loom_mesh.chain.result_proofs import build_proof_message, opens_commitment
+from loom_mesh.chain.retained_credit import get_retained_tasks, list_uncredited_epochs
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.membership.claims import TaskResult
@@ -31,13 +32,14 @@ def iterate_due_proofs(local: LocalState, results: Mapping[int, TaskResult], is_
         for epoch, period in _list_uncredited_results(local, results).items()
         if is_leaving or locate_attempt(period, state.epoch)[0] >= PROOF_ATTEMPT
     }
-    for epoch, (group, change_hash, sketch_digest) in sorted(results.items(), reverse=True):
+    due_tasks |= {(task.group, task.epoch) for task in get_retained_tasks(state, node_id) if not task.is_credited}
+    for epoch, (group, change_hash) in sorted(results.items(), reverse=True):
         merged = state.merged_results.get((group, epoch))
         if node_id is None or merged is None:
             continue
         if covered := {task for task in due_tasks if (group, merged.first_epoch) <= task <= (group, epoch)}:
             key = derive_update_key(change_hash)
-            proof = ResultProof(node_id, epoch, group, key, merged.sketch_digest or sketch_digest, b"")
+            proof = ResultProof(node_id, epoch, group, key, b"")
             if opens_commitment(proof, merged):
                 due_tasks -= covered
                 message = build_proof_message(local.run_id, node_id)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.auditor import Auditor
-from loom_mesh.chain.checkpoints import Tip, hash_sketch, list_slice_digests
+from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import (
     Block,
@@ -231,7 +231,7 @@ class NodeCore:
                 self._estimator.record_task(seconds)
                 self._update_timing()
             case TaskFinished(epoch, group, update, is_signable, seconds):
-                self.membership.record_result(epoch, group, update.change_hash, hash_sketch(list_slice_digests(update)))
+                self.membership.record_result(epoch, group, update.change_hash)
                 self.membership.record_task_duration(epoch, group, seconds)
                 self._reporter.record_task(epoch, update if is_signable else None)
                 if is_signable:
