@@ -83,6 +83,7 @@ class PathManager:
         self._retry_count = 0  # In that window. Each few retries lengthen the interval.
         self.mtu, self.is_stalled = PathMtu(), False
         self.waiting_bytes = self.dropped_count = 0
+        self.probed_key: bytes | None = None  # This peer is looked up whatever the two reachability classes are.
         self._limits = limits
         self._mtu_lifetime_seconds = min(limits.retention_seconds, _MAX_MTU_LIFETIME_SECONDS)
         self._token_key = hmac.digest(book.key.transport_secret, b"token %f" % sender.get_sequence_time(), "sha256")
@@ -458,7 +459,9 @@ class PathManager:
         if entry is None or directory_key is None or (directory := self.sessions.open_session(directory_key)) is None:
             return
         if own_record and not (
-            is_public(entry.reachability) or can_connect(own_record.reachability, entry.reachability)
+            key == self.probed_key
+            or is_public(entry.reachability)
+            or can_connect(own_record.reachability, entry.reachability)
         ):
             return
         path.asked_keys = (*path.asked_keys, directory_key)[-2 * DIRECTORY_NODE_COUNT :]

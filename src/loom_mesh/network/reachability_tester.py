@@ -4,6 +4,8 @@ A helper reports the source address that it sees, and sends a dial-back datagram
 which this node may be public. If one arrives, the node is public. Otherwise it is punchable if two helpers saw the same
 address. Some NATs admit every port of a host that the node has sent to, so a dial-back from such a host confirms only
 an address that is advertised, on a local interface, or already public.
+
+If only one public node answers, the second helper is a member behind NAT, to which this node tries to punch a hole.
 """
 
 import itertools
@@ -12,7 +14,7 @@ import random
 from collections import Counter
 from dataclasses import dataclass, field
 
-from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels, split_levels
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import Scope, get_scope, pack_address, unpack_address
@@ -26,6 +28,7 @@ _MAX_RETRY_SECONDS = 30.0
 _DIAL_MARKER = b"\0"  # No version of the datagram format starts with it.
 _HELPERS_PER_ROUND = 2  # In each address family.
 _MAX_ROUND_COUNT = 4
+_MAX_UNCONFIRMED_TEST_COUNT = 5  # With one observation each. Until then, a started node keeps its class in the chain.
 _MAX_DIAL_COUNT = 64  # In one test.
 _RECORD_NUMBER_MODULUS = 2**32 - 2**24  # Whatever the clock reads, later numbers fit in `AddressRecord.number`.
 _MIN_RELAY_CANDIDATES = 32  # With fewer public nodes, this node has sent to nearly all that are alive.
@@ -55,6 +58,7 @@ class ReachabilityTester:
         self._test: _Test | None = None
         self._next_time = -math.inf
         self._failure_count = 0
+        self._punchable_host: str | None = None  # Two helpers have seen the same port at this address of the router.
         self._local_addresses: list[Address] = []
         self._known_addresses: set[Address] = set()  # What peers may see without a change of the network.
         self._reporter_keys: set[bytes] = set()  # These peers have caused a test that found no change.
@@ -66,7 +70,8 @@ class ReachabilityTester:
             self._test = _Test(self._random.getrandbits(8 * TOKEN_BYTES))
             self._local_addresses = self._paths.sender.list_local_addresses()
         if self._test.round_count == _MAX_ROUND_COUNT or self._is_conclusive(self._test):
-            self._finish_test(self._test)
+            self._finish_test(test := self._test)
+            self._confirm_mapping(test)
         else:
             self._start_round(self._test)
 
@@ -82,6 +87,9 @@ class ReachabilityTester:
         if self._test:
             if message.token == self._test.token and source in self._test.helper_addresses:
                 self._test.observations[self._book.policy.get_family(address)][source] = address
+        elif self._paths.probed_key and key not in self._reporter_keys and self._is_remote_member(session):
+            self._reporter_keys.add(key)
+            self.request_test()
         elif address not in self._known_addresses and key not in self._reporter_keys:
             is_known_host = any(address[0] == host for host, _ in self._known_addresses)
             is_unexpected = not is_known_host or self._book.get_own_level(address) == PUNCHABLE
@@ -184,9 +192,43 @@ class ReachabilityTester:
                 if (address := session.path.address) and book.policy.get_family(address) == family
                 if session.transport_key in table.entries
             ]
+        elif paths.probed_key and not family:
+            members = filter(self._is_remote_member, paths.sessions)
+            helpers += [(session.transport_key, address) for session in members if (address := session.path.address)]
         helpers.sort(key=lambda helper: helper[1] in test.helper_addresses)
         selected = ((paths.sessions.open_session(key), address) for key, address in helpers[:_HELPERS_PER_ROUND])
         return [(session, address) for session, address in selected if session]
+
+    def _is_remote_member(self, session: Session) -> bool:
+        """Return whether a registered node behind another NAT has recently sent to this one."""
+        table, key, address = self._book.get_peer_table(), session.transport_key, session.path.address
+        if address is None or key not in table.entries or table.is_public_node(key):
+            return False
+        policy = self._book.policy
+        return self._paths.is_active(session) and policy.is_permitted(address) and not policy.get_family(address)
+
+    def _confirm_mapping(self, test: _Test) -> None:
+        (level, address), self._paths.probed_key = self._classify_family(test, 0), None
+        if address and len(test.observations[0]) > 1:
+            self._punchable_host = address[0] if level == PUNCHABLE else None
+        elif address and level < PUBLIC and not self._has_stable_port(address):
+            self._probe_member()
+
+    def _probe_member(self) -> None:
+        """Try to punch a hole to a random member behind NAT. The next tests use every such path."""
+        paths, table, own_key = self._paths, self._book.get_peer_table(), self._book.key.transport_key
+        keys = [key for key in table.entries if key != own_key and not table.is_public_node(key)]
+        paths.probed_key = self._random.choice(keys or [own_key])
+        if keys and (session := paths.sessions.open_session(paths.probed_key)):
+            paths.attempt_connection(session)
+
+    def _is_presumed_punchable(self) -> bool:
+        entry = self._book.get_peer_table().entries.get(self._book.key.transport_key)
+        is_listed = entry is not None and split_levels(entry.reachability)[0] == PUNCHABLE
+        return is_listed and self._failure_count < _MAX_UNCONFIRMED_TEST_COUNT
+
+    def _has_stable_port(self, observed: Address) -> bool:
+        return observed[0] == self._punchable_host or any(observed[1] == port for _, port in self._local_addresses)
 
     def _is_conclusive(self, test: _Test) -> bool:
         """A result that is worse than expected needs every round, because helpers may lie and datagrams get lost."""
@@ -210,7 +252,9 @@ class ReachabilityTester:
             return PUBLIC, address
         if observed is None:
             return 0, None
-        is_stable = count > 1 or (len(observations) == 1 and observed[1] in local_ports)
+        is_stable = count > 1 or (
+            len(observations) == 1 and (self._has_stable_port(observed) or self._is_presumed_punchable())
+        )
         return PUNCHABLE if is_stable else OUTBOUND_ONLY, observed
 
     def _finish_test(self, test: _Test) -> None:
