@@ -29,6 +29,7 @@ from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkAction, 
 FINGERPRINT_BYTES = 4
 CLAIM_PROOF_BYTES = 8
 MAX_EPOCH_RANGE_COUNT = 16
+MAX_REPORTED_VOTE_COUNT = 4
 
 EpochRanges: TypeAlias = Annotated[tuple[tuple[Index, Index], ...], Meta(max_length=MAX_EPOCH_RANGE_COUNT)]
 
@@ -173,6 +174,24 @@ class ViewStatus(Record, frozen=True, tag=24):
     has_template: bool = False
 
 
+class SignedVote(Record, frozen=True):
+    topic: Topic
+    digest: Digest
+    signature: Signature
+
+
+class SignatureQuery(Record, frozen=True, tag=80):
+    """Asks for the sender's own latest signatures in consensus, and for the commit certificate of its open `epoch`."""
+
+    epoch: Index
+
+
+class SignatureReport(Record, frozen=True, tag=81):
+    view: Index  # Of the sender, in its open epoch.
+    # The receiver's latest template, proposal, prepare vote and commit vote.
+    votes: Annotated[tuple[SignedVote, ...], Meta(max_length=MAX_REPORTED_VOTE_COUNT)]
+
+
 class Announcement(Record, frozen=True, tag=20):
     """The sender holds the certificate or proposal of `topic`."""
 
@@ -201,6 +220,8 @@ Message: TypeAlias = (
     | Poll
     | PollReply
     | ChainComparison
+    | SignatureQuery
+    | SignatureReport
     | SyncMessage
     | CustodyMessage
 )
