@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.api.client import MeshClient
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import AdoptWeights, Identity, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
@@ -70,8 +71,36 @@ def test_repetition_of_a_failed_migration_leaves_no_second_store(stored_chain, r
     with monkeypatch.context() as patch:
         patch.setattr(os, "replace", replace_file)
         assert migrate_chain(run_loom, stored_chain).exit_status == 2
+    (store_path,) = stored_chain.directory.path.glob("store-*")
     assert migrate_chain(run_loom, stored_chain).exit_status == 0
-    assert len(list(stored_chain.directory.path.glob("store-*"))) == 1
+    assert list(stored_chain.directory.path.glob("store-*")) == [store_path] == [stored_chain.directory.store_path]
+
+
+def test_successor_of_a_finished_run_certifies_its_weights(create_stored_chain, run_loom, continue_chain, start_api):
+    chain = create_stored_chain(final_epoch=2, audit_fraction=0.0).append_epochs(2)
+    while not chain.tip.state.is_finished:
+        chain.append_epoch(contributors=[()], body=tuple(map(chain.create_receipt, chain.tip.state.credit_periods)))
+    url, path = start_api(continue_chain(chain)), chain.directory.path
+    assert chain.tip.state.is_finished
+    assert (result := run_loom(f"verify {url} --device numpy")).exit_status == 0, result.stderr
+    assert f"--run-id {chain.run_id}" in result.stdout
+    assert run_loom(f"export {url} --device numpy --output-directory model").exit_status == 0
+    for source in (url, path):
+        assert (result := run_loom("verify --model model", source)).exit_status == 0, result.stderr
+    weights = MeshClient(url, chain.genesis.run_id.hex()).fetch_weights()
+    np.testing.assert_equal(weights, read_first_weights(chain.directory))
+    assert run_loom("export --device numpy --epoch 1 --output-directory earlier", path).exit_status == 0
+    shutil.copy("earlier/model.safetensors", "model")
+    assert run_loom("verify --model model", url).exit_status == 1
+
+
+def test_export_still_verifies_after_a_migration(stored_chain, run_loom, continue_chain, start_api):
+    path = stored_chain.directory.path
+    assert run_loom("export --device numpy --output-directory model", path).exit_status == 0
+    url = start_api(continue_chain(stored_chain).append_epochs(6))
+    assert (result := run_loom("verify --model model", path)).exit_status == 0, result.stderr
+    result = run_loom("verify --model model", url)
+    assert result.exit_status == 2 and f"--run-id {stored_chain.run_id}" in result.stderr
 
 
 @pytest.mark.parametrize(("old_depth", "new_depth"), [(2, 3), (3, 1)])

@@ -1,5 +1,6 @@
 """A node's life as a service: restarts without options, pauses, signals and a full disk."""
 
+import configparser
 import errno
 import json
 import os
@@ -159,3 +160,11 @@ def test_json_status_escapes_control_codes(run_loom, create_stored_chain, start_
     chain.status_fields = {"name": name}
     output = run_loom("status --json", start_api(chain)).stdout
     assert output.replace("\n", "").isprintable() and json.loads(output)["name"] == name
+
+
+def test_service_managers_do_not_kill_a_departing_node():
+    """A departure takes a number of epochs, so no fixed timeout suits every run."""
+    repository, unit = Path(__file__).parents[2], configparser.ConfigParser()
+    unit.read(repository / "deploy" / "loom-node.service")
+    assert unit["Service"]["TimeoutStopSec"] == "infinity"
+    assert "--stop-timeout=-1 " in (repository / "docs" / "volunteer.md").read_text(encoding="utf-8")

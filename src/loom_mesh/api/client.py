@@ -139,9 +139,13 @@ class MeshClient:
     def download_weights(self, path: str | Path, epoch: int | None = None) -> CheckpointView:
         """Stream a checkpoint to a safetensors file, which appears only if it matches the block's `weights_root`."""
         checkpoint = self.fetch_checkpoint(epoch)
-        if checkpoint.weights_root is None:
+        if checkpoint.weights_root:
+            weights_root = bytes.fromhex(checkpoint.weights_root)
+        elif self.genesis.predecessor:
+            weights_root = self.genesis.predecessor.weights_root
+        else:
             raise ValueError("epoch=0 has no block that certifies its weights; `loom export --epoch 0` computes them")
-        self._archive.download_checkpoint(checkpoint.epoch, bytes.fromhex(checkpoint.weights_root), Path(path))
+        self._archive.download_checkpoint(checkpoint.epoch, weights_root, Path(path))
         return checkpoint
 
     def fetch_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:

@@ -7,8 +7,10 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import NDArray
 
+from loom_mesh.audit.light_client import LedgerSource, LightClient
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import Index
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import Buffer, build_index_over_digests, split_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes
 from loom_mesh.exact.interface import FloatArray
@@ -29,6 +31,17 @@ class ExportCertificate(Struct, frozen=True, forbid_unknown_fields=True):
     remainders: tuple[bytes, ...]
     version: Literal[1] = 1
     tokenizer_proof: TokenizerProof | UnsetType = UNSET  # Of a run on shards. Release 0.2.0 wrote none.
+
+
+def read_certified_hashes(source: LedgerSource, epoch: int) -> tuple[bytes, bytes]:
+    """Return the verified hash and weights root of `epoch`. Only a successor's genesis holds a weights root."""
+    if epoch:
+        entry, state = LightClient(source).read_epoch(epoch)
+        return state.block_hash, entry.block.weights_root
+    genesis = source.rules.genesis
+    if not genesis.predecessor:
+        raise ChainError(0, "no block certifies the initial weights")
+    return genesis.run_id, genesis.predecessor.weights_root
 
 
 def create_export_certificate(genesis: Genesis, checkpoint: Checkpoint, block_hash: str) -> ExportCertificate:

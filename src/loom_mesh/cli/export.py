@@ -11,9 +11,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.api.client import RemoteArchive
-from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, create_export_certificate
+from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, create_export_certificate, read_certified_hashes
 from loom_mesh.audit.ledger import ChainSource, load_verified_tip
-from loom_mesh.audit.light_client import LightClient
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
@@ -54,9 +53,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         else:
             checkpoint, checkpoint_hash = _load_checkpoint(source, arguments, epoch, download_directory)
             weights = view_weights(config.model, checkpoint.tensors)
-            certificate = create_export_certificate(source.rules.genesis, checkpoint, checkpoint_hash)
+            if epoch or source.rules.genesis.predecessor:  # The run id of a successor certifies its first weights.
+                certificate = create_export_certificate(source.rules.genesis, checkpoint, checkpoint_hash)
         write_model_files(weights, config.model, create_json_files(config.model, config.data, tokenizer), directory)
-        if certificate and epoch:
+        if certificate:
             write_json(directory / CERTIFICATE_FILE_NAME, replace(certificate, tokenizer_proof=tokenizer_proof))
         shutil.rmtree(download_directory.parent, ignore_errors=True)
     weights_hash = hash_weights_file(arguments.output_directory / WEIGHTS_FILE_NAME)
@@ -87,16 +87,17 @@ def _load_checkpoint(
     source: ChainSource, arguments: argparse.Namespace, epoch: int, download_directory: Path
 ) -> tuple[Checkpoint, str]:
     """Return the verified checkpoint of `epoch` and its hash."""
-    if isinstance(source, RemoteArchive) and epoch > 0:  # A download needs no training data, unlike the deltas.
-        entry, state = LightClient(source).read_epoch(epoch)
+    # A download needs no training data, unlike the deltas.
+    if isinstance(source, RemoteArchive) and (epoch or source.rules.genesis.predecessor):
+        block_hash, weights_root = read_certified_hashes(source, epoch)
         path = download_directory / f"{epoch}.safetensors"
         if not any(download_directory.glob(f"{path.name}*")):
             shutil.rmtree(download_directory.parent, ignore_errors=True)
         download_directory.mkdir(parents=True, exist_ok=True)
-        source.download_checkpoint(epoch, entry.block.weights_root, path)
+        source.download_checkpoint(epoch, weights_root, path)
         tensors = safetensors.numpy.load_file(path)
         path.unlink()
-        return Checkpoint(epoch, tensors), state.block_hash.hex()
+        return Checkpoint(epoch, tensors), block_hash.hex()
     learner = create_learner(source.rules.genesis.config, arguments.training_data, arguments.device)
     tip = load_verified_tip(source, learner, epoch, create_progress_bar)
     return tip.checkpoint, tip.state.block_hash.hex()
