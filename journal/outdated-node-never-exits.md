@@ -1,16 +1,19 @@
-# A node of 0.2.0 that catches up after the upgrade never exits (open)
+# A node of 0.2.0 did not name the release to install
 
-**Found by** an independent tester of upgrades. A node of 0.2.0 that returns or joins after `loom steer upgrade 2 0.3.0` keeps
-syncing, far above its traffic cap, and does not name the release. One that runs during the activation usually exits.
+**Found by** independent testers of upgrades. After `loom steer upgrade 2 0.3.0`, a node of 0.2.0 that returned or joined kept
+syncing, far above its traffic cap. One that ran during the activation could exit with a decoding error.
 
-**Cause.** The activating block already yields a state of protocol 2, so 0.2.0 computes another root for it. A downloaded entry omits
-that root. The next entry's certificate therefore seems invalid, and 0.2.0 fetches it again, before it checks the protocol version.
+**Cause.** That release checks the protocol version only when it applies the block after the activating one. It must first compute the
+activating block's state, and decode and verify the next block. Protocol 2 began too early for both: the state had other fields, so the
+next certificate seemed invalid, and the next body could hold a pace declaration.
 
-| Considered | Outcome |
-|---|---|
-| Report the activation epoch as the latest to such nodes | They would serve a stale `latest` |
-| Apply the activating block wholly under protocol 1 | The fix, not yet built. `has_protocol_2` must then tell that state from the next |
+**Fix.** The activating block is applied wholly under protocol 1. The next block sets `has_left_protocol_1` after its operations, so no
+leader selects an operation of protocol 2 for it. This also removes the cause of [a false ban](upgrade-bans-outdated-node.md) and of
+[a wrong stored state](outdated-activation-state.md), whose separate fixes are deleted.
 
-The node stores nothing wrong, and rejoins once 0.3.0 is installed.
+Reporting the activation epoch as the latest to such nodes was rejected: they would serve a stale `latest`.
 
-**Test.** `tests/cli/test_protocol_1_run.py::test_release_0_2_0_can_compute_the_state_that_activates_the_upgrade`, expected to fail.
+**Cost.** The rules of protocol 2 start one epoch later.
+
+**Tests.** `tests/cli/test_protocol_1_run.py::test_state_that_activates_the_upgrade_is_that_of_release_0_2_0`, against a root that 0.2.0
+computed, and `tests/chain/test_credit_and_bans.py::test_task_of_the_activating_block_is_that_of_release_0_2_0`.

@@ -4,7 +4,7 @@
 of release 0.2.0 must still verify and continue.
 
 **Choice.** Release 0.3.0 implements protocol 2. Genesis version 4 starts with it. A run of genesis version 3 keeps the
-rules of protocol 1 until `loom steer upgrade 2 0.3.0` activates, so it keeps its run id and one chain. Each changed rule tests
+rules of protocol 1 until one block after `loom steer upgrade 2 0.3.0` activates, so it keeps its run id and one chain. Each changed rule tests
 `ChainState.has_protocol_2`. A successor run for every stored run was rejected: it needs all nodes stopped at once.
 
 **Keeping the bytes of protocol 1.** msgspec encodes every field of an array record, even with `omit_defaults` (tried

@@ -6,8 +6,8 @@ was banned for a false result.
 **Cause.** That release applies the activating block by its own rules, and starts one more task before it exits. Its commitment lacks
 the salt of protocol 2, but its signature had the same `task_id`, which covers only the base block's hash and the epoch.
 
-**Fix.** The assignment that the activating block draws has a derived `base_hash`, and so another `task_id`. A signature of 0.2.0 then
-neither is evidence nor counts towards an attestation. Runs that start with protocol 2 are unchanged.
+**Fix.** At first, the assignment that the activating block draws got another `task_id`. Now
+[both releases derive the same task](outdated-node-never-exits.md).
 
 | Rejected | Reason |
 |---|---|
@@ -16,4 +16,4 @@ neither is evidence nor counts towards an attestation. Runs that start with prot
 
 **Cost.** None: the same block deregisters the node.
 
-**Test.** `tests/chain/test_credit_and_bans.py::test_result_of_release_0_2_0_on_the_activating_block_neither_bans_nor_attests`.
+**Test.** `tests/chain/test_credit_and_bans.py::test_task_of_the_activating_block_is_that_of_release_0_2_0`.

@@ -3,7 +3,9 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
 from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.credit import build_receipt_message, get_period_topic
+from loom_mesh.chain.pace import create_declarations
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.chain.records import (
     Equivocation,
@@ -126,7 +128,7 @@ def test_result_of_another_task_neither_bans_its_signer_nor_adds_to_an_attestati
     )
 
 
-def test_result_of_release_0_2_0_on_the_activating_block_neither_bans_nor_attests(chain):
+def test_task_of_the_activating_block_is_that_of_release_0_2_0(chain):
     """That release starts one more task, by the rules of protocol 1, before it exits."""
     chain.genesis = replace(chain.genesis, version=3, plan=create_plan(chain.genesis.config, 16, version=3))
     chain.rules = ChainRules(chain.genesis, chain.scheme)
@@ -134,20 +136,15 @@ def test_result_of_release_0_2_0_on_the_activating_block_neither_bans_nor_attest
     chain.append_block(*(chain.create_presence(node_id, protocol_version=2) for node_id in range(15)))
     chain.state = replace(chain.state, pending_steering=(Steering(1, 0, Upgrade(2, "0.3.0")),))
     base = chain.append_block()
-    assert base.has_protocol_2
+    assert base.upgrade.protocol_version == 2
     assignment = base.assignments[-1]
-    topic, members = Topic(Kind.ATTEST, assignment.epoch), assignment.era.groups[0]
-    old_task_id = hash_values("task", base.block_hash, assignment.epoch)
-    attestation, old_attestation = (
-        chain.create_certificate(topic, DIGESTS[0], members, members, task_id)
-        for task_id in (assignment.task_id, old_task_id)
-    )
-    signature = chain.sign_vote(15, topic, DIGESTS[1] + old_task_id)
-    assert not chain.is_accepted(FalseResult(15, DIGESTS[1], signature, attestation))
-    verifier = chain.rules.create_verifier(chain.state)
-    assert verifier.verify_attestation(assignment, attestation)
-    assert not verifier.verify_attestation(assignment, old_attestation)
-    assert chain.append_block().assignments[-1].base_hash == chain.state.block_hash
+    task = create_task(base, assignment.epoch, 0)
+    assert assignment.task_id == hash_values("task", base.block_hash, assignment.epoch)
+    assert not task.settings.has_protocol_2 and not task.commitment_salt
+    assert not create_declarations(chain.rules.apply_bodies(base, [()]), 1.0)  # It must decode the next body.
+    state = chain.append_block()
+    task = create_task(state, state.assignments[-1].epoch, 0)
+    assert task.settings.has_protocol_2 and task.commitment_salt and create_declarations(state, 1.0)
 
 
 @pytest.mark.parametrize("kind", list(Kind))

@@ -14,7 +14,6 @@ import sys
 import time
 from pathlib import Path
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -23,6 +22,7 @@ from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.node.data_directory import DataDirectory
 
 FINAL_CHECKPOINT = "epoch 104, hash df783e3c305d6aba203e5d7390e5959a9c5c475d6b0fad6d9f0f309072ff9663"
+ACTIVATION_STATE_ROOT = "a22bc3c3323415da97910f224fe8c345d20134f2f1865d728989d161380726e7"  # Computed by 0.2.0.
 NODE_NAMES = ("node0", "node1", "node2", "node5")
 TIMEOUT_SECONDS = 400
 
@@ -125,30 +125,14 @@ def test_run_continues_through_the_upgrade_with_its_credit_and_bans(run_loom):
     read_output("verify --device numpy --model export node0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the activating block already yields a protocol 2 state")
-def test_release_0_2_0_can_compute_the_state_that_activates_the_upgrade():
-    """A node of 0.2.0 that catches up needs this state's root to verify the next entry, at which it would exit."""
-    with open_stored_run(DataDirectory(Path("node0"))) as archive:
-        parent = replace(archive.read_state(103), pending_steering=(Steering(5, 0, Upgrade(2, "0.3.0")),))
-        state = archive.rules.apply_entry(
-            replace(
-                parent,
-                accounts=tuple(
-                    replace(item, profile=replace(item.profile, protocol_version=2)) for item in parent.accounts
-                ),
-            ),
-            archive.read_entry(104),
-        )
-    field_counts = [len(msgspec.msgpack.decode(item.encode_fields())) for item in (parent, state)]
-    assert (state.upgrade.protocol_version, field_counts[1]) == (2, field_counts[0])
-
-
-def test_state_that_release_0_2_0_stored_at_the_activation_is_ignored():
-    """That release applies the activating block by the rules of protocol 1, and stores only the fields of those."""
+def test_state_that_activates_the_upgrade_is_that_of_release_0_2_0():
+    """That release stores this state, and needs its root to verify the next entry, at which it exits."""
     directory = DataDirectory(Path("node0"))
     with open_stored_run(directory) as archive, directory.open_store() as store:
-        expected_state, state = archive.read_state(104), archive.find_stored_state(95)
-        field_count = len(msgspec.msgpack.decode(state.encode_fields()))
-        fields = msgspec.structs.astuple(replace(state, upgrade=Upgrade(2, "0.3.0")))[:field_count]
-        store.write_batch({"state/95": msgspec.msgpack.encode(fields)})
-        assert archive.read_state(104).state_root == expected_state.state_root
+        parent = archive.read_state(103)
+        accounts = tuple(replace(item, profile=replace(item.profile, protocol_version=2)) for item in parent.accounts)
+        parent = replace(parent, accounts=accounts, pending_steering=(Steering(5, 0, Upgrade(2, "0.3.0")),))
+        state = archive.rules.apply_entry(parent, archive.read_entry(104))
+        store.write_batch({"state/104": state.encode_fields()})
+        assert state.upgrade.protocol_version == 2
+        assert state.state_root.hex() == archive.find_stored_state(104).state_root.hex() == ACTIVATION_STATE_ROOT

@@ -195,14 +195,10 @@ def append_assignment(genesis: Genesis, state: ChainState, previous: Assignment 
     if state.has_protocol_2 and previous and (data := state.controls.data) and data != previous.controls.data:
         data = continue_reading(previous.controls.data or genesis.config.data, data, first_sequence_index)
         state = replace(state, controls=replace(state.controls, data=data))
-    base_hash = state.block_hash
-    if state.has_protocol_2 and previous and not previous.settings.has_protocol_2:
-        # Release 0.2.0 derives another task from the activating block. Its signatures must not match this `task_id`.
-        base_hash = hash_values("protocol 2 activation", base_hash)
     assignment = Assignment(
         epoch,
         state.epoch,
-        base_hash,
+        state.block_hash,
         seed,
         era,
         residual_start_epochs,

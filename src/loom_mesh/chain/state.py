@@ -314,13 +314,14 @@ class ChainState(Record, frozen=True, dict=True):
     restore_points: tuple[tuple[int, bytes], ...] = ()  # The epochs that can be adopted, each with its weights root.
     is_finished: bool = False  # No further block follows.
     # Protocol 2 adds the fields below. Each keeps its default until `has_protocol_2`.
+    has_left_protocol_1: bool = False  # Set one block after `upgrade`, so that release 0.2.0 can compute that state.
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
     merged_results: dict[tuple[int, int], MergedResult] = msgspec.field(default_factory=dict)  # By group and epoch.
     absentees: dict[bytes, Absentee] = msgspec.field(default_factory=dict)  # By key hash, the earliest absence first.
 
     @property
     def has_protocol_2(self) -> bool:
-        return self.upgrade.protocol_version >= 2
+        return self.upgrade.protocol_version >= 2 and self.has_left_protocol_1
 
     @property
     def trained_epoch_count(self) -> int:

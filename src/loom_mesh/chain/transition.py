@@ -131,6 +131,7 @@ class ChainRules:
             steering_count=inherited_state.steering_count,
             pending_steering=inherited_state.pending_steering,
             is_finished=inherited_state.is_finished,
+            has_left_protocol_1=upgrade.protocol_version >= 2,
         )
         state = replace(state, candidates=state.roster)
         depth = genesis.config.mesh.pipeline_depth
@@ -197,6 +198,9 @@ class ChainRules:
                 f"{PROTOCOL_VERSION}; install loom-mesh {upgrade.release} or later"
             )
         state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
+        if upgrade.protocol_version >= 2 and not parent.has_protocol_2:
+            # Release 0.2.0 exits once it has decoded and verified this block, so its body is the last of protocol 1.
+            state = replace(state, has_left_protocol_1=True)
         commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))

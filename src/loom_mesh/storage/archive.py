@@ -147,9 +147,7 @@ class Archive:
     def find_stored_state(self, epoch: int) -> ChainState | None:
         if not epoch:
             return self.rules.create_initial_state()
-        state = decode_value(data := self.store.read_record(f"state/{epoch}") or b"", ChainState)
-        if state and state.has_protocol_2 and len(data) < len(state.encode_fields()):
-            return None  # Release 0.2.0 computed it, under protocol 1, for the block that activated protocol 2.
+        state = decode_value(self.store.read_record(f"state/{epoch}") or b"", ChainState)
         return state if state and state.epoch == epoch else None
 
     def read_nearest_state(self, epoch: int) -> ChainState:
