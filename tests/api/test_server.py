@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.api import history, http_client, http_server, restoration, server
+from loom_mesh.api import chain_routes, history, http_client, http_server, restoration
 from loom_mesh.api.history import History
 from loom_mesh.api.monitor import MAX_LOSS_POINT_COUNT, select_loss_epochs
 
@@ -155,7 +155,7 @@ def test_blocked_rebuild_bounds_its_queue_and_leaves_other_routes_working(stored
     monkeypatch.setattr(
         stored_chain.archive, "advance_tip", lambda *args: can_continue.wait(120) and advance_tip(*args)
     )
-    monkeypatch.setattr(server, "MAX_HISTORY_REQUEST_COUNT", 3)
+    monkeypatch.setattr(chain_routes, "MAX_HISTORY_REQUEST_COUNT", 3)
     url = start_api(stored_chain)
     with ThreadPoolExecutor(4) as executor:
         responses = as_completed([executor.submit(send_request, url, "/v1/checkpoints/1/weights") for _ in range(4)])
@@ -177,7 +177,7 @@ def test_requests_for_missing_parts_are_bounded(create_stored_chain, start_api, 
     chain, can_continue = create_stored_chain().append_epochs(1), threading.Event()
     compute_update = chain.learner.compute_update
     monkeypatch.setattr(chain.learner, "compute_update", lambda *args: can_continue.wait(120) and compute_update(*args))
-    monkeypatch.setattr(server, "MAX_HISTORY_REQUEST_COUNT", 3)
+    monkeypatch.setattr(chain_routes, "MAX_HISTORY_REQUEST_COUNT", 3)
     url, path = start_api(chain), delete_part(chain, 1)
     stored_digest = chain.archive.read_entry(1).manifest[1].digest
     with ThreadPoolExecutor(4) as executor:

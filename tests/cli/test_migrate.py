@@ -1,4 +1,5 @@
 import argparse
+import contextlib
 import os
 import shutil
 from pathlib import Path
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api.client import MeshClient
+from loom_mesh.api.history import RetiredRunView
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import AdoptWeights, Identity, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
@@ -22,6 +24,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.archive import Archive
 
 
@@ -223,9 +226,14 @@ def test_invitation_file_in_utf_16_is_refused_with_the_cause(run_loom):
     assert "save it as UTF-8" in run_loom("node --invitation invitation.txt").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node serves only its current run")
-def test_successor_node_serves_the_retired_run(stored_chain, run_loom, continue_chain, start_api):
+def test_successor_node_serves_the_retired_run(stored_chain, run_loom, continue_chain, start_api, request):
+    last_state, resources = stored_chain.tip.state, contextlib.ExitStack()
+    request.addfinalizer(resources.close)
     url = start_api(continue_chain(stored_chain))
+    archives = open_retired_archives(stored_chain.directory, resources)
+    stored_chain.find_retired_run = lambda run_id: RetiredRunView(archives[run_id], last_state, lambda *_: False)
+    verification = run_loom(f"verify {url} --run-id {stored_chain.run_id} --device numpy --workers 1")
+    assert verification.exit_status == 0 and last_state.block_hash.hex() in verification.stdout
     result = run_loom(f"export {url} --run-id {stored_chain.run_id} --epoch 3 --output-directory model --device numpy")
     assert result.exit_status == 0, result.stderr
 

@@ -4,12 +4,13 @@ import asyncio
 import functools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Protocol, TypeVar, TypeVarTuple
+from typing import NamedTuple, Protocol, TypeVar, TypeVarTuple
 
 from loom_mesh.api.restoration import POLL_INTERVAL_SECONDS, DeltaRestorer, RestorationPendingError
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
@@ -19,6 +20,13 @@ RESTORATION_TIMEOUT_SECONDS = 20.0  # For one request, from its first missing de
 
 Result = TypeVar("Result")
 Arguments = TypeVarTuple("Arguments")
+
+
+class RetiredRunView(NamedTuple):
+    archive: Archive
+    state: ChainState  # Only its `epoch` and `history_peaks` are the run's.
+    fetch_epoch: Callable[[int, bool], bool]
+    tip: None = None
 
 
 class NodeView(Protocol):
@@ -35,9 +43,12 @@ class NodeView(Protocol):
     def fetch_epoch(self, epoch: int, needs_delta: bool) -> bool:
         """Start to download an old entry, and its delta if `needs_delta`. Return False if no peer serves it."""
 
+    def find_retired_run(self, run_id: bytes) -> RetiredRunView | None:
+        """Return None unless this node's run continues `run_id`, and the node has that genesis."""
+
 
 class History:
-    def __init__(self, node: NodeView, learner: Learner) -> None:
+    def __init__(self, node: NodeView | RetiredRunView, learner: Learner) -> None:
         self._node, self._learner = node, learner
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
         self._ledger_executor = ThreadPoolExecutor(1, thread_name_prefix="api-ledger")
@@ -83,8 +94,8 @@ class History:
 
     async def load_tip(self, epoch: int, may_restore: bool = True) -> Tip:
         """Return the tip of a finalized epoch. Each delta is a job of its own, so cancellation takes effect soon."""
-        if 0 < epoch == self._node.tip.state.epoch:
-            return self._node.tip
+        if (latest := self._node.tip) and 0 < epoch == latest.state.epoch:
+            return latest
         archive, deadline = self._node.archive, None
         load_nearest_tip = functools.partial(self._load_nearest_tip, epoch, self._cached_tip)
         is_fetchable = may_restore and archive.rules.genesis.predecessor  # Its initial weights cannot be recomputed.

@@ -1,32 +1,27 @@
 """The routes of a node's read-only HTTP API. They serve finalized data only, and read the disk off the event loop."""
 
-import asyncio
 import contextlib
 import functools
 import re
-from collections.abc import AsyncIterator, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeAlias, cast
 from urllib.parse import parse_qsl
 
-import msgspec
-
 from loom_mesh.api import views
-from loom_mesh.api.history import History
-from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response, serve_http
+from loom_mesh.api.chain_routes import ChainRoutes
+from loom_mesh.api.http_server import HttpError, Response, create_json_response, serve_http
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError
+from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
-from loom_mesh.learning.interface import count_checkpoint_bytes
+from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Address
 
-MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
-MAX_HISTORY_REQUEST_COUNT = 16  # Transfers and waiting requests together.
 _QUERY_DEFAULTS = {"credits": {"epoch": "latest"}, "weights": {"offset": "0"}}  # By the end of the path.
 _DASHBOARD_FILES = {
     "": ("index.html", "text/html; charset=utf-8"),
@@ -34,30 +29,41 @@ _DASHBOARD_FILES = {
     **{name: (name, "text/javascript; charset=utf-8") for name in ("dashboard.js", "elements.js", "loss_chart.js")},
 }
 
-Result = TypeVar("Result")
+LearnerFactory: TypeAlias = Callable[[RunConfig], Learner]
 
 
 @contextlib.asynccontextmanager
-async def serve_api(monitor: Monitor, address: Address) -> AsyncIterator[Address]:
-    """Serve on the node's event loop until the context exits, and yield the bound address."""
-    with contextlib.closing(_Routes(monitor)) as routes:
+async def serve_api(
+    monitor: Monitor, address: Address, create_learner: LearnerFactory | None = None
+) -> AsyncIterator[Address]:
+    """Serve on the node's event loop until the context exits, and yield the bound address.
+
+    `create_learner` serves the retired runs whose training settings differ from the node's.
+    """
+    with contextlib.closing(_Routes(monitor, create_learner)) as routes:
         async with serve_http(routes.handle_request, address) as bound_address:
             yield bound_address
 
 
+class _LazyLearner:
+    """Opens its training data at the first use, on a job's thread. Stored entries and deltas need no such data."""
+
+    def __init__(self, create_learner: Callable[[], Learner]) -> None:
+        self._get_learner = functools.cache(create_learner)
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._get_learner(), name)
+
+
 class _Routes:
-    def __init__(self, monitor: Monitor) -> None:
-        self._monitor, node, learner = monitor, monitor.node, monitor.learner
-        self._node, self._learner, self._genesis = node, learner, node.archive.rules.genesis
-        self._history = History(node, learner)
-        self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-read")
-        # Requests for the latest weights have their own limits, so that those for old epochs cannot block them.
-        self._weight_transfers = [asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT) for _ in range(2)]
-        self._history_requests = [asyncio.Semaphore(MAX_HISTORY_REQUEST_COUNT) for _ in range(2)]
+    def __init__(self, monitor: Monitor, create_learner: LearnerFactory | None) -> None:
+        self._monitor, self._node, self._genesis = monitor, monitor.node, monitor.node.archive.rules.genesis
+        self._chain_routes, self._create_learner = ChainRoutes(monitor.node, monitor.learner), create_learner
+        self._retired_routes: dict[str, ChainRoutes] = {}  # By run id.
 
     def close(self) -> None:
-        self._history.close()
-        self._executor.shutdown(wait=False, cancel_futures=True)
+        for routes in (self._chain_routes, *self._retired_routes.values()):
+            routes.close()
 
     async def handle_request(self, target: str, resources: contextlib.AsyncExitStack) -> Response:
         path, _, query = target.partition("?")
@@ -72,8 +78,8 @@ class _Routes:
             raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, str(error)) from None
 
     async def _route_request(self, path: str, arguments: list[str], resources: contextlib.AsyncExitStack) -> Response:
-        state = self._node.tip.state
-        match path.split("/")[1:] + arguments:
+        state, routes, route = self._node.tip.state, self._chain_routes, path.split("/")[1:] + arguments
+        match route:
             case ["v1", "credits" | "checkpoints", "latest", *_] if not self._node.get_status().is_caught_up:
                 message = f"this node is catching up, so its finalized_epoch={state.epoch} may not be the latest"
                 raise HttpError(
@@ -83,95 +89,34 @@ class _Routes:
                 )
             case ["v1", "status"]:
                 return create_json_response(self._monitor.get_status())
-            case ["v1", "genesis"]:
-                return await self._run_job(lambda: create_json_response(self._genesis))
-            case ["v1", "checkpoints", epoch]:
-                return await self._read_checkpoint(self._parse_epoch(epoch, state))
-            case ["v1", "checkpoints", epoch, "weights", offset]:
-                return await self._load_weights(self._parse_epoch(epoch, state), offset, resources)
-            case ["v1", "checkpoints", epoch, "state"]:
-                old_state = await self._load_state(self._parse_epoch(epoch, state), state, resources)
-                return await self._run_job(lambda: Response(old_state.encode_fields()))
-            case ["v1", "checkpoints", epoch, "proof"] if number := self._parse_epoch(epoch, state):
-                read_path = functools.partial(self._node.archive.read_history_path, number, state)
-                return Response(msgspec.msgpack.encode(await self._history.read_restored(number, read_path)))
-            case ["v1", "checkpoints", epoch, "parts", digest] if self._parse_epoch(epoch, state):
-                entry = await self._history.restore_entry(self._parse_epoch(epoch, state))
-                if digest in map(bytes.hex, await self._run_job(lambda: self._node.archive.list_missing_parts(entry))):
-                    await self._admit_history_request(resources)
-                    await self._history.restore_delta(entry)
-                return await self._run_job(lambda: self._read_blob(digest))
-            case ["v1", "blobs", digest]:
-                return await self._run_job(lambda: self._read_blob(digest))
-            case ["v1", "credits", epoch]:
-                old_state = await self._load_state(self._parse_epoch(epoch, state), state, resources)
-                return await self._run_job(lambda: create_json_response(views.describe_credits(old_state)))
+            case ["runs", run_id, "v1", *rest]:
+                routes, route = self._get_retired_routes(run_id), ["v1", *rest]
             case ["v1", "overview"]:
                 node_id = self._node.get_status().node_id
-                return await self._run_job(lambda: self._read_overview(state, node_id))
+                return await routes.run_job(lambda: self._read_overview(state, node_id))
             case ["v1", "losses"]:
-                return create_json_response(self._monitor.poll_losses(self._history))
+                return create_json_response(self._monitor.poll_losses(routes.history))
             case ["metrics"]:
                 return Response(format_metrics(self._monitor.get_status(), state).encode(), METRICS_CONTENT_TYPE)
             case [name] if name in _DASHBOARD_FILES:
-                return await self._run_job(lambda: _read_dashboard_file(*_DASHBOARD_FILES[name]))
+                return await routes.run_job(lambda: _read_dashboard_file(*_DASHBOARD_FILES[name]))
+        if response := await routes.route_request(route, resources):
+            return response
         raise HttpError(HTTPStatus.NOT_FOUND, f"path={path[:100]!r} is not a route of this API")
 
-    def _parse_epoch(self, text: str, state: ChainState) -> int:
-        if text == "latest":
-            return state.epoch
-        if not re.fullmatch("[0-9]{1,12}", text):
-            raise HttpError(HTTPStatus.BAD_REQUEST, f"epoch={text[:100]!r} is neither an epoch number nor 'latest'")
-        if int(text) > state.epoch:
-            message = f"epoch={text} is after this node's finalized_epoch={state.epoch}"
-            if self._node.get_status().is_caught_up:
-                raise HttpError(HTTPStatus.NOT_FOUND, message)
-            message += ", but the node is catching up; retry or ask another node"
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, is_temporary=True)
-        return int(text)
-
-    async def _run_job(self, job: Callable[[], Result]) -> Result:
-        return await asyncio.get_running_loop().run_in_executor(self._executor, job)
-
-    async def _admit_history_request(self, resources: contextlib.AsyncExitStack, is_latest: bool = False) -> None:
-        if self._history_requests[is_latest].locked():
-            message = f"{MAX_HISTORY_REQUEST_COUNT} requests for weights or missing parts are in progress; retry later"
-            raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, message)
-        await resources.enter_async_context(self._history_requests[is_latest])
-
-    async def _load_weights(self, epoch: int, offset: str, resources: contextlib.AsyncExitStack) -> Response:
-        if not re.fullmatch("[0-9]{1,15}", offset):
-            raise HttpError(HTTPStatus.BAD_REQUEST, f"offset={offset[:100]!r} is not a number of bytes")
-        is_latest = epoch == self._node.tip.state.epoch
-        await self._admit_history_request(resources, is_latest)
-        await resources.enter_async_context(self._weight_transfers[is_latest])
-        checkpoint = (await self._history.load_tip(epoch)).checkpoint
-        # The encoding of a packed checkpoint is larger than the checkpoint, so only one tensor of it is held at a time.
-        byte_count = await self._run_job(lambda: count_checkpoint_bytes(self._learner, checkpoint))
-        buffers = _skip_bytes(self._learner.serialize_checkpoint(checkpoint), int(offset))
-        byte_count = max(0, byte_count - int(offset))
-        body = BodyStream(byte_count, lambda: self._run_job(lambda: next(buffers, None)))
-        return Response(body, file_name=f"loom-{self._genesis.run_id.hex()[:12]}-epoch-{epoch}.safetensors")
-
-    async def _read_checkpoint(self, epoch: int) -> Response:
-        if epoch == 0:
-            return create_json_response(views.CheckpointView(0, self._genesis.run_id.hex()))
-        return create_json_response(views.describe_checkpoint(await self._history.restore_entry(epoch)))
-
-    def _read_blob(self, digest: str) -> Response:
-        if not re.fullmatch("[0-9a-f]{64}", digest):
-            raise HttpError(HTTPStatus.BAD_REQUEST, f"digest={digest[:100]!r} is not 64 lowercase hexadecimal digits")
-        blob = self._node.archive.store.read_blob(bytes.fromhex(digest))
-        if blob is None:
-            raise HttpError(HTTPStatus.NOT_FOUND, f"this node has no intact blob with {digest=}")
-        return Response(blob)
-
-    async def _load_state(self, epoch: int, latest: ChainState, resources: contextlib.AsyncExitStack) -> ChainState:
-        if epoch == latest.epoch:
-            return latest
-        await self._admit_history_request(resources)
-        await self._history.restore_entry(epoch + 1)
-        return await self._history.run_throttled_job(self._node.archive.read_state, epoch)
+    def _get_retired_routes(self, run_id: str) -> ChainRoutes:
+        if run_id not in self._retired_routes:
+            run = self._node.find_retired_run(bytes.fromhex(run_id)) if re.fullmatch("[0-9a-f]{64}", run_id) else None
+            if run is None:
+                if run_id in map(bytes.hex, self._genesis.ancestor_run_ids) and self._node.get_status().lacks_history:
+                    message = f"this node has asked its peers for the genesis of {run_id=}; retry or ask another node"
+                    raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, is_temporary=True)
+                raise HttpError(HTTPStatus.NOT_FOUND, f"this node serves no retired run with run_id={run_id[:100]!r}")
+            config, learner = run.archive.rules.genesis.config, self._monitor.learner
+            if self._create_learner and _get_learner_settings(config) != _get_learner_settings(self._genesis.config):
+                learner = cast(Learner, _LazyLearner(functools.partial(self._create_learner, config)))
+            self._retired_routes[run_id] = ChainRoutes(run, learner)
+        return self._retired_routes[run_id]
 
     def _read_overview(self, state: ChainState, node_id: int | None) -> Response:
         entries = []
@@ -181,11 +126,8 @@ class _Routes:
         return create_json_response(views.describe_overview(self._genesis, state, entries, node_id))
 
 
-def _skip_bytes(buffers: Iterator[bytes | memoryview], byte_count: int) -> Iterator[memoryview]:
-    for view in (memoryview(buffer) for buffer in buffers):
-        if byte_count < len(view):
-            yield view[byte_count:]
-        byte_count = max(0, byte_count - len(view))
+def _get_learner_settings(config: RunConfig) -> tuple[object, ...]:
+    return config.model, config.data, config.training, config.mesh.pipeline_depth, config.initial_weights_hash
 
 
 def _parse_query(path: str, query: str) -> list[str]:

@@ -31,7 +31,7 @@ def open_any_source(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
 ) -> Iterator[ChainSource | ReleasedRun]:
     with contextlib.ExitStack() as resources:
-        source = RemoteArchive(location) if is_url(location) else _open_directory(resources, location, run_id)
+        source = _open_url(location, run_id) if is_url(location) else _open_directory(resources, location, run_id)
         if trusted_checkpoint and isinstance(source, ReleasedRun):
             if source.load_ledger(trusted_checkpoint[0]).block_hash != trusted_checkpoint[1]:
                 raise ChainError(trusted_checkpoint[0], f"the hash is not {trusted_checkpoint[1].hex()}")
@@ -109,6 +109,17 @@ def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]
         if isinstance(run, Archive):
             run.trusted_checkpoint = _find_skipped_checkpoint(run, None)
         yield run
+
+
+def _open_url(url: str, run_id: str | None) -> RemoteArchive:
+    """Select `run_id` among the runs that the node's own continues."""
+    source = RemoteArchive(url)
+    while run_id and get_run_id(source).hex() != run_id.lower() and (predecessor := source.rules.genesis.predecessor):
+        earlier = RemoteArchive(f"{url.rstrip('/')}/runs/{predecessor.run_id.hex()}")
+        if get_run_id(earlier) != predecessor.run_id:
+            break
+        source = earlier
+    return source
 
 
 def _open_directory(resources: contextlib.ExitStack, location: str, run_id: str | None) -> Archive | ReleasedRun:

@@ -202,6 +202,16 @@ class Announcement(Record, frozen=True, tag=20):
 ChunkMessage: TypeAlias = ChunkRequest | ChunkLease | ChunkStatus | Chunk
 SyncMessage: TypeAlias = TicketProof | ChunkMessage
 CustodyMessage: TypeAlias = CustodyQuery | CustodyReport
+HistoryMessage: TypeAlias = ChunkRequest | ChunkStatus | Chunk | CustodyMessage
+
+
+class RetiredRunMessage(Record, frozen=True, tag=85):
+    """Concerns a run that this one continues. `index` is 0 for the direct predecessor."""
+
+    index: Index
+    message: HistoryMessage
+
+
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | AdmissionRefusal
 BroadcastMessage: TypeAlias = Certificate | Proposal | BlockTemplate
 ConsensusMessage: TypeAlias = (
@@ -224,6 +234,7 @@ Message: TypeAlias = (
     | SignatureReport
     | SyncMessage
     | CustodyMessage
+    | RetiredRunMessage
 )
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
@@ -232,6 +243,8 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 def get_throttled_account(message: Message | None) -> TrafficAccount | None:
     """Return the receiver's account that must be open for `message`. Votes, replies and pushes need none."""
     match message:
+        case RetiredRunMessage():
+            return get_throttled_account(message.message)
         case Poll() | ChainComparison() | ViewStatus():
             return TrafficAccount.POLLING
         case Submission() | LeaveRequest() | Claim() | CustodyQuery():

@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from loom_mesh.api.history import RetiredRunView
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.auditor import Auditor
 from loom_mesh.chain.checkpoints import Tip
@@ -58,6 +59,7 @@ from loom_mesh.network.messages import (
     MembershipMessage,
     Poll,
     PollReply,
+    RetiredRunMessage,
     SyncMessage,
     TicketProof,
     decode_message,
@@ -86,6 +88,7 @@ from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.admission import TicketExchange
 from loom_mesh.sync.fork_detector import ForkDetector
 from loom_mesh.sync.handover import HandoverChanged
+from loom_mesh.sync.history import History
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, EntriesSkipped, EntryVerified, LedgerAdvanced
 from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS
 from loom_mesh.sync.poller import EpochClaimed, IntroductionDue, PeerEstimatesReceived, Poller, TipConfirmed
@@ -135,6 +138,7 @@ class NodeCore:
             has_weights=has_weights,
             keeps_history=settings.keeps_history,
             checkpoint_bytes=checkpoint_bytes,
+            retired_archives=environment.retired_archives,
         )
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
         contacts = environment.transport.list_contacts()[:MAX_RESPONSIVE_PEERS]
@@ -196,9 +200,17 @@ class NodeCore:
         return keys + self._tickets.find_holders(key_prefix)
 
     def fetch_epoch(self, epoch: int, needs_delta: bool) -> bool:
-        self._sync.history.request_epoch(epoch, needs_delta)
+        return self._fetch_old_epoch(self._sync.history, epoch, needs_delta)
+
+    def find_retired_run(self, run_id: bytes) -> RetiredRunView | None:
+        if (run := self._sync.find_retired_epochs(run_id)) is None:
+            return None
+        return RetiredRunView(run.archive, run.ledger.state, functools.partial(self._fetch_old_epoch, run.history))
+
+    def _fetch_old_epoch(self, history: History, epoch: int, needs_delta: bool) -> bool:
+        history.request_epoch(epoch, needs_delta)
         self.apply_effects()
-        may_wait = self._sync.history.extend_client_wait(epoch, self.local.timing.epoch_seconds)
+        may_wait = history.extend_client_wait(epoch, self.local.timing.epoch_seconds)
         return may_wait and self.ledger.state.registry != (self.local.node_id,)
 
     def get_status(self) -> NodeStatus:
@@ -214,7 +226,7 @@ class NodeCore:
             data_error=data_error or self._trainer.data_error,
             is_leaving=self._is_leaving,
             task_seconds=self._trainer.task_seconds,
-            lacks_history=not self._sync.history.is_complete,
+            lacks_history=self._sync.lacks_history(),
             leave_wait_reason=self._sync.explain_handover_wait() or self.membership.explain_departure_wait(),
         )
 
@@ -407,6 +419,9 @@ class NodeCore:
             case _ if isinstance(message, CustodyMessage):
                 if self._tickets.is_admitted(peer.transport_key):
                     self._sync.handle_custody_message(peer.transport_key, message)
+            case RetiredRunMessage():
+                if self._tickets.is_admitted(peer.transport_key):
+                    self._sync.handle_retired_message(peer.transport_key, message)
             case _ if isinstance(message, MembershipMessage):
                 key = peer.transport_key
                 if self.ledger.state.find_node_id(key) is not None or self._tickets.is_holder(key):

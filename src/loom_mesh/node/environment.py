@@ -1,8 +1,8 @@
 """Everything that the node core needs from outside. The asyncio runtime and the simulator each supply one."""
 
 import secrets
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
 from loom_mesh.chain.admission import Ticket
@@ -14,6 +14,7 @@ from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Address, Clock, Contact, Transport
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.overlay.effects import JobQueue as JobQueue
+from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import Store
 
 Result = TypeVar("Result")
@@ -46,6 +47,7 @@ class Environment:
     jobs: JobRunner
     record_event: Callable[[str, dict[str, object]], None]
     generate_entropy: Callable[[int], bytes] = secrets.token_bytes
+    retired_archives: Mapping[bytes, Archive] = field(default_factory=dict)  # Read-only, by run id.
 
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:

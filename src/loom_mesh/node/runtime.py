@@ -16,6 +16,7 @@ from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.admission import Ticket
+from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
@@ -43,6 +44,7 @@ from loom_mesh.node.known_mesh import KnownMeshWriter, add_known_peers, read_kno
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.options import NodeOptions
+from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
@@ -139,6 +141,7 @@ class _NodeProcess:
         member = find_genesis_member(rules.genesis, key)
         genesis_address = member.address if member else None
         with contextlib.ExitStack() as cleanup:
+            retired_archives = open_retired_archives(self._directory, cleanup)
             # Windows' default loop cannot watch a socket for reading.
             runner = cleanup.enter_context(asyncio.Runner(loop_factory=asyncio.SelectorEventLoop))
             loop = runner.get_loop()
@@ -157,7 +160,7 @@ class _NodeProcess:
                 keeps_history=options.keeps_history,
                 known_checkpoint=(known.epoch, known.block_hash) if (known := self._known_mesh) else None,
             )
-            learner = components.learner or self._create_learner(rules)
+            learner = components.learner or self._create_learner(rules.genesis.config)
             gc.freeze()  # Later collections skip the modules, the genesis and the learner.
             cleanup.callback(gc.unfreeze)
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
@@ -174,7 +177,16 @@ class _NodeProcess:
             jobs = ThreadJobRunner(loop, options.cpu_share)
             cleanup.callback(jobs.close, _JOB_EXIT_TIMEOUT_SECONDS)
             clock = SuspendAwareClock(loop)
-            environment = Environment(rules, learner, self._store, clock, self._endpoint, jobs, self._record_event)
+            environment = Environment(
+                rules,
+                learner,
+                self._store,
+                clock,
+                self._endpoint,
+                jobs,
+                self._record_event,
+                retired_archives=retired_archives,
+            )
             self._core = components.create_core(settings, environment)
             self._steering = SteeringInputs(self._core, self._directory.steering_path)
             self._known_mesh_writer = KnownMeshWriter(self._directory, environment, self._endpoint.address_book)
@@ -184,18 +196,16 @@ class _NodeProcess:
             raise self._failure
         return self._stop_reason
 
-    def _create_learner(self, rules: ChainRules) -> Learner:
+    def _create_learner(self, config: RunConfig) -> Learner:
         options, cache_path = self._options, self._directory.mirror_cache_path
-        return create_learner(
-            rules.genesis.config, options.data_location, options.device, options.thread_count, cache_path
-        )
+        return create_learner(config, options.data_location, options.device, options.thread_count, cache_path)
 
     async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:
             api_url, monitor = None, Monitor(self._core, environment.learner)
             await cleanup.enter_async_context(monitor.follow_tip(self._options.loss_interval_epochs))
             if self._options.api_address is not None:
-                server = serve_api(monitor, self._options.api_address)
+                server = serve_api(monitor, self._options.api_address, self._create_learner)
                 api_url = f"http://{format_address(await cleanup.enter_async_context(server))}"
             identity = settings.key.public_key.hex(), self._core.archive.rules.genesis.run_id.hex()
             info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url, *identity)

@@ -9,9 +9,8 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyReport
 from loom_mesh.overlay.chunk_server import estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
-from loom_mesh.sync.history import History
+from loom_mesh.sync.history import History, LedgerView
 from loom_mesh.sync.inventory import EpochSet, Inventory
-from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.peers import insert_bounded
 
 MAX_QUERY_COUNT = 64
@@ -36,7 +35,7 @@ def send_affordable_messages(
 
 class CustodyServer:
     def __init__(
-        self, outbox: Outbox, budget: TrafficBudget, ledger: Ledger, inventory: Inventory, history: History
+        self, outbox: Outbox, budget: TrafficBudget, ledger: LedgerView, inventory: Inventory, history: History
     ) -> None:
         self._outbox, self._budget, self._ledger = outbox, budget, ledger
         self._inventory, self._history = inventory, history

@@ -19,8 +19,9 @@ from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync import replicas
 from loom_mesh.sync.custody_server import send_affordable_messages
+from loom_mesh.sync.history import LedgerView
 from loom_mesh.sync.inventory import EpochSet, Inventory, find_servable_epochs
-from loom_mesh.sync.ledger import MAX_LIVE_LAG_EPOCHS, Ledger
+from loom_mesh.sync.ledger import MAX_LIVE_LAG_EPOCHS
 from loom_mesh.sync.peers import insert_bounded
 
 EXTRA_QUERY_COUNT = 4  # Per segment, so that a few slow peers cause no delay.
@@ -70,7 +71,7 @@ class Handover:
         budget: TrafficBudget,
         local: LocalState,
         archive: Archive,
-        ledger: Ledger,
+        ledger: LedgerView,
         inventory: Inventory,
         list_peers: Callable[[], list[bytes]],
     ) -> None:
@@ -121,7 +122,7 @@ class Handover:
     def _get_end_epoch(self) -> int:
         """The latest epochs are on a quorum of voters, while other peers may not have finalized them yet."""
         state = self._ledger.state
-        return 1 + max(0, state.epoch - (0 if self._is_stalled() else MAX_LIVE_LAG_EPOCHS))
+        return 1 + max(0, state.epoch - (0 if state.is_finished or self._is_stalled() else MAX_LIVE_LAG_EPOCHS))
 
     def _start_round(self) -> None:
         first_epoch, self._end_epoch, self._is_searching = self._end_epoch, self._get_end_epoch(), True
@@ -186,7 +187,7 @@ class Handover:
     def _is_stalled(self) -> bool:
         timing, idle_seconds = self.local.timing, self._outbox.time() - self._finalization_time
         is_overdue = idle_seconds > STALL_EPOCHS * timing.epoch_seconds + STALL_HOPS * timing.hop_seconds
-        return is_overdue or self._ledger.state.is_finished
+        return is_overdue or self.local.state.is_finished
 
     def _is_silent(self, peer: bytes) -> bool:
         successor, timing = self._successors[peer], self.local.timing

@@ -8,6 +8,7 @@ import functools
 import random
 from collections import deque
 from collections.abc import Iterator, Mapping
+from typing import Protocol
 
 from loom_mesh.chain.records import Block
 from loom_mesh.chain.state import ChainState
@@ -21,7 +22,6 @@ from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel, EntryDownload
 from loom_mesh.sync.history_scan import Content, Holding, MissingBlobs, MissingData
 from loom_mesh.sync.history_server import HANDOVER_RATE_FACTOR
 from loom_mesh.sync.inventory import EpochSet, Inventory
-from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.peers import insert_bounded
 from loom_mesh.sync.replicas import sort_holders
 from loom_mesh.sync.state_sync import StateSync
@@ -42,13 +42,23 @@ HANDOVER_TIMEOUT_TICKS = 32  # Without a leaver's query for this long, the rest 
 RESCAN_REGISTRY_SHARE = 0.8  # A registry that shrinks to this assigns enough new segments to restart the scan.
 
 
+class LedgerView(Protocol):
+    @property
+    def state(self) -> ChainState:
+        """It proves the epochs, and its registry holds them."""
+
+    @property
+    def first_epoch(self) -> int:
+        """Entries up to this epoch are stored only in part."""
+
+
 class History:
     def __init__(
         self,
         outbox: Outbox,
         transport_key: bytes,
         archive: Archive,
-        ledger: Ledger,
+        ledger: LedgerView,
         inventory: Inventory,
         channels: Mapping[Stream, Channel],
         keeps_history: bool,

@@ -1,12 +1,14 @@
 """The state machine of catch-up: connects the ledger, the weights, the history and the server to the resolver."""
 
 import dataclasses
+import itertools
+from collections.abc import Iterator, Mapping
 
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Transport
-from loom_mesh.network.messages import ChunkMessage, CustodyMessage, CustodyQuery
+from loom_mesh.network.messages import ChunkMessage, CustodyMessage, CustodyQuery, RetiredRunMessage
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
@@ -22,6 +24,7 @@ from loom_mesh.sync.history_server import HistoryServer
 from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.peers import insert_bounded
+from loom_mesh.sync.retired_run import CurrentRun, RetiredEpochs, RetiredRun
 from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
 from loom_mesh.sync.snapshot_repair import SnapshotRepair
 from loom_mesh.sync.sources import MAX_APPLICANT_COUNT, SourceSelector
@@ -48,6 +51,7 @@ class SyncService:
         has_weights: bool,
         keeps_history: bool,
         checkpoint_bytes: int,
+        retired_archives: Mapping[bytes, Archive],
     ) -> None:
         self._transport, self._local, self._timers = transport, local, Timers(outbox)
         self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
@@ -73,6 +77,11 @@ class SyncService:
         self._handover = Handover(outbox, budget, local, archive, self.ledger, inventory, self._list_successors)
         self._snapshot_repair = SnapshotRepair(outbox, archive, learner)
         self.server = SyncServer(outbox, transport, archive, local.state)
+        self._current_run = CurrentRun(
+            outbox, transport, local, archive.store, self.ledger, self._list_successors, retired_archives, keeps_history
+        )
+        predecessor = archive.rules.genesis.predecessor
+        self._retired_run = RetiredRun(self._current_run, 0, predecessor) if predecessor else None
 
     def start(self) -> None:
         self._update_sources()
@@ -80,20 +89,31 @@ class SyncService:
         self._handle_tick()
 
     def update_local_state(self, local: LocalState) -> None:
-        self._local = self._handover.local = local
+        self._local = self._current_run.local = local
+        for handover in self._list_handovers():
+            handover.local = local
 
     def start_handover(self) -> None:
         """This node is about to leave, so it deletes nothing more, and no peer may count it as a holder."""
         self._custody, self._custody_server.is_leaving = None, True
         self._handover.start()
+        for run in self._iterate_retired_runs():
+            run.start_handover()
 
     def explain_handover_wait(self) -> str | None:
         """Return why this node must not leave yet."""
-        return self._handover.wait_reason
+        return next((item.wait_reason for item in self._list_handovers() if item.wait_reason), None)
+
+    def lacks_history(self) -> bool:
+        return not (self.history.is_complete and all(run.is_complete for run in self._iterate_retired_runs()))
+
+    def find_retired_epochs(self, run_id: bytes) -> RetiredEpochs | None:
+        return next((run.epochs for run in self._iterate_retired_runs() if run.run_id == run_id), None)
 
     def handle_finalization(self, local: LocalState) -> None:
-        self._local = local
-        self._handover.handle_finalization(local)
+        self._local = self._current_run.local = local
+        for handover in self._list_handovers():
+            handover.handle_finalization(local)
         self.ledger.tip_epoch = self.fetcher.tip_epoch = local.state.epoch
         self._update_budget()
         if local.state.epoch == self.ledger.state.epoch:
@@ -148,6 +168,20 @@ class SyncService:
             if self._custody:
                 self._custody.handle_report(sender, epochs)
 
+    def handle_retired_message(self, sender: bytes, envelope: RetiredRunMessage) -> None:
+        """The sender has an account or a ticket."""
+        for run in itertools.islice(self._iterate_retired_runs(), envelope.index, envelope.index + 1):
+            run.handle_message(sender, envelope.message)
+
+    def _iterate_retired_runs(self) -> Iterator[RetiredRun]:
+        run = self._retired_run
+        while run:
+            yield run
+            run = run.earlier_run
+
+    def _list_handovers(self) -> list[Handover]:
+        return [self._handover, *(run.epochs.handover for run in self._iterate_retired_runs() if run.epochs)]
+
     def _is_registry_frozen(self) -> bool:
         """In a finished or halted run, no block registers a newcomer or removes a stopped node."""
         return self.ledger.state.is_finished or self._transport.budget.is_extended()
@@ -172,7 +206,8 @@ class SyncService:
             "tick", min(2 * timing.epoch_seconds, self._local.plan.nominal_epoch_seconds), self._handle_tick
         )
         is_near = self.ledger.estimate_latest_epoch() - self.ledger.tip_epoch <= MAX_URGENT_LAG_EPOCHS
-        for stream, channel in self._channels.items():
+        retired_channels = (item for run in self._iterate_retired_runs() for item in run.channels.items())
+        for stream, channel in (*self._channels.items(), *retired_channels):
             is_background = stream in (Stream.SNAPSHOT, *HISTORY_STREAMS) or (stream == Stream.DELTA and not is_near)
             factor = BACKGROUND_RATE_SHARE if is_background else ENTRY_SIZE_RATIO if stream == Stream.ENTRY else 1
             rate = factor * self._local.plan.uplink_bytes_per_second
@@ -191,11 +226,15 @@ class SyncService:
         self._history_epoch = state.epoch
         is_handover = self._handover.is_started or self.history.has_leavers()
         self._history_server.start_window(self._local.timing.epoch_seconds, is_handover)
+        for run in self._iterate_retired_runs():
+            run.start_window()
         if self._may_repair():
             self.history.responsive_peers = list(self._sources.claimants) if self._is_registry_frozen() else []
             self.history.handle_tick(sources := self._sources.list_members(state))
             if self._custody:
                 self._custody.handle_tick(state, sources)
+            for run in self._iterate_retired_runs():
+                run.continue_repair(sources, self.history.responsive_peers)
 
     def _update_sources(self) -> None:
         ledger, state = self.ledger, self.ledger.state

@@ -157,7 +157,15 @@ class Mesh:
         record_event = functools.partial(self.monitor.record_event, host)
         entropy = random.Random(f"entropy {host.index} {self.scheduler.now}")
         environment = Environment(
-            self.rules, self.learner, host.disk, clock, endpoint, jobs, record_event, entropy.randbytes
+            self.rules,
+            self.learner,
+            host.disk,
+            clock,
+            endpoint,
+            jobs,
+            record_event,
+            entropy.randbytes,
+            host.retired_archives,
         )
         core: NodeCore = (
             create_hostile_core(host.settings, environment, host.adversary)

@@ -1,0 +1,42 @@
+"""The `Store` of a run that the node's own run continues."""
+
+from collections.abc import Iterable, Mapping
+
+from loom_mesh.storage.interface import StorageError, Store
+
+
+def get_retired_key(run_id: bytes, key: str) -> str:
+    return f"retired/{run_id[:8].hex()}/{key}"
+
+
+class RetiredStore:
+    """Downloads go to the `current` store. The `original` one, if this node took part in the run, is only read."""
+
+    def __init__(self, run_id: bytes, current: Store, original: Store | None) -> None:
+        self._run_id, self._current, self._original = run_id, current, original
+
+    def write_batch(self, records: Mapping[str, bytes], blobs: Iterable[bytes] = ()) -> None:
+        self._current.write_batch({get_retired_key(self._run_id, key): value for key, value in records.items()}, blobs)
+
+    def read_record(self, key: str) -> bytes | None:
+        value = self._current.read_record(get_retired_key(self._run_id, key))
+        return self._original.read_record(key) if value is None and self._original else value
+
+    def read_blob(self, digest: bytes) -> bytes | None:
+        blob = self._current.read_blob(digest)
+        return self._original.read_blob(digest) if blob is None and self._original else blob
+
+    def has_blob(self, digest: bytes) -> bool:
+        return self._current.has_blob(digest) or bool(self._original and self._original.has_blob(digest))
+
+    def list_snapshots(self) -> list[int]:
+        return self._original.list_snapshots() if self._original else []
+
+    def delete_blobs(self, digests: Iterable[bytes]) -> None:
+        raise StorageError("the blobs of a retired run cannot be deleted")
+
+    def write_snapshot(self, epoch: int, blobs: Iterable[bytes]) -> None:
+        raise StorageError(f"cannot write the snapshot of {epoch=} of a retired run")
+
+    def delete_snapshot(self, epoch: int) -> None:
+        raise StorageError(f"cannot delete the snapshot of {epoch=} of a retired run")

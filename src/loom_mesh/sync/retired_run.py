@@ -1,0 +1,217 @@
+"""Keeps the epochs of a run that this one continues, with the same replicas, repair and handover as its own.
+
+The current registry holds them. Each retired run has its own state machines, whose messages travel in an envelope.
+"""
+
+import dataclasses
+from collections.abc import Callable, Mapping
+
+from msgspec.structs import replace
+
+from loom_mesh.chain.genesis import Predecessor
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
+from loom_mesh.network.interface import Peer, Priority, Transport
+from loom_mesh.network.messages import CustodyQuery, CustodyReport, HistoryMessage, RetiredRunMessage
+from loom_mesh.overlay.chunk_server import ChunkServer
+from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, WriteValues
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.resolver import Resolver
+from loom_mesh.storage.archive import Archive, decode_value
+from loom_mesh.storage.interface import Store
+from loom_mesh.storage.retired_store import RetiredStore, get_retired_key
+from loom_mesh.sync.custody_server import CustodyServer, send_affordable_messages
+from loom_mesh.sync.downloads import Channel
+from loom_mesh.sync.handover import Handover
+from loom_mesh.sync.history import History
+from loom_mesh.sync.history_server import HistoryServer
+from loom_mesh.sync.inventory import EpochSet, Inventory
+from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.run_summary import SUMMARY_STREAM, SummaryDownload, create_summary, split_summary, verify_summary
+from loom_mesh.sync.streams import Stream
+
+SUMMARY_KEY = "summary"
+SUMMARY_TIMEOUT_TICKS = 8  # Without progress for this long, another peer is asked for the root.
+SUMMARY_ATTEMPT_COUNT = 3  # After so many, the run counts as unobtainable.
+SUMMARY_RETRY_TICKS = 64  # Between later attempts.
+
+
+@dataclasses.dataclass
+class CurrentRun:
+    """What the retired runs need of the node's own. Its owner keeps `local` current."""
+
+    outbox: Outbox
+    transport: Transport
+    local: LocalState
+    store: Store
+    ledger: Ledger
+    list_successors: Callable[[], list[bytes]]
+    original_archives: Mapping[bytes, Archive]  # By run id.
+    keeps_history: bool
+
+
+class _RetiredOutbox(Outbox):
+    """Separates the messages, records and events of one retired run from those of the others."""
+
+    def __init__(self, outbox: Outbox, index: int, run_id: bytes) -> None:
+        super().__init__(outbox.time)
+        self._outbox, self._index, self._run_id = outbox, index, run_id
+
+    def emit(self, effect: Effect) -> None:
+        match effect:
+            case SendMessage(message=message, tag=tag) if isinstance(message, HistoryMessage):
+                envelope = RetiredRunMessage(self._index, message)
+                effect = dataclasses.replace(effect, message=envelope, tag=tag and (self._run_id, tag))
+            case CancelMessages(tag):
+                effect = CancelMessages((self._run_id, tag))
+            case WriteValues(values):
+                values = {get_retired_key(self._run_id, key): value for key, value in values.items()}
+                effect = dataclasses.replace(effect, values=values)
+            case RecordEvent(name, fields):
+                effect = RecordEvent(f"retired_{name}", {"run_id": self._run_id.hex(), **fields})
+        self._outbox.emit(effect)
+
+
+class _RetiredLedger:
+    """A `LedgerView` with the last epoch of the retired run, and the members of the current one."""
+
+    def __init__(self, ledger: Ledger, last_epoch: int, history_peaks: tuple[bytes, ...]) -> None:
+        self._ledger, self.first_epoch, self._history_peaks = ledger, last_epoch, history_peaks
+        self._cache: tuple[ChainState, ChainState] | None = None
+
+    @property
+    def state(self) -> ChainState:
+        current = self._ledger.state
+        if self._cache is None or self._cache[0] is not current:
+            state = replace(current, epoch=self.first_epoch, history_peaks=self._history_peaks, is_finished=True)
+            self._cache = current, state.inherit_caches(current)
+        return self._cache[1]
+
+
+class RetiredEpochs:
+    """The state machines of a retired run whose summary is verified."""
+
+    def __init__(
+        self,
+        current: CurrentRun,
+        outbox: Outbox,
+        archive: Archive,
+        ledger: _RetiredLedger,
+        channels: Mapping[Stream, Channel],
+    ) -> None:
+        key, budget, inventory = current.local.key.transport_key, current.transport.budget, Inventory(outbox, archive)
+        self.archive, self.ledger = archive, ledger
+        self.history = History(outbox, key, archive, ledger, inventory, channels, current.keeps_history)
+        self.server = HistoryServer(outbox, current.transport, archive, key)
+        self.custody_server = CustodyServer(outbox, budget, ledger, inventory, self.history)
+        self.handover = Handover(outbox, budget, current.local, archive, ledger, inventory, current.list_successors)
+
+
+class RetiredRun:
+    def __init__(self, current: CurrentRun, index: int, predecessor: Predecessor) -> None:
+        """`index` is 0 for the direct predecessor."""
+        self._current, self._index, self._predecessor, self.run_id = current, index, predecessor, predecessor.run_id
+        self._outbox = outbox = _RetiredOutbox(current.outbox, index, self.run_id)
+        original, transport, account = (
+            current.original_archives.get(self.run_id),
+            current.transport,
+            TrafficAccount.SYNC,
+        )
+        self._store = RetiredStore(self.run_id, current.store, original.store if original else None)
+        self.channels: dict[Stream, Channel] = {}
+        for stream in (SUMMARY_STREAM, Stream.OLD_LEDGER, Stream.HISTORY):
+            resolver = Resolver(outbox, transport, account, Peer, current.local.timing, self._count_reserved_bytes)
+            self.channels[stream] = Channel(resolver, stream)
+        self._summary_chunks: dict[ChunkKey, bytes] = {}
+        self._summary_server = ChunkServer(
+            outbox, transport, account, Peer, lambda _, key: self._summary_chunks.get(key), lambda _: Priority.BULK
+        )
+        self._download = SummaryDownload(self.channels[SUMMARY_STREAM], self._store_summary)
+        self._has_started_download = self._is_leaving = False
+        self.epochs: RetiredEpochs | None = None
+        self.earlier_run: RetiredRun | None = None
+        if not self._open_run(decode_value(self._store.read_record(SUMMARY_KEY) or b"", bytes) or b"") and original:
+            self._store_summary(create_summary(original, predecessor) or b"")
+
+    @property
+    def is_complete(self) -> bool:
+        """Nothing that this node must hold, and that a peer is known to have had, is missing."""
+        if self.epochs:
+            return self.epochs.history.is_complete
+        return self._download.idle_tick_count >= SUMMARY_ATTEMPT_COUNT * SUMMARY_TIMEOUT_TICKS
+
+    def start_handover(self) -> None:
+        self._is_leaving = True
+        self._download.cancel()
+        if self.epochs:
+            self.epochs.custody_server.is_leaving = True
+            self.epochs.handover.start()
+
+    def start_window(self) -> None:
+        local = self._current.local
+        self._summary_server.max_peer_bytes = 2 * max(local.plan.history_peer_bytes, local.plan.chunk_bytes)
+        self._summary_server.start_window()
+        if epochs := self.epochs:
+            epochs.server.start_window(local.timing.epoch_seconds, self._is_leaving or epochs.history.has_leavers())
+
+    def continue_repair(self, sources: list[bytes], responsive_peers: list[bytes]) -> None:
+        """Call about once per epoch while the ledger is current."""
+        if self.epochs:
+            self.epochs.history.responsive_peers = responsive_peers
+            self.epochs.history.handle_tick(sources)
+        elif not self._is_leaving:
+            channel, idle_count = self.channels[SUMMARY_STREAM], self._download.idle_tick_count
+            channel.set_sources([*responsive_peers, *sources])
+            channel.resolver.reset_backoff(SUMMARY_STREAM)
+            if self.is_complete and idle_count % SUMMARY_RETRY_TICKS >= SUMMARY_TIMEOUT_TICKS:
+                self._download.cancel()
+            elif idle_count % SUMMARY_TIMEOUT_TICKS == 0 and (idle_count or not self._has_started_download):
+                self._download.start()
+            self._download.idle_tick_count, self._has_started_download = idle_count + 1, True
+
+    def handle_message(self, sender: bytes, message: HistoryMessage) -> None:
+        """The sender has an account or a ticket."""
+        epochs = self.epochs
+        match message:
+            case Chunk(key) | ChunkStatus(key) if key.stream in self.channels:
+                if epochs and isinstance(message, Chunk):
+                    epochs.server.record_chunk(message)
+                self.channels[Stream(key.stream)].resolver.handle_message(sender, message)
+            case ChunkRequest(key) if key.stream == SUMMARY_STREAM:
+                self._summary_server.handle_request(sender, message)
+            case ChunkRequest(key) if epochs and key.stream in self.channels:
+                epochs.server.handle_request(sender, message)
+            case CustodyQuery() if epochs:
+                epochs.handover.handle_message(sender, message)
+                epochs.custody_server.handle_query(sender, message)
+            case CustodyQuery():  # Its sender has the summary.
+                report = CustodyReport(self._is_leaving, (), ())
+                send_affordable_messages(self._outbox, self._current.transport.budget, {sender: report})
+                if self.is_complete:
+                    self._download.idle_tick_count, self._has_started_download = 0, False
+            case CustodyReport() if epochs:
+                epochs.handover.handle_message(sender, message)
+                epochs.history.handle_report(sender, EpochSet.from_message(message, self._predecessor.epoch))
+
+    def _count_reserved_bytes(self, key: ChunkKey) -> int:
+        return self.epochs.server.count_reserved_bytes(key) if self.epochs else 0
+
+    def _store_summary(self, summary: bytes) -> bool:
+        if is_valid := self._open_run(summary):
+            self._outbox.write_values({SUMMARY_KEY: summary})
+        return is_valid
+
+    def _open_run(self, summary: bytes) -> bool:
+        """Return whether `summary` is valid."""
+        if (verified := verify_summary(summary, self._predecessor)) is None:
+            return False
+        (genesis, history_peaks), current = verified, self._current
+        archive = Archive(ChainRules(genesis, current.local.rules.scheme), self._store)
+        ledger = _RetiredLedger(current.ledger, self._predecessor.epoch, history_peaks)
+        self.epochs = RetiredEpochs(current, self._outbox, archive, ledger, self.channels)
+        self._summary_chunks = split_summary(summary)
+        if genesis.predecessor:
+            self.earlier_run = RetiredRun(current, self._index + 1, genesis.predecessor)
+        return True

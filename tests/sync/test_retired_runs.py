@@ -1,0 +1,95 @@
+"""P1 for the epochs of the runs that a successor continues. A segment has 16 epochs here."""
+
+import functools
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.genesis import Predecessor, create_genesis
+from loom_mesh.sync import run_summary
+from loom_mesh.testbed.simulator import mesh
+from loom_mesh.testbed.simulator.modelled_learner import HashLearner
+from tests.sync.test_long_chain import start_mesh, wait_for_registration
+from tests.sync.test_old_epochs import replace_founders, store_initial_weights
+
+LAST_EPOCH = 40
+
+
+def create_predecessor(old, epoch=LAST_EPOCH):
+    assert old.run_until(lambda: all(host.process.core.tip.state.epoch >= epoch for host in old.hosts))
+    learner = HashLearner(old.config.checkpoint_bytes)
+    weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
+    return Predecessor(old.genesis.run_id, epoch, old.monitor.chain[epoch].state.block_hash, weights_root, ())
+
+
+def migrate_mesh(monkeypatch, old, holder_count=4):
+    """Only the first `holder_count` founders have the old stores."""
+    monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=create_predecessor(old)))
+    simulation = start_mesh(0)
+    for old_host, host in zip(old.hosts, simulation.hosts, strict=True):
+        if host.index < holder_count:
+            host.retired_archives = old_host.retired_archives | {old.genesis.run_id: old_host.process.core.archive}
+        store_initial_weights(simulation, HashLearner(old.config.checkpoint_bytes), host)
+    assert simulation.run_to_epoch(2)
+    return simulation
+
+
+def count_min_holders(hosts, old):
+    runs = filter(None, (host.process.core.find_retired_run(old.genesis.run_id) for host in hosts))
+    archives = [run.archive for run in runs]
+
+    def holds_epoch(archive, epoch):
+        entry = archive.find_entry(epoch)
+        is_held = entry and entry.block == old.monitor.chain[epoch].entry.block
+        return bool(is_held and not archive.list_missing_parts(entry))
+
+    return min(sum(holds_epoch(archive, epoch) for archive in archives) for epoch in range(1, LAST_EPOCH + 1))
+
+
+def test_two_retired_runs_outlive_all_of_their_nodes(monkeypatch):
+    first = start_mesh(LAST_EPOCH)
+    second = migrate_mesh(monkeypatch, first)
+    assert second.run_to_epoch(LAST_EPOCH)
+    simulation = migrate_mesh(monkeypatch, second)
+    hosts = replace_founders(simulation)
+    for host in hosts:
+        simulation.restart_process(host, "intact")
+    assert min(count_min_holders(hosts, first), count_min_holders(hosts, second)) > (len(hosts) - 1) // 3
+    assert simulation.monitor.records.violations == []
+
+
+def test_sole_holder_of_a_retired_run_hands_it_over(monkeypatch):
+    old = start_mesh(LAST_EPOCH)
+    simulation = migrate_mesh(monkeypatch, old, holder_count=1)
+    leaver, *others = simulation.hosts
+    assert count_min_holders(others, old) == 0
+    simulation.request_leave(leaver)
+    assert simulation.run_until(lambda: not leaver.is_running)
+    assert count_min_holders(others, old) >= 2
+
+
+def test_newcomer_lacks_history_until_it_holds_the_retired_run_despite_false_summaries(monkeypatch):
+    old = start_mesh(LAST_EPOCH)
+    simulation = migrate_mesh(monkeypatch, old)
+    false_summary = run_summary.create_summary(old.hosts[0].process.core.archive, create_predecessor(old, 20))
+    for host in simulation.hosts[1:]:
+        host.process.core._sync._retired_run._summary_chunks = run_summary.split_summary(false_summary)
+    assert wait_for_registration(simulation, joiner := simulation.admit_host())
+    assert simulation.run_until(lambda: not joiner.process.core.get_status().lacks_history)
+    assert count_min_holders([joiner], old) == 1
+
+
+@pytest.mark.parametrize("field", ["genesis", "last_block", "history_peaks"])
+def test_summary_with_an_altered_field_is_refused(field):
+    old = start_mesh(4)
+    archive, predecessor = old.hosts[0].process.core.archive, create_predecessor(old, 4)
+    data = run_summary.create_summary(archive, predecessor)
+    assert run_summary.verify_summary(data, predecessor) == (old.genesis, old.monitor.chain[4].state.history_peaks)
+    values = {
+        "genesis": msgspec.msgpack.encode(replace(old.genesis, seed=b"other"), order="deterministic"),
+        "last_block": None,
+        "history_peaks": old.monitor.chain[2].state.history_peaks,
+    }
+    altered = replace(msgspec.msgpack.decode(data, type=run_summary._RunSummary), **{field: values[field]})
+    assert run_summary.verify_summary(msgspec.msgpack.encode(altered), predecessor) is None
