@@ -23,6 +23,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.disk import DATABASE_NAME
+from tests.node.vote_logs import read_vote_epoch
 
 pytestmark = pytest.mark.skipif(sys.platform == "win32", reason="the tests send POSIX signals")
 
@@ -49,6 +50,8 @@ class NodeProcess:
         return [event for event in map(json.loads, lines) if event["event"] == name]
 
     def get_latest_epoch(self, event_name="finalized"):
+        if event_name == "vote":
+            return read_vote_epoch(self.directory.store_path)
         return max((event["epoch"] for event in self.read_events(event_name)), default=0)
 
     def wait_for_epoch(self, epoch, event_name="finalized"):
@@ -99,6 +102,7 @@ def advance_epochs(node, epoch_count):
 def assert_first_node_trains_and_votes(nodes):
     nodes[0].wait_for_epoch(nodes[1].get_latest_epoch() + 4, "task_finished")
     advance_epochs(nodes[0], 3)
+    nodes[0].wait_for_epoch(1, "vote")  # Until a block holds its nonce, a second fault would exceed `f`.
     nodes[-1].stop_process()  # The quorum of three now needs the first node.
     advance_epochs(nodes[1], 3)
 
