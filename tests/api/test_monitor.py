@@ -225,3 +225,17 @@ def test_first_loss_slightly_above_uniform_does_not_hide_a_divergence(create_sto
     assert wait_for_training(url, lambda training: training.loss_epoch == 1).alarms == {}
     chain.append_epoch()
     assert list(wait_for_training(url, lambda training: training.loss_epoch == 2).alarms) == ["divergence"]
+
+
+def test_tip_is_evaluated_once_the_node_has_caught_up_without_a_new_epoch(create_stored_chain, monkeypatch):
+    chain = create_stored_chain().append_epochs(1)
+    statuses = iter([replace(status := chain.get_status(), is_caught_up=False)])
+    monkeypatch.setattr(chain, "get_status", lambda: next(statuses, status))
+
+    async def wait_for_loss():
+        async with Monitor(chain, chain.learner).follow_tip(1) as monitor, asyncio.timeout(60):
+            while not monitor._losses:
+                await asyncio.sleep(0.01)
+            return monitor.get_status().training.loss_epoch
+
+    assert asyncio.run(wait_for_loss()) == 1

@@ -94,3 +94,12 @@ def test_stored_location_without_the_data_does_not_hide_that_of_the_genesis(stor
     config, directory = pin_data_config(DataConfig("shards", "data/long")), DataDirectory(Path("ada"))
     store_data_locations(directory, [stored_location])
     assert open_dataset(config, 256, read_data_locations(directory)).content_hash == config.content_hash
+
+
+def test_steer_reads_the_tokenizer_of_moved_data(run_loom):
+    assert initialize_run(run_loom, 'location = "data/long"').exit_status == 0
+    Path("data").rename("moved")
+    Path("new.toml").write_text('[data]\nsource = "shards"\nlocation = "moved/long"\n')
+    command = "steer train --data new.toml --number 1"
+    assert "--training-data" in run_loom(command).stderr
+    assert run_loom(command, "--training-data", "moved/long").exit_status == 0

@@ -159,10 +159,11 @@ class Monitor:
                 await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
                 if epoch == self.node.tip.state.epoch:
                     continue
-                epoch, status = self.node.tip.state.epoch, self.node.get_status()
+                status = self.node.get_status()
                 if not status.is_caught_up:  # Epochs then arrive at the rate of the download.
                     self._samples.clear()
                     continue
+                epoch = self.node.tip.state.epoch
                 finalization_time = time.monotonic() - status.seconds_since_finalization
                 token_count = self.node.tip.state.merged_token_count
                 self._add_sample(_Sample(finalization_time, epoch, token_count, status.epoch_seconds))

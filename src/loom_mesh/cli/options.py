@@ -62,13 +62,17 @@ def add_data_directory_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def add_training_options(parser: argparse.ArgumentParser) -> None:
+def add_data_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--training-data",
         action="append",
         metavar="LOCATION",
         help="directory or mirror URL of the training data (default: its data.location); repeat it for steered data",
     )
+
+
+def add_training_options(parser: argparse.ArgumentParser) -> None:
+    add_data_option(parser)
     parser.add_argument("--device", default="auto", help="auto, cpu, cuda or numpy; all give the same bits")
 
 

@@ -25,7 +25,7 @@ from loom_mesh.chain.steering import compute_retention_end
 from loom_mesh.cli.admit import read_latest_state
 from loom_mesh.cli.files import convert_document, parse_toml, read_json
 from loom_mesh.cli.invitations import parse_line
-from loom_mesh.cli.options import parse_count, parse_index, parse_path
+from loom_mesh.cli.options import add_data_option, parse_count, parse_index, parse_path
 from loom_mesh.cli.run_checks import check_same_tokenizer, pin_usable_data
 from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.crypto.signatures import decode_public_key
@@ -59,6 +59,7 @@ def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser
     train.add_argument(
         "--data", type=parse_path, dest="data_path", metavar="FILE", help="a TOML file with a [data] table"
     )
+    add_data_option(train)
     train.add_argument(
         "--final-epoch",
         type=parse_index,
@@ -144,20 +145,20 @@ def _convert_arguments(arguments: argparse.Namespace, change_type: type[Value]) 
     return change_type(**values)
 
 
-def _read_data_config(path: Path, genesis: Genesis) -> DataConfig:
+def _read_data_config(path: Path, genesis: Genesis, data_location: list[str] | None) -> DataConfig:
     """Verify the new data, and check that the run's model can train on it."""
     if (table := parse_toml(path).get("data")) is None:
         raise ValueError(f"{path} has no [data] table")
     stated_data = convert_document(table, DataConfig, path)
     data = pin_usable_data(stated_data, genesis.config.model)
-    check_same_tokenizer(stated_data, genesis.config)
+    check_same_tokenizer(stated_data, genesis.config, data_location)
     if (size := len(msgspec.msgpack.encode(data))) > (limit := genesis.plan.body_bytes // 2):
         raise ValueError(f"the [data] table in {path} takes {size} bytes, but a block has room for {limit}")
     return data
 
 
 def _change_training(arguments: argparse.Namespace, genesis: Genesis) -> ChangeTraining:
-    arguments.data = arguments.data_path and _read_data_config(arguments.data_path, genesis)
+    arguments.data = arguments.data_path and _read_data_config(arguments.data_path, genesis, arguments.training_data)
     if (change := _convert_arguments(arguments, ChangeTraining)) == ChangeTraining():
         raise ValueError("no option names a setting to change; see `loom steer train --help`")
     return change

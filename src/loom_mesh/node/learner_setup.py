@@ -59,9 +59,8 @@ def create_learner(
     def open_task_data(data: DataConfig) -> Dataset:
         """A mistake in steered data must cost tasks only, so that the mesh can finalize its correction."""
         try:
-            is_same_location = data.location == config.data.location
-            location = data_location if is_same_location else StoredLocations(list_overrides(data_location))
-            return open_dataset(data, config.model.vocabulary_size, location, cache_directory, outage_timeout_seconds)
+            locations, timeout = StoredLocations(list_overrides(data_location)), outage_timeout_seconds
+            return open_dataset(data, config.model.vocabulary_size, locations, cache_directory, timeout, timeout)
         except (DataError, OSError) as error:
             raise DataUnavailableError(f"cannot use the run's new data: {error}", NEW_DATA_RETRY_SECONDS) from error
 

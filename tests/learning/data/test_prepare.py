@@ -340,3 +340,23 @@ def test_corpus_with_nested_fields_and_a_damaged_first_record_stops_the_command(
 def test_json_fixture_with_a_text_field_is_skipped(tmp_path, json_lines_path, content):
     (tmp_path / "fixture.json").write_text(content)
     assert len(prepare_shards([tmp_path], tmp_path / "output").skipped_file_errors) == 1
+
+
+@pytest.mark.parametrize("text", ["\0" + "a" * 200, "a" * 200 + "\0", ("a" * 99 + "\0") * 3], ids=len)
+def test_long_record_with_a_special_token_is_skipped_whole(tmp_path, monkeypatch, text):
+    monkeypatch.setattr(documents, "MAX_CHUNK_LENGTH", 100)
+    (path := tmp_path / "input.jsonl").write_bytes(json.dumps({"text": text}).encode() + b"\n" + JSON_LINES)
+    tokens, summary = prepare_tokens(path, tmp_path / "output")
+    assert (tokens, summary.document_count, len(summary.skipped_record_errors)) == (BYTE_TOKENS, len(DOCUMENTS), 1)
+
+
+def test_parquet_reader_holds_few_long_rows_at_once(tmp_path):
+    pyarrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+    row_length, path = 100_000, tmp_path / "input.parquet"
+    parquet.write_table(pyarrow.table({"text": [str(index) * row_length for index in range(10)] * 4}), path)
+    tracemalloc.start()
+    try:
+        assert sum(1 for _ in documents.read_documents(path, None)) == 40
+        assert tracemalloc.get_traced_memory()[1] < 8 * row_length
+    finally:
+        tracemalloc.stop()

@@ -17,7 +17,7 @@ import pytest
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning import exported_weights
 from loom_mesh.learning.data import file_store
-from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
+from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError, MixtureComponent
 from loom_mesh.learning.data.dataset import (
     StoredLocations,
     list_locations,
@@ -483,3 +483,19 @@ def test_mirrors_of_the_run_precede_a_stored_mirror_with_other_data(config, mirr
     mirror.transform_response = lambda *_: (200, {}, b"other manifest")
     config = msgspec.structs.replace(config, location=f"{mirror.url}new", mirrors=(f"{mirror.url}backup",))
     assert list_locations(config, StoredLocations([mirror.url])) == [config.location, *config.mirrors, mirror.url]
+
+
+def test_local_copy_does_not_hide_steered_data_at_the_same_location(config, mirror, data_directory, tmp_path):
+    config = msgspec.structs.replace(config, location=mirror.url)
+    copy_path = shutil.copytree(data_directory, tmp_path / "copy")
+    learner = create_learner(RunConfig(model=MODEL_PRESETS["tiny"], data=config), copy_path, "numpy")
+    shutil.copytree(copy_path, data_directory / "added")
+    steered = pin_data_config(DataConfig("shards", mirror.url, mixture=(MixtureComponent("added", 1),)))
+    assert learner._open_task_data(steered).sample_batch(b"", 4, 8).any()
+
+
+def test_verifier_waits_for_an_outage_when_it_opens_steered_data(config, mirror, clock):
+    mirror.transform_response = lambda *response: (503, {}, b"") if clock.seconds < 60 else response
+    learner = create_learner(RunConfig(model=MODEL_PRESETS["tiny"]), None, "numpy", outage_timeout_seconds=600)
+    steered = msgspec.structs.replace(config, location=mirror.url)
+    assert learner._open_task_data(steered).content_hash == config.content_hash

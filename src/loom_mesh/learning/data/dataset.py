@@ -36,11 +36,12 @@ def open_dataset(
     location_override: DataLocations = None,
     cache_directory: Path | None = None,
     outage_timeout_seconds: float = 0.0,
+    opening_timeout_seconds: float = 0.0,
 ) -> Dataset:
     """Open the data at `location_override` or `config.location`, and check it against the hashes in `config`.
 
     Reads from a mirror are kept in `cache_directory`, from which the data later opens without a request.
-    Once the data is open, a read waits for up to `outage_timeout_seconds` while the mirrors are down.
+    While the mirrors are down, this call waits for `opening_timeout_seconds`, and a read for `outage_timeout_seconds`.
     """
     if config.source == "synthetic":
         return SyntheticDataset(config.seed, vocabulary_size)
@@ -49,6 +50,7 @@ def open_dataset(
         _check_vocabulary_size(locations[0], BYTE_VOCABULARY_SIZE, vocabulary_size)
         return (_open_pinned_directory if config.content_hash else _open_directory)(config, locations[0])
     store = ReplicatedStore(locations)
+    store.outage_timeout_seconds = opening_timeout_seconds
     cache = MirrorCache(cache_directory) if cache_directory and is_url(store.location) else None
     datasets = _open_shards(config, store, cache)
     for dataset in datasets:

@@ -31,7 +31,7 @@ MAX_RECORD_LENGTH = 2**26  # Of JSON. A record is parsed whole, which takes seve
 MAX_CHUNK_LENGTH = 2**22  # A longer document is processed in chunks.
 _READ_LENGTH = 2**20
 _PROGRESS_RECORD_COUNT = 256
-_PARQUET_BATCH_ROWS = 32
+_PARQUET_BATCH_ROWS = 4
 # Unlike faster and streaming parsers, it accepts NaN, lone surrogates and huge integers, which other fields often hold.
 _LENIENT_DECODER = json.JSONDecoder(parse_int=lambda digits: 0)
 _NOT_WHITESPACE = re.compile(r"\S")
@@ -214,9 +214,9 @@ def _read_parquet(path: Path, text_field: str | None) -> Iterator[tuple[str | No
                 raise NoCorpusError(str(error)) from None
             row_count = file.metadata.num_rows
             for batch in file.iter_batches(batch_size=_PARQUET_BATCH_ROWS, columns=[text_field], use_threads=False):
-                for value in batch.column(0).to_pylist():
+                for value in batch.column(0):
                     row_number += 1
-                    text = _validate_text(value, text_field, f"{path}, row {row_number}")
+                    text = _validate_text(value.as_py(), text_field, f"{path}, row {row_number}")
                     yield text, file_size * row_number // row_count
     except (pyarrow.ArrowException, OSError, UnicodeDecodeError) as error:
         raise DataError(f"cannot read {path} as Parquet after {row_number} rows: {error}") from error

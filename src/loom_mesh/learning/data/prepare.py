@@ -35,6 +35,7 @@ DOCUMENT_OVERHEAD_BYTES = 256  # It bounds the objects in a batch of very short 
 CONCURRENT_BATCH_COUNT = 4  # Reading, writing and a batch's longest document then leave no core idle.
 PENDING_ITEMS_PER_THREAD = 4
 MAX_LISTED_ALTERATION_COUNT = 100
+_SPECIAL_TOKEN_REASON = "the text encodes to a special token, such as the separator"
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -96,7 +97,7 @@ def prepare_shards(
 
     with create_output_directory(output_directory) as staging_directory:
         records = _read_files(paths, set(input_paths), text_field, summary, show_progress)
-        documents = _deduplicate_documents(records, summary)
+        documents = _deduplicate_documents(records, encode_batch, summary)
         token_chunks = _collect_tokens(
             _map_ahead(encode_batch, _batch_documents(documents), CONCURRENT_BATCH_COUNT), summary
         )
@@ -178,7 +179,9 @@ def _read_files(
 
 
 def _deduplicate_documents(
-    records: Iterable[tuple[ChunkReader, Path, int]], summary: PreparationSummary
+    records: Iterable[tuple[ChunkReader, Path, int]],
+    encode_batch: Callable[[list[Document]], EncodedBatch],
+    summary: PreparationSummary,
 ) -> Iterator[Document]:
     digests = set()
     for read_chunks, path, record_number in records:
@@ -199,9 +202,19 @@ def _deduplicate_documents(
             summary.duplicate_document_count += 1
         else:
             digests.add(digest[:15])
+            document = Document(text, digest, path, record_number, True, True)
+            if chunk_count > 1 and any(  # Stored chunks cannot be taken back, so these are encoded twice.
+                encode_batch([chunk]).dropped_documents for chunk in _iterate_chunks(document, read_chunks, chunk_count)
+            ):
+                summary.skip_record(path, record_number, _SPECIAL_TOKEN_REASON)
+                continue
             summary.document_count += 1
-            for index, chunk in enumerate([text] if chunk_count == 1 else read_chunks()):
-                yield Document(chunk, digest, path, record_number, index == 0, index == chunk_count - 1)
+            yield from [document] if chunk_count == 1 else _iterate_chunks(document, read_chunks, chunk_count)
+
+
+def _iterate_chunks(document: Document, read_chunks: ChunkReader, chunk_count: int) -> Iterator[Document]:
+    for index, text in enumerate(read_chunks()):
+        yield document._replace(text=text, is_first_chunk=index == 0, is_last_chunk=index == chunk_count - 1)
 
 
 def _batch_documents(documents: Iterable[Document]) -> Iterator[list[Document]]:
@@ -233,9 +246,7 @@ def _collect_tokens(batches: Iterable[EncodedBatch], summary: PreparationSummary
         summary.unknown_token_count += batch.unknown_token_count
         summary.document_count -= len(batch.dropped_documents)
         for document in batch.dropped_documents:
-            summary.skip_record(
-                document.path, document.record_number, "the text encodes to a special token, such as the separator"
-            )
+            summary.skip_record(document.path, document.record_number, _SPECIAL_TOKEN_REASON)
         for document, description, lost_characters in batch.alterations:
             summary.lost_characters.update(lost_characters)
             summary.altered_document_count += document.digest != altered_digest
