@@ -145,9 +145,13 @@ def test_migration_that_crashes_at_any_sync_loses_nothing_and_can_be_repeated(
         if not crashed.path.exists():
             break
         assert export_weight_hash(run_loom, crashed) == expected["weight_hashes"][-1]
-        assert run_loom("migrate --device numpy", crashed.path).exit_status == 0
-        genesis = read_genesis(crashed)  # Each copy has its own seed, and nothing else may differ.
-        weight_hash = export_weight_hash(run_loom, crashed, f"--run-id {genesis.run_id.hex()}")
+        uninterrupted_genesis, has_store = read_genesis(copy), any(crashed.path.glob("store-*"))
+        shutil.rmtree(copy.path)
+        crashed.path.rename(copy.path)
+        assert run_loom("migrate --device numpy", copy.path).exit_status == 0
+        genesis = read_genesis(copy)  # Each copy has its own seed, and nothing else may differ.
+        assert genesis.run_id == uninterrupted_genesis.run_id or not has_store
+        weight_hash = export_weight_hash(run_loom, copy, f"--run-id {genesis.run_id.hex()}")
         genesis_ids.add((msgspec.structs.replace(genesis, seed=b"").run_id, weight_hash))
     assert crash_index >= 6 and len(genesis_ids) == 1
 
@@ -163,19 +167,28 @@ def test_node_that_stopped_earlier_can_replace_its_own_successor(directory, run_
     assert "will download" in result.stdout and read_genesis(behind) == read_genesis(directory)
 
 
-def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_weights(stored_chain, run_loom):
+@pytest.mark.parametrize("has_vote_logs", [True, False])
+def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_weights(
+    stored_chain, run_loom, has_vote_logs
+):
+    """A key without a log may be the backup of a founder that has voted in the successor, so it needs --first-start."""
     directories = [stored_chain.directory, DataDirectory(Path("empty"))]
     write_json(directories[1].genesis_path, stored_chain.genesis)
     directories[1].open_store().close()
     for index, directory in enumerate(directories):
         key = NodeKey(create_key_file(directory.key_path, hash_values("stored chain", index)))
-        with directory.open_store() as store:
-            store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(7))})
+        if has_vote_logs:
+            with directory.open_store() as store:
+                store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(7))})
         with contextlib.closing(UdpSocket(("127.0.0.1", 0))) as udp_socket:
             write_json(Path(f"{index}.json"), create_member(key, f"node{index}", udp_socket.local_address))
     result = run_loom("migrate --config run.toml --device numpy", directories[0].path, "--members", "0.json", "1.json")
     assert result.exit_status == 0, result.stderr
-    assert run_loom("migrate --device numpy empty --genesis", directories[0].genesis_path).exit_status == 0
+    results = [result, run_loom("migrate --device numpy empty --genesis", directories[0].genesis_path)]
+    for directory, result in zip(directories, results, strict=True):
+        assert (result.exit_status, "--first-start" in result.stdout) == (0, not has_vote_logs)
+        if not has_vote_logs:
+            assert run_loom("keygen --reuse-key --first-start --data-directory", directory.path).exit_status == 0
     with contextlib.ExitStack() as cleanup:
         for directory in directories:
             options = ["--no-api", "--device", "numpy", "--threads", "1", "--data-directory", directory.path]
