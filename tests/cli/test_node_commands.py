@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -105,17 +106,24 @@ def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody
 
 
 @pytest.mark.parametrize("invitation_state", ["used", "revoked"])
-def test_doctor_fails_an_invitation_that_admits_no_key(run_loom, start_node, founder, request, invitation_state):
+def test_doctor_fails_an_invitation_that_admits_no_key(run_loom, start_node, founder, invitation_state):
+    def check_admission(name):
+        """Return the first level that rests on a reply. A founder on a saturated machine can miss the timeout."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            output = run_loom(f"doctor --device numpy --data-directory {name} --invitation {invitation}").stdout
+            if not re.search("no peer has reported|unless it is revoked", output):
+                return re.findall(r"^(\w+) +admission ", output, re.MULTILINE)
+
     invitation = run_loom("invite --source ada").stdout.strip()
+    assert check_admission("bob") == ["ok"]
     if invitation_state == "used":
+        shutil.copytree("bob", "backup")
         wait_for_log(start_node("bob", f"--invitation {invitation}"), "bob", "2 nodes")
+        assert check_admission("backup") == ["ok"]
     else:
         assert submit_change(run_loom, f"revoke {invitation}").exit_status == 0
-    output = run_loom(f"doctor --device numpy --data-directory cyd --invitation {invitation}").stdout
-    (level,) = re.findall(r"^(\w+) +admission ", output, re.MULTILINE)
-    reason = "doctor does not read the used invitations of the chain"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert level == "FAIL"
+    assert check_admission("cyd") == ["FAIL"]
 
 
 def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_node, founder):

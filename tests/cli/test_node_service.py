@@ -48,6 +48,7 @@ def test_paused_node_holds_its_directory_and_exits_with_zero(run_loom, monkeypat
     errors = []
 
     def inspect_and_terminate(seconds):
+        assert not Path("default/runtime.json").exists()  # Programs read the API's URL from it.
         errors.extend(run_loom(command).stderr for command in ("status", "keygen --reuse-key --first-start"))
         signal.raise_signal(signal.SIGTERM)
 
@@ -88,6 +89,7 @@ def test_unfinished_departure_stops_at_the_daily_traffic_limit(run_loom, monkeyp
         return endpoints[0].sent_bytes > 2 * limit_bytes
 
     def inspect_and_terminate(seconds):
+        assert not Path("default/runtime.json").exists()  # Programs read the API's URL from it.
         status_errors.append(run_loom("status").stderr)
         signal.raise_signal(signal.SIGTERM)
 
@@ -144,6 +146,7 @@ def test_doctor_does_not_trust_the_process_id_of_a_killed_node():
 @pytest.mark.parametrize(("epochs", "expected_level"), [({b"": 20}, "ok"), ({b"": 21}, "FAIL"), ({}, "warn")])
 def test_doctor_compares_the_invitation_with_the_epoch_of_the_peers(run_loom, monkeypatch, epochs, expected_level):
     monkeypatch.setattr(doctor, "poll_peers", lambda *arguments: epochs)
+    monkeypatch.setattr(doctor, "query_invitation", lambda *arguments: None)
     invitation = run_loom("invite --valid-epochs 20").stdout.strip()
     checks = create_doctor("--data-directory", "bob", "--invitation", invitation).iterate_checks()
     findings = [check() for name, check in checks if name in ("key", "version", "admission")]

@@ -30,7 +30,7 @@ from loom_mesh.cli.node_files import (
     read_run_files,
 )
 from loom_mesh.cli.options import add_training_options
-from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_address
+from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_address, query_invitation
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
@@ -39,6 +39,7 @@ from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.network.interface import Contact, NetworkStatus
+from loom_mesh.network.messages import InvitationQuery
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
 from loom_mesh.node.data_directory import DataDirectory
@@ -150,13 +151,21 @@ class Doctor:
             text = f"the invitation is valid until epoch {invitation.expiry_epoch}"
             if not epochs:
                 return Finding("warn", f"{text}, but no peer has reported the current epoch")
+            peers = [peer for peer in peers if peer.transport_key in epochs]
+            report = query_invitation(files.genesis, peers, InvitationQuery(invitation, key.public_key))
+            if report and report.has_account:
+                return Finding("ok", "this key has already joined, and needs no invitation")
             if (epoch := statistics.median_high(epochs.values())) > invitation.expiry_epoch:
                 return Finding(
                     "FAIL",
                     f"the invitation expired after epoch {invitation.expiry_epoch}, and the run is at epoch {epoch}; "
                     "unless this key has already joined, ask the operator for a new one",
                 )
-            return Finding("ok", f"{text}, unless it is revoked or another key has used it")
+            if report and report.is_used:
+                return Finding(
+                    "FAIL", "the invitation was revoked, or another key has used it; ask the operator for a new one"
+                )
+            return Finding("ok", text if report else f"{text}, unless it is revoked or another key has used it")
         return Finding("ok", f"the {'ticket' if files.ticket else 'genesis'} admits this key")
 
     def _check_disk(self, genesis: Genesis) -> Finding:
@@ -278,7 +287,7 @@ class Doctor:
 
     def _is_node_running(self) -> bool:
         info = self._directory.read_runtime_info()
-        return info is not None and not info.pause_reason and self._directory.is_locked()
+        return info is not None and self._directory.is_locked()
 
     def _list_data_locations(self) -> list[str] | None:
         locations: list[str] | None = self._arguments.training_data

@@ -8,7 +8,6 @@ import errno
 import gc
 import logging
 import math
-import os
 import queue
 import time
 from collections.abc import Callable, Iterator
@@ -32,7 +31,7 @@ from loom_mesh.cli.status import list_alerts
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, release_device_memory
 from loom_mesh.network.udp import format_address
-from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
+from loom_mesh.node.data_directory import DataDirectory, publish_file
 from loom_mesh.node.disk_reserve import create_reserve, is_disk_full
 from loom_mesh.node.first_start import transfer_generated_log
 from loom_mesh.node.key_file import read_key_file
@@ -215,8 +214,11 @@ def _run_when_allowed(
 
 def _wait_while_paused(directory: DataDirectory, explain_pause: Callable[[], str | None]) -> None:
     with directory.hold_lock():
+        for path in (directory.runtime_info_path, directory.pause_reason_path):  # A killed node leaves them behind.
+            with contextlib.suppress(OSError):
+                path.unlink()
         while reason := explain_pause():
-            with directory.publish_runtime_info(RuntimeInfo(os.getpid(), "", None, "", "", pause_reason=reason)):
+            with publish_file(directory.pause_reason_path, reason.encode()):
                 logger.info("paused: %s", reason)
                 gc.collect()
                 release_device_memory()

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import secrets
+import statistics
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -14,9 +16,11 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Contact, NetworkStatus, Peer, Priority
-from loom_mesh.network.messages import Poll, PollReply, decode_message
+from loom_mesh.network.messages import InvitationQuery, InvitationReport, Message, Poll, PollReply, decode_message
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.environment import create_transport_limits
+
+Reply = TypeVar("Reply")
 
 ATTEMPT_COUNT = 3
 ATTEMPT_TIMEOUT_SECONDS = 1.5
@@ -45,22 +49,33 @@ def _open_endpoint(
 
 def poll_peers(genesis: Genesis, peers: Sequence[Contact]) -> dict[bytes, int]:
     """Return the latest epoch by transport key, for the peers that answer. Only nodes of this run can answer."""
-    epochs: dict[bytes, int] = {}
+    replies = _collect_replies(genesis, peers, _POLL_WITHOUT_ENTRIES, PollReply)
+    return {key: reply.latest_epoch for key, reply in replies.items()}
+
+
+def query_invitation(genesis: Genesis, peers: Sequence[Contact], query: InvitationQuery) -> InvitationReport | None:
+    """Return the most frequent report, or None without any. Release 0.2.0 sends none."""
+    reports = _collect_replies(genesis, peers, query, InvitationReport).values()
+    return statistics.mode(reports) if reports else None
+
+
+def _collect_replies(
+    genesis: Genesis, peers: Sequence[Contact], request: Message, reply_type: type[Reply]
+) -> dict[bytes, Reply]:
+    replies: dict[bytes, Reply] = {}
     keys = {peer.transport_key for peer in peers}
 
     def handle_message(peer: Peer, payload: bytes) -> None:
-        if peer.transport_key in keys and isinstance(reply := decode_message(payload), PollReply):
-            epochs[peer.transport_key] = reply.latest_epoch
+        if peer.transport_key in keys and isinstance(reply := decode_message(payload), reply_type):
+            replies[peer.transport_key] = reply
 
-    def send_polls() -> None:
-        for key in keys - epochs.keys():
-            endpoint.send_message(
-                Peer(key), msgspec.msgpack.encode(_POLL_WITHOUT_ENTRIES), Priority.CONTROL, introduce=True
-            )
+    def send_requests() -> None:
+        for key in keys - replies.keys():
+            endpoint.send_message(Peer(key), msgspec.msgpack.encode(request), Priority.CONTROL, introduce=True)
 
     with _open_endpoint(genesis, peers, ("", 0), handle_message) as (runner, endpoint):
-        runner.run(_repeat_until(send_polls, lambda: len(epochs) == len(keys)))
-    return epochs
+        runner.run(_repeat_until(send_requests, lambda: len(replies) == len(keys)))
+    return replies
 
 
 def measure_reachability(

@@ -1,6 +1,7 @@
 """Report a running node's phase, votes, traffic and credit, and the reason for a stall or a refusal of credit."""
 
 import argparse
+import contextlib
 import json
 
 import msgspec
@@ -48,10 +49,13 @@ def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
         except ApiError as error:
             raise ApiError(f"{error}; check that `loom node` is running") from None
     info = directory.read_runtime_info()
-    if (info is None or info.pause_reason) and directory.is_locked():
-        activity = f"paused: {info.pause_reason}" if info else "starting, or cannot write to its disk; see its log"
+    if info is None and directory.is_locked():
+        activity = "starting, or cannot write to its disk; see its log"
+        with contextlib.suppress(FileNotFoundError):
+            if reason := directory.pause_reason_path.read_text(encoding="utf-8"):
+                activity = f"paused: {reason}"
         raise ApiError(f"the node in {directory.path} is {activity}")
-    if info and not info.pause_reason:
+    if info:
         if info.api_url is None:
             raise ValueError(f"the node in {directory.path} was started with --no-api")
         status = fetch_status(info.api_url, directory)

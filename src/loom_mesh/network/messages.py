@@ -124,6 +124,18 @@ class AdmissionRefusal(Record, frozen=True, tag=92):
     """Answers an invalid TicketProof."""
 
 
+class InvitationQuery(Record, frozen=True, tag=100):
+    """From `loom doctor`, under a one-time key. `public_key` is that of the node which it checks."""
+
+    invitation: InvitationProof
+    public_key: PublicKey
+
+
+class InvitationReport(Record, frozen=True, tag=101):
+    is_used: bool  # Or revoked.
+    has_account: bool
+
+
 class TicketProof(Record, frozen=True, tag=32):
     public_key: PublicKey
     admission: OptionalSignature
@@ -229,6 +241,8 @@ Message: TypeAlias = (
     | MembershipMessage
     | Poll
     | PollReply
+    | InvitationQuery
+    | InvitationReport
     | ChainComparison
     | SignatureQuery
     | SignatureReport

@@ -56,6 +56,7 @@ from loom_mesh.network.messages import (
     ChainComparison,
     ConsensusMessage,
     CustodyMessage,
+    InvitationQuery,
     MembershipMessage,
     Poll,
     PollReply,
@@ -412,6 +413,8 @@ class NodeCore:
             case _ if is_exchange_message(message):
                 if sender is not None:
                     self.exchange.handle_message(sender, message)
+            case InvitationQuery():
+                self._tickets.handle_query(peer, message)
             case TicketProof():
                 self._tickets.handle_proof(peer, message)
             case _ if isinstance(message, SyncMessage):

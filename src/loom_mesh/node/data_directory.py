@@ -20,7 +20,6 @@ class RuntimeInfo(msgspec.Struct, frozen=True):
     api_url: str | None
     public_key: str  # With `run_id`, it tells this node from another that has since taken `api_url`.
     run_id: str
-    pause_reason: str | None = None  # A paused node has no sockets.
 
 
 class _PredecessorHeader(msgspec.Struct, frozen=True):
@@ -52,6 +51,7 @@ class DataDirectory:
         self.reserve_path = path / "disk-reserve"
         self.lock_path = path / "node.lock"
         self.runtime_info_path = path / "runtime.json"
+        self.pause_reason_path = path / "pause-reason.txt"
 
     @property
     def store_path(self) -> Path:
@@ -80,16 +80,8 @@ class DataDirectory:
         except (FileNotFoundError, msgspec.DecodeError):
             return None
 
-    @contextlib.contextmanager
-    def publish_runtime_info(self, info: RuntimeInfo) -> Iterator[None]:
-        """Windows can neither replace nor delete the file while a reader has it open."""
-        with contextlib.suppress(OSError):  # A node also runs on a full disk.
-            self.runtime_info_path.write_bytes(msgspec.json.encode(info))
-        try:
-            yield
-        finally:
-            with contextlib.suppress(OSError):
-                self.runtime_info_path.unlink()
+    def publish_runtime_info(self, info: RuntimeInfo) -> contextlib.AbstractContextManager[None]:
+        return publish_file(self.runtime_info_path, msgspec.json.encode(info))
 
     def open_store(self, *, read_only: bool = False) -> DiskStore:
         """Open the store. Writing requires `hold_lock`; reading works beside a running node."""
@@ -119,3 +111,15 @@ class DataDirectory:
             yield
         finally:
             lock.release()
+
+
+@contextlib.contextmanager
+def publish_file(path: Path, content: bytes) -> Iterator[None]:
+    """Windows can neither replace nor delete the file while a reader has it open."""
+    with contextlib.suppress(OSError):  # A node also runs on a full disk.
+        path.write_bytes(content)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError):
+            path.unlink()

@@ -11,7 +11,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer, Transport
-from loom_mesh.network.messages import AdmissionRefusal, TicketProof, decode_message
+from loom_mesh.network.messages import AdmissionRefusal, InvitationQuery, InvitationReport, TicketProof, decode_message
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.peers import insert_bounded
@@ -121,13 +121,22 @@ class TicketExchange:
         del self._holders[oldest.transport_key[:KEY_PREFIX_BYTES]]
         return True
 
+    def handle_query(self, peer: Peer, query: InvitationQuery) -> None:
+        state, key = self.local.state, query.public_key
+        expired = state.find_expired_account(hash_public_key(key))  # A key can be banned before it joins.
+        has_account = not expired.is_banned if expired else state.has_public_key(key)
+        self._send_reply(peer, InvitationReport(query.invitation.invitation_id in state.used_invitations, has_account))
+
     def send_refusal(self, peer: Peer) -> None:
+        self._send_reply(peer, AdmissionRefusal())
+
+    def _send_reply(self, peer: Peer, reply: AdmissionRefusal | InvitationReport) -> None:
         period = self.local.state.epoch, int(self._outbox.time() / self.local.plan.nominal_epoch_seconds)
         if period != self._refusal_period:
             self._refusal_period, self._refusal_count = period, 0
         self._refusal_count += 1
         if self._refusal_count <= MAX_REFUSALS_PER_EPOCH:
-            self._outbox.send_to_peer(peer, AdmissionRefusal(), TrafficAccount.SYNC)
+            self._outbox.send_to_peer(peer, reply, TrafficAccount.SYNC)
 
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:
         if isinstance(message := decode_message(payload), TicketProof):
