@@ -12,6 +12,7 @@ from loom_mesh.chain.records import Identity
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import STATE_CHUNK_BYTES, Account
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.storage import layout
 from loom_mesh.sync import history_scan, replicas
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.history import SHARE_EPOCH_KEY
@@ -118,17 +119,42 @@ def test_entries_are_fetched_beyond_the_replicas(monkeypatch):
     assert not has_delta(simulation, joiner, 20)
 
 
-@pytest.mark.parametrize(
-    "content", ["entries", pytest.param("deltas", marks=pytest.mark.xfail(strict=True, reason="they have 64 replicas"))]
-)
+@pytest.mark.parametrize("content", ["entries", "deltas"])
 def test_old_segment_of_a_large_mesh_is_assigned_to_over_a_third_of_the_nodes(content):
     archive, draw_bytes = start_mesh(0).hosts[0].process.core.archive, random.Random(0).randbytes
-    state = replace(archive.rules.create_initial_state(), registry=tuple(range(400)))
+    state = replace(archive.rules.create_initial_state(), registry=tuple(range(400)), epoch=1000)
     keys = [draw_bytes(32) for _ in state.registry]
     holders = {key for key in keys if replicas.is_replica(state, key, 0)}
     if content == "entries":
         holders |= {key for key in keys if history_scan.list_extra_entries(archive.layout, state, key, 16)}
+    else:
+        extra = {key: history_scan.list_extra_deltas(archive.layout, state, key) for key in keys}
+        holders |= {key for key in keys if any(1 in holding.epochs for holding in extra[key])}
     assert len(holders) > (len(keys) - 1) // 3
+
+
+def test_extra_holders_keep_and_fetch_deltas_that_other_nodes_prune(monkeypatch):
+    monkeypatch.setattr(layout, "MAX_REPLICA_ONLY_NODE_COUNT", 0)
+    monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0)
+    monkeypatch.setattr(replicas, "REPLICA_COUNT", 1)
+    simulation = start_mesh(0, node_count=8)
+    extra_holder, pruner, *others = simulation.hosts
+    ranks = {host.settings.key.transport_key: 0.9 * (host is pruner) for host in (pruner, *others)}
+    monkeypatch.setattr(replicas, "compute_rank", lambda transport_key, epoch: ranks.get(transport_key, 0.4))
+    assert simulation.run_to_epoch(OLD_EPOCHS[-1])
+    assert simulation.run_until(lambda: not has_delta(simulation, pruner, 3))
+    joiner = simulation.admit_host()
+    assert simulation.run_until(lambda: has_delta(simulation, joiner, 3))
+    assert list_event_epochs(simulation, joiner, "skipped")
+    assert not list_event_epochs(simulation, extra_holder, "pruned")
+
+
+@pytest.mark.xfail(strict=True, reason="only the latest 64 GB of deltas have holders besides their 64 replicas")
+def test_deltas_beyond_the_disk_limit_are_assigned_to_over_a_third_of_the_nodes():
+    archive, draw_bytes = start_mesh(0).hosts[0].process.core.archive, random.Random(0).randbytes
+    epoch = 10**11 // archive.layout.delta_bytes
+    state = replace(archive.rules.create_initial_state(), registry=tuple(range(400)), epoch=epoch)
+    assert sum(replicas.is_delta_holder(archive.layout, state, draw_bytes(32), 0) for _ in state.registry) > 399 // 3
 
 
 def test_damaged_initial_weights_are_fetched_again(monkeypatch):

@@ -12,7 +12,7 @@ from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
 from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT
 from loom_mesh.storage.disk import MAX_INLINE_BLOB_BYTES
-from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
+from loom_mesh.storage.layout import EXTRA_HOLDER_SHARE, REPLICA_COUNT, StorageLayout
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
 _INTERPRETER_BYTES = 300_000_000
@@ -47,7 +47,9 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     snapshot_bytes = (layout.retained_snapshot_count + _EXTRA_SNAPSHOT_COUNT) * checkpoint_bytes
     entry_bytes = plan.entry_bytes - plan.body_bytes + min(plan.body_bytes, _TYPICAL_BODY_BYTES)
     ledger_bytes = epoch_count * (entry_bytes + _STATE_BYTES_PER_NODE * plan.node_count // layout.segment_epochs)
-    delta_count = epoch_count - layout.find_retention_start(epoch_count) * max(0, 1 - REPLICA_COUNT / plan.node_count)
+    old_count = layout.find_retention_start(epoch_count)
+    extra_count = EXTRA_HOLDER_SHARE * max(0, old_count - layout.find_extra_holder_start(epoch_count, plan.node_count))
+    delta_count = epoch_count - (old_count - extra_count) * max(0, 1 - REPLICA_COUNT / plan.node_count)
     overhead_factor = 1 if plan.delta_part_bytes > MAX_INLINE_BLOB_BYTES else _DISK_OVERHEAD_FACTOR
     delta_bytes = overhead_factor * delta_count * layout.delta_bytes
     has_mirror = is_url(config.data.location) or bool(config.data.mirrors)

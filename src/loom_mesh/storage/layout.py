@@ -14,6 +14,9 @@ MAX_RETAINED_SNAPSHOT_COUNT = 6
 NODES_PER_COHORT = 32
 STATES_PER_SEGMENT = 8
 REPLICA_COUNT = 64  # Of each old segment.
+MAX_REPLICA_ONLY_NODE_COUNT = 112  # Up to this size, the replicas exceed a third of the registry by five sigma.
+EXTRA_HOLDER_SHARE = 0.5  # Of a larger registry. They hold a segment's deltas besides its replicas.
+MAX_EXTRA_DELTA_BYTES = 32e9  # Per node, on average. Only the latest segments that fit have extra holders.
 RETAINED_DELTA_SNAPSHOTS = 3.0  # The latest deltas are kept up to this multiple of a snapshot's size.
 
 
@@ -80,3 +83,10 @@ class StorageLayout:
         """Return the epoch after which no node has deleted a delta."""
         retained_count = int(RETAINED_DELTA_SNAPSHOTS * self.snapshot_bytes / self.delta_bytes)
         return max(0, self.find_segment_start(latest_epoch - retained_count))
+
+    def find_extra_holder_start(self, latest_epoch: int, node_count: int) -> int:
+        """Return the epoch after which deltas have extra holders."""
+        if node_count <= MAX_REPLICA_ONLY_NODE_COUNT:
+            return latest_epoch
+        epoch_count = int(MAX_EXTRA_DELTA_BYTES / EXTRA_HOLDER_SHARE / self.delta_bytes)
+        return max(0, self.find_segment_start(latest_epoch - epoch_count) + self.segment_epochs)

@@ -23,7 +23,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.inventory import EpochSet, Inventory, build_epoch_mask, iterate_epoch_ranges
-from loom_mesh.sync.replicas import is_replica
+from loom_mesh.sync.replicas import is_delta_holder, is_replica
 from loom_mesh.sync.streams import Stream
 
 EMPTY_DIGEST = hash_bytes(b"")
@@ -75,7 +75,7 @@ class Custody:
         if self._delay_ticks > 0 or self._is_preparing:
             return
         has_custody = len(self._provers & self._reporters) >= self._required_count
-        if self._digests and has_custody and not is_replica(state, self._transport_key, self._start):
+        if self._digests and has_custody and not self._is_holder(state, self._start):
             job, deleted = functools.partial(self._delete_slices, self._digests), EpochSet(deltas=self._epochs.deltas)
             self._inventory.deleting |= deleted
             self._outbox.record_event("pruned", epoch=self._start + 1)
@@ -103,12 +103,15 @@ class Custody:
         """A leaver may count this node as a holder of `queried`, so earlier reports on those epochs are void."""
         self._reporters = set() if queried & self._epochs else self._reporters - {leaver}
 
+    def _is_holder(self, state: ChainState, start: int) -> bool:
+        return is_delta_holder(self._archive.layout, state, self._transport_key, start)
+
     def _select_next_segment(self, state: ChainState, sources: list[bytes]) -> None:
         layout, self._digests, self._unsent = self._archive.layout, [], []
         self._unanswered, self._provers, self._reporters = set(), set(), set()
         if end_epoch := min(layout.find_retention_start(state.epoch), find_audit_retention_start(self._archive, state)):
             start = self._start = (self._start + layout.segment_epochs) % end_epoch
-            if not is_replica(state, self._transport_key, start):
+            if not self._is_holder(state, start):
                 self._is_preparing = True
                 job = functools.partial(self._create_challenges, state, sources, start)
                 self._outbox.submit_job(JobQueue.SNAPSHOT, job, self._start_check)

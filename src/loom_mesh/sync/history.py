@@ -1,7 +1,7 @@
 """Keeps old epochs fetchable after the nodes that voted on them have left, and replaces corrupt records.
 
 A node repairs one holding at a time: first for clients, then its share of the ledger, then whatever its scan finds,
-then further entries. What leavers hand over alternates with the last three.
+then further entries and deltas. What leavers hand over alternates with the last three.
 """
 
 import functools
@@ -77,7 +77,7 @@ class History:
         self._stored_share_epoch = self._share_epoch
         self._scanned: deque[Holding] = deque()  # Taken from `_scan`, and not yet complete.
         self._scan_end_tick: int | None = None  # The `_scan_tick_count` at which `_scan` was exhausted.
-        self._extra: deque[Holding] = deque()  # Entries beyond the share.
+        self._extra: deque[Holding] = deque()  # Entries and deltas of segments of which it is no replica.
         self._unobtainable: set[Holding] = set()  # Of the share. Each scan tries them again.
         self._witnesses: dict[bytes, bool] = {}  # Whether each has reported the part of the share that timed out.
         self._witnessed = EpochSet()
@@ -217,9 +217,12 @@ class History:
             return self._scanned
         if self._scan_end_tick is None:
             self._scan_end_tick, ledger = self._scan_tick_count, self._ledger
-            arguments = self._layout, ledger.state, self._transport_key, ledger.first_epoch
-            self._extra = self._extra or deque(history_scan.list_extra_entries(*arguments))
-        # The extra entries get as many ticks as the scan took.
+            arguments = self._layout, ledger.state, self._transport_key
+            self._extra = self._extra or deque(
+                history_scan.list_extra_entries(*arguments, ledger.first_epoch)
+                + history_scan.list_extra_deltas(*arguments)
+            )
+        # The extra holdings get as many ticks as the scan took.
         if self._scan_tick_count < max(self._layout.state_interval_epochs, 2 * self._scan_end_tick * bool(self._extra)):
             return self._extra
         self._start_scan()

@@ -15,7 +15,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.storage.archive import Archive, MissingBlobError
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
 from loom_mesh.sync.inventory import EpochSet, build_epoch_mask, iterate_epoch_ranges
-from loom_mesh.sync.replicas import compute_rank, is_entry_holder, is_replica
+from loom_mesh.sync.replicas import compute_rank, is_delta_holder, is_entry_holder, is_replica
 from loom_mesh.sync.state_sync import MAX_BLOCK_BYTES
 from loom_mesh.sync.streams import Stream
 
@@ -104,6 +104,19 @@ def list_extra_entries(
         if is_entry_holder(layout, transport_key, epochs.start - 1)
         and not is_replica(state, transport_key, epochs.start - 1)
     ]
+
+
+def list_extra_deltas(layout: StorageLayout, state: ChainState, transport_key: bytes) -> list[Holding]:
+    """Return the deltas that a node holds without being their replica, in an order that differs between nodes."""
+    stripes = [
+        stripe
+        for epochs in layout.list_segments(state.epoch)
+        if is_delta_holder(layout, state, transport_key, epochs.start - 1)
+        and not is_replica(state, transport_key, epochs.start - 1)
+        for stripe in split_stripes(layout, epochs)
+    ]
+    stripes.sort(key=lambda stripe: compute_rank(transport_key, stripe.start))
+    return [Holding(stripe, Content.DELTAS) for stripe in stripes]
 
 
 def split_holdings(layout: StorageLayout, missing: EpochSet) -> list[Holding]:

@@ -2,7 +2,7 @@
 
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.state import Account, ChainState
-from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
+from loom_mesh.storage.layout import EXTRA_HOLDER_SHARE, REPLICA_COUNT, StorageLayout
 
 MIN_HOLDER_COUNT = REPLICA_COUNT // 3 + 1  # A departure leaves this many, or a majority of a smaller mesh.
 ENTRY_HOLDER_SHARE = 0.6  # Of the registry, whatever its size.
@@ -20,10 +20,22 @@ def is_replica(state: ChainState, transport_key: bytes, segment_start: int) -> b
     return compute_rank(transport_key, segment_start) * len(state.registry) < REPLICA_COUNT
 
 
+def _compute_extra_rank(layout: StorageLayout, transport_key: bytes, segment_start: int) -> float:
+    draw_start = segment_start - segment_start % (SEGMENTS_PER_ENTRY_DRAW * layout.segment_epochs)
+    return compute_rank(transport_key, draw_start)
+
+
 def is_entry_holder(layout: StorageLayout, transport_key: bytes, segment_start: int) -> bool:
     """Entries are small, so over a third of the registry holds them even where that exceeds the replicas."""
-    draw_start = segment_start - segment_start % (SEGMENTS_PER_ENTRY_DRAW * layout.segment_epochs)
-    return compute_rank(transport_key, draw_start) < ENTRY_HOLDER_SHARE
+    return _compute_extra_rank(layout, transport_key, segment_start) < ENTRY_HOLDER_SHARE
+
+
+def is_delta_holder(layout: StorageLayout, state: ChainState, transport_key: bytes, segment_start: int) -> bool:
+    """Besides the replicas, most entry holders of a large registry hold the deltas, as far as their disks allow."""
+    return is_replica(state, transport_key, segment_start) or (
+        segment_start >= layout.find_extra_holder_start(state.epoch, len(state.registry))
+        and _compute_extra_rank(layout, transport_key, segment_start) < EXTRA_HOLDER_SHARE
+    )
 
 
 def sort_holders(state: ChainState, layout: StorageLayout, epoch: int, transport_keys: list[bytes]) -> list[bytes]:
