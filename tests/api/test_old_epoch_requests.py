@@ -58,6 +58,21 @@ def test_applying_deltas_is_limited_to_the_time_share(create_stored_chain, monke
     assert start_times[1] - start_times[0] >= 0.99 * delta_seconds / restoration.REPLAY_TIME_SHARE
 
 
+def test_requests_for_old_weights_do_not_starve_the_replay(create_stored_chain, monkeypatch):
+    chain = create_stored_chain().append_epochs(1)
+    entry = chain.archive.read_entry(1)
+    chain.archive.store.delete_blobs([entry.manifest[0].digest])
+    monkeypatch.setattr(restoration.TimeBudget, "get_throttle_seconds", lambda _: 0.01)  # Others keep using it up.
+    monkeypatch.setattr(restoration, "POLL_INTERVAL_SECONDS", 0.01)
+
+    async def restore_delta():
+        with contextlib.closing(History(chain, chain.learner)) as history:
+            await history.restore_delta(entry, asyncio.get_running_loop().time() + 60)
+
+    asyncio.run(restore_delta())
+    assert chain.archive.list_missing_parts(entry) == []
+
+
 def test_client_reports_why_it_waits(create_stored_chain, start_api, monkeypatch, caplog):
     chain, delays = create_stored_chain(), []
     chain.status_fields = {"phase": "syncing", "is_caught_up": False}

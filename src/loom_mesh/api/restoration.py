@@ -55,6 +55,7 @@ class DeltaRestorer:
         # Only the executor's thread changes these.
         self._replay: Iterator[int] | None = None
         self._restored_epoch, self._can_replay = 0, True
+        self._due_time = math.inf  # Of the next step. Later charges by other requests do not postpone it.
         self._missing_entry_epoch: int | None = None  # The replay needs every entry, also of other nodes' segments.
 
     def close(self) -> None:
@@ -101,9 +102,11 @@ class DeltaRestorer:
             return True
         next_epoch = self._restored_epoch + 1 if self._replay and self._restored_epoch < entry.block.epoch else 1
         self._missing_entry_epoch = None if self._archive.find_entry(next_epoch) else next_epoch
-        self._can_replay = not self.budget.get_throttle_seconds() and self._missing_entry_epoch is None
+        self._due_time = min(self._due_time, time.monotonic() + self.budget.get_throttle_seconds())
+        self._can_replay = time.monotonic() >= self._due_time and self._missing_entry_epoch is None
         if not self._can_replay:
             return False
+        self._due_time = math.inf
         replay, self._replay = self._replay, None  # A failed replay starts again.
         if replay is None or self._restored_epoch >= entry.block.epoch:  # A part may have been damaged since.
             replay = restore_deltas(self._archive, self._learner, self._closed.is_set)
