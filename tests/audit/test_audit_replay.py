@@ -3,9 +3,10 @@ from msgspec.structs import replace
 
 from loom_mesh.audit.replay import replay_case
 from loom_mesh.audit.verify import replay_update
+from loom_mesh.chain import audit_cases
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.records import Aggregate, Certificate, Forgery, Kind, Statement, Topic, hash_statement
+from loom_mesh.chain.records import Aggregate, Certificate, Forgery, Kind, Mismatch, Statement, Topic, hash_statement
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.state import AuditCase, AuditState
 from loom_mesh.sync.custody import find_audit_retention_start
@@ -36,16 +37,25 @@ def test_update_whose_commitment_is_in_no_slice_is_replayed_and_audited(create_s
     assert (expected == replayed) == (forged_group is None)
 
 
-@pytest.mark.parametrize(
-    "max_direct_group_count",
-    [4, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="an audit replays one group, and no merge"))],
-)
+@pytest.mark.parametrize("max_direct_group_count", [4, 0])
 def test_audit_finds_a_forged_slice_under_the_true_commitment(create_stored_chain, max_direct_group_count):
     valid, forged = (create_stored_chain(max_direct_group_count=max_direct_group_count) for _ in range(2))
     valid.append_epoch()
     forged.append_epoch(altered_parts=(0,))
     assert audit_first_update(valid) is None
     assert audit_first_update(forged) is not None
+
+
+@pytest.mark.parametrize(
+    "task_count",
+    [6, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="merges are replayed only early in an era"))],
+)
+def test_audit_finds_a_forged_slice_later_in_an_era(create_stored_chain, monkeypatch, task_count):
+    monkeypatch.setattr(audit_cases, "MAX_MERGE_TASK_COUNT", task_count)
+    chain = create_stored_chain().append_epochs(2)
+    chain.append_epoch(altered_parts=(1,))
+    mismatch = replay_case(chain.archive, chain.learner, AuditCase(2, 3, 0, 1, ()), lambda: False)
+    assert mismatch == Mismatch(3, chain.tip.state.find_assignment(3).task_id, b"")
 
 
 def test_base_of_a_run_is_retained_until_its_audit(create_stored_chain):

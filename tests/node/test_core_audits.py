@@ -5,6 +5,7 @@ from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
@@ -53,7 +54,25 @@ def test_stalled_audits_neither_block_finalization_nor_accumulate():
     simulation = run_simulation(config)
     assert simulation.monitor.records.violations == []
     assert len(simulation.monitor.latest_state.audits.pending) == MAX_PENDING_CASES
-    assert max(host.process.jobs.count_jobs(JobQueue.AUDIT) for host in simulation.hosts) == 1
+    queues = JobQueue.AUDIT, JobQueue.LATE_AUDIT
+    assert max(sum(map(host.process.jobs.count_jobs, queues)) for host in simulation.hosts) == 1
+
+
+def test_audits_on_saturated_cores_are_not_dropped(monkeypatch):
+    submit_job = VirtualJobRunner.submit_job
+
+    def submit_slow_job(runner, queue, job, on_done):
+        def run_job():
+            result = job()
+            runner._learner.cost.seconds *= 20 if queue is JobQueue.AUDIT else 1
+            return result
+
+        submit_job(runner, queue, run_job, on_done)
+
+    monkeypatch.setattr(VirtualJobRunner, "submit_job", submit_slow_job)
+    settings = {"audit_fraction": 1.0, "era_epochs": 4, "group_count": 2, "max_direct_group_count": 4}
+    simulation = run_simulation(create_small_config(settings, node_count=8, epoch_count=100, training_seconds=20))
+    assert simulation.monitor.latest_state.audits.dropped_count == 0
 
 
 def test_run_finishes_only_after_its_last_audits():

@@ -1,4 +1,7 @@
-"""Works through the audit cases that the chain assigns to this node, one at a time and at low priority."""
+"""Works through the audit cases that the chain assigns to this node, one at a time.
+
+They run at low priority, unless cases queue up or earlier auditors have missed their deadline.
+"""
 
 from msgspec.structs import replace
 
@@ -23,7 +26,7 @@ class Auditor:
         self._verdicts: dict[tuple[int, int], Verdict] = {}
         self._retries: dict[tuple[int, int], tuple[int, int]] = {}  # The epoch of the next attempt, and the next delay.
         self._attestations: dict[tuple[int, int], Forgery] = {}
-        self._is_running = self._is_stopped = False
+        self._is_running = self._is_stopped = self._is_late = False
 
     def stop(self) -> None:
         self._is_stopped = True
@@ -54,11 +57,12 @@ class Auditor:
         pending = () if self._is_stopped else self._local.state.audits.pending
         return {(case.epoch, case.group): case for case in pending if self._local.node_id in case.auditors}
 
-    def _replay_merged_updates(self, case: AuditCase) -> Mismatch | None:
+    def _replay_merged_updates(self, case: AuditCase, queue: JobQueue) -> Mismatch | None:
         """Nothing depends on the tasks after the last merged update, and their data may be unreadable."""
 
         def is_cancelled() -> bool:
-            return (case.epoch, case.group) not in self._list_own_cases()
+            must_restart = self._is_late and queue is JobQueue.AUDIT
+            return must_restart or (case.epoch, case.group) not in self._list_own_cases()
 
         for epoch in reversed(case.epochs):
             if case.group in list_merged_groups(self._archive.read_entry(epoch).manifest):
@@ -68,14 +72,14 @@ class Auditor:
     def _start_next_case(self) -> None:
         delayed = {key for key, (epoch, _) in self._retries.items() if epoch > self._local.state.epoch}
         cases = [item for item in self._list_own_cases().items() if item[0] not in self._verdicts.keys() | delayed]
-        node_id = self._local.node_id
+        node_id, self._is_late = self._local.node_id, len(cases) > 1 or any(case.draw_count > 1 for _, case in cases)
         if self._is_running or not cases or node_id is None:
             return
-        key, case = cases[0]
+        (key, case), queue = cases[0], JobQueue.LATE_AUDIT if self._is_late else JobQueue.AUDIT
 
         def run_job() -> Verdict | str | None:
             try:
-                mismatch = self._replay_merged_updates(case)
+                mismatch = self._replay_merged_updates(case, queue)
             except TaskCancelledError:
                 return None
             except (ChainError, DataError, DataUnavailableError) as error:
@@ -93,4 +97,4 @@ class Auditor:
             self._start_next_case()
 
         self._is_running = True
-        self._outbox.submit_job(JobQueue.AUDIT, run_job, handle_result)
+        self._outbox.submit_job(queue, run_job, handle_result)

@@ -1,10 +1,12 @@
 """Replays the tasks of groups in order, and passes each group's residual on until its era ends."""
 
 import dataclasses
+import functools
 from collections.abc import Callable, Container, Iterator
 from typing import Generic, TypeVar
 
-from loom_mesh.chain.audit_cases import find_replay_start
+from loom_mesh.audit.merges import recompute_part
+from loom_mesh.chain.audit_cases import find_replay_start, list_merge_replay_epochs
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task, list_slice_digests
 from loom_mesh.chain.genesis import Genesis
@@ -12,6 +14,7 @@ from loom_mesh.chain.records import Commitment, Forgery, Manifest, Mismatch, get
 from loom_mesh.chain.result_proofs import verify_attested_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment, AuditCase, ChainState
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
+from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.archive import Archive
 
 Result = TypeVar("Result")  # An update, or the future of one.
@@ -92,10 +95,32 @@ def _has_other_slice(assignment: Assignment, manifest: Manifest, group: int, upd
     )
 
 
+def _find_forged_merge(
+    archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]
+) -> Mismatch | None:
+    """Any contributor or merger can have forged a slice of gossip rounds, so the result names no commitment."""
+    genesis, cursor, start_epoch = archive.rules.genesis, TipCursor(archive, learner), find_replay_start(case)
+    base = archive.read_state(get_base_epoch(genesis, case.first_epoch))
+    first = base.get_assignment(case.first_epoch)
+    needs_earlier_base = any(
+        find_sketch_start(first.epoch, *item) < start_epoch for item in enumerate(first.residual_start_epochs)
+    )
+    if needs_earlier_base or not base.has_protocol_2:  # A juror that cannot confirm a mismatch would refute it.
+        return None
+    replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
+    for epoch in list_merge_replay_epochs(case, first.era):
+        updates = dict(replayer.iterate_updates(epoch))
+        assignment = cursor.read_tip(get_base_epoch(genesis, epoch)).state.get_assignment(epoch)
+        manifest = archive.read_entry(epoch).manifest if epoch in case.epochs else ()
+        if any(recompute_part(learner, assignment, item, updates) is None for item in manifest):
+            return Mismatch(epoch, assignment.task_id, b"")
+    return None
+
+
 def replay_case(
     archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]
 ) -> Mismatch | None:
-    """Return the earliest update of `case` that fails replay. Raises ChainError if the archive lacks a base."""
+    """Return the earliest update of `case`, or else slice, that fails replay. Raises ChainError for a missing base."""
     genesis, cursor, residual = archive.rules.genesis, TipCursor(archive, learner), None
     for epoch in range(find_replay_start(case), case.epoch + 1):
         state, checkpoint = cursor.read_tip(get_base_epoch(genesis, epoch))
@@ -109,4 +134,4 @@ def replay_case(
             commitment != create_commitment(update) or _has_other_slice(assignment, manifest, group, update)
         ):
             return Mismatch(epoch, assignment.task_id, commitment)
-    return None
+    return _find_forged_merge(archive, learner, case, is_cancelled)

@@ -7,7 +7,7 @@ from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.records import Mismatch, Verdict
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import Assignment, AuditCase, AuditState, ChainState
+from loom_mesh.chain.state import Assignment, AuditCase, AuditState, ChainState, Era
 from loom_mesh.chain.thresholds import compute_frozen_threshold
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS, find_sketch_start
 
@@ -17,6 +17,7 @@ MAX_PENDING_CASES = 32
 MAX_DRAW_COUNT = 3
 MIN_DEADLINE_EPOCHS = 32  # In short eras, the delay of a verdict would take much of the time for its replay.
 MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
+MAX_MERGE_TASK_COUNT = 256  # Further tasks that a case replays to recompute the slices of gossip rounds.
 SAMPLING_RESOLUTION = 10**9
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
@@ -73,6 +74,8 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     auditors = tuple(filter(registry.__contains__, order[: JURY_SIZE if is_jury else AUDITOR_COUNT]))
     threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
     replay_epochs = 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS)
+    era = (state.find_assignment(case.epoch) or state.recent[-1].assignment).era
+    replay_epochs += state.has_protocol_2 * 2 * era.group_count * len(list_merge_replay_epochs(case, era))
     return replace(
         case,
         auditors=auditors,
@@ -86,12 +89,14 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     )
 
 
-def _continue_case(case: AuditCase, state: ChainState) -> AuditCase:
+def _continue_case(case: AuditCase, state: ChainState, config: MeshConfig) -> AuditCase:
     """Replace departed auditors, and allow for the short duration of blocks without a task."""
     remaining = tuple(node_id for node_id in case.auditors if node_id not in state.removal_epochs)
     if remaining != case.auditors and not case.is_jury:
         auditors = tuple(dict.fromkeys((*remaining, *_order_auditors(case, state, is_jury=False))))
         case = replace(case, auditors=auditors[: len(case.auditors)])
+    if case.deadline_epoch - state.epoch >= 2 * config.era_epochs:  # A later expiry could precede the deadline.
+        case = replace(case, accusers=_list_unexpired_accusers(case, state))
     task_count = case.epoch + 1 - find_replay_start(case)
     if state.recent[-1].assignment.has_task or state.epoch % (1 + task_count // TASKS_PER_IDLE_BLOCK) == 0:
         return case
@@ -100,6 +105,12 @@ def _continue_case(case: AuditCase, state: ChainState) -> AuditCase:
 
 def find_replay_start(case: AuditCase) -> int:
     return find_sketch_start(case.first_epoch, case.group, case.residual_start_epoch)
+
+
+def list_merge_replay_epochs(case: AuditCase, era: Era) -> range:
+    """Return the epochs in which `case` replays all groups. One group's cases cover every epoch, so only those do."""
+    epochs = range(find_replay_start(case), case.epoch + 1)[: MAX_MERGE_TASK_COUNT // era.group_count]
+    return epochs if case.group == 0 and era.exchange.topology.row_count and case.first_epoch in epochs else range(0)
 
 
 def _list_runs(assignment: Assignment, config: MeshConfig) -> list[AuditCase]:
@@ -147,7 +158,7 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
         elif case.draw_count and case.valid_count >= case.threshold:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:
-            pending.append(_continue_case(case, state) if state.has_protocol_2 else case)
+            pending.append(_continue_case(case, state, config) if state.has_protocol_2 else case)
         elif case.draw_count < MAX_DRAW_COUNT and len(pending) < MAX_PENDING_CASES:
             pending.append(_draw_auditors(case, state, config, case.is_jury))
         else:

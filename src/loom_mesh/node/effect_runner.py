@@ -59,7 +59,7 @@ class EffectRunner:
         effect.on_done(result)
 
     def _schedule_retry(self, effect: SubmitJob, reason: str, delay_seconds: float) -> None:
-        if effect.queue not in (JobQueue.DATA, JobQueue.AUDIT, JobQueue.TRAINING, JobQueue.SNAPSHOT):
+        if not effect.queue.is_audit and effect.queue not in (JobQueue.DATA, JobQueue.TRAINING, JobQueue.SNAPSHOT):
             self._data_errors[id(effect)] = reason
         self.outbox.call_later(delay_seconds, functools.partial(self.outbox.emit, effect))
 

@@ -13,7 +13,7 @@ from queue import SimpleQueue
 from loom_mesh.exact.float_mode import call_in_checked_mode, check_float_mode
 from loom_mesh.node.environment import JobQueue, Result
 
-_THROTTLED_QUEUES = (JobQueue.TRAINING, JobQueue.AUDIT)
+_THROTTLED_QUEUES = (JobQueue.TRAINING, JobQueue.AUDIT, JobQueue.LATE_AUDIT)
 # A thread that is starved while it holds the GIL stalls the event loop, so this is not 19 (journal/node-runtime.md).
 _AUDIT_NICENESS = 7
 

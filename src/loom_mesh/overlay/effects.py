@@ -26,6 +26,11 @@ class JobQueue(Enum):
     SNAPSHOT = "snapshot"
     DATA = "data"  # Downloads of training data ahead of its use.
     AUDIT = "audit"  # At low priority.
+    LATE_AUDIT = "late-audit"  # At the priority of training.
+
+    @property
+    def is_audit(self) -> bool:
+        return self in (JobQueue.AUDIT, JobQueue.LATE_AUDIT)
 
 
 class Effect:

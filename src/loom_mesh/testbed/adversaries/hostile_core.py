@@ -108,7 +108,8 @@ class HostileCore(NodeCore):
         return payload
 
     def _filter_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
-        if all(behavior.blocked_queue != queue for behavior in self._list_active_behaviors()):
+        kind = JobQueue.AUDIT if queue.is_audit else queue
+        if all(behavior.blocked_queue != kind for behavior in self._list_active_behaviors()):
             self._honest_environment.jobs.submit_job(queue, job, on_done)
 
     def _reports_colluder(self, message: Message | bytes) -> bool:

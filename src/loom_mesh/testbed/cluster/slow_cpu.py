@@ -21,7 +21,7 @@ class SlowJobRunner:
 
     def submit_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
         def run_slowly() -> Result:
-            while queue is JobQueue.AUDIT and self._is_stalled():
+            while queue.is_audit and self._is_stalled():
                 time.sleep(POLL_INTERVAL_SECONDS)
             # CPU time, because time that the job spends waiting for a shared core is no property of this node.
             start_time = time.thread_time()

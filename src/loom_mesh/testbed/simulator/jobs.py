@@ -33,7 +33,7 @@ class VirtualJobRunner:
         return len(self._queues.get(queue, ()))
 
     def _start_job(self, queue: JobQueue) -> None:
-        if queue is JobQueue.AUDIT and self._host.has_stalled_audits:
+        if queue.is_audit and self._host.has_stalled_audits:
             self._clock.call_later(CANCELLATION_POLL_SECONDS, lambda: self._start_job(queue))
             return
         self._learner.cost = cost = JobCost(is_mirror_down=self._host.is_mirror_down)
