@@ -29,6 +29,8 @@ from loom_mesh.cli.sources import open_any_source
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.exact.numpy_backend import NumpyBackend
+from loom_mesh.migration import released_run
 from loom_mesh.migration.records import Attendance, LedgerEntry
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.data_directory import DataDirectory
@@ -206,14 +208,16 @@ def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_we
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("directory", ["diverged"], indirect=True)
-def test_overflow_is_not_reported_as_a_mismatch(directory, run_loom):
+def test_overflow_is_not_reported_as_a_mismatch(directory, run_loom, monkeypatch):
+    monkeypatch.setattr(released_run, "OverflowBackend", NumpyBackend)  # As for a run from another kind of device.
     result = run_loom("verify --device numpy", directory.path)
     assert (result.exit_status, "epoch 2 cannot be replayed" in result.stderr) == (2, True)
     assert run_loom("verify --device numpy --last-epoch 1", directory.path).exit_status == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the results of release 0.1.0 after an overflow are not reproduced")
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.parametrize("directory", ["diverged"], indirect=True)
+@pytest.mark.parametrize("directory", ["diverged", "diverged_update"], indirect=True)
 def test_verify_replays_an_overflow(directory, run_loom):
-    assert run_loom("verify --device numpy --last-epoch 2", directory.path).exit_status == 0
+    result = run_loom("verify --device numpy", directory.path)
+    assert result.exit_status == 0 and "12 certificates" in result.stdout, result.stderr
+    assert run_loom("export --device numpy --epoch 3 --output-directory model", directory.path).exit_status == 0

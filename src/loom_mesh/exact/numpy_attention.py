@@ -5,6 +5,9 @@ block results are added in float32 in ascending order. A fused kernel therefore 
 Clipping keeps every intermediate value finite, so a kernel may skip masked blocks.
 """
 
+from collections.abc import Callable
+from typing import NamedTuple
+
 import numpy as np
 
 from loom_mesh.exact.formulas import ATTENTION_BLOCK_LENGTH, SOFTMAX_LIMIT, clip_values, compute_exp, rotate_pair
@@ -12,16 +15,34 @@ from loom_mesh.exact.interface import Backward, FloatArray, Tensor
 from loom_mesh.exact.reductions import multiply_matrices, sum_axis
 
 
+def clip_softmax_inputs(values: FloatArray) -> Tensor:
+    return clip_values(values, SOFTMAX_LIMIT)
+
+
+class AttentionOperations(NamedTuple):
+    """The replay of release 0.1.0 replaces them."""
+
+    multiply_matrices: Callable[[FloatArray, FloatArray], FloatArray] = multiply_matrices
+    sum_axis: Callable[[FloatArray, int], FloatArray] = sum_axis
+    clip_inputs: Callable[[FloatArray], FloatArray] = clip_softmax_inputs
+    compute_exp: Callable[[FloatArray], FloatArray] = compute_exp
+
+
+_DEFAULT_OPERATIONS = AttentionOperations()
+
+
 def _list_blocks(length: int) -> list[slice]:
     return [slice(start, start + ATTENTION_BLOCK_LENGTH) for start in range(0, length, ATTENTION_BLOCK_LENGTH)]
 
 
-def _sum_blocks(values: FloatArray) -> Tensor:
-    return sum(sum_axis(values[..., block], -1) for block in _list_blocks(values.shape[-1]))
+def _sum_blocks(operations: AttentionOperations, values: FloatArray) -> Tensor:
+    return sum(operations.sum_axis(values[..., block], -1) for block in _list_blocks(values.shape[-1]))
 
 
-def _multiply_blocks(left: FloatArray, right: FloatArray) -> Tensor:
-    return sum(multiply_matrices(left[..., block], right[..., block, :]) for block in _list_blocks(left.shape[-1]))
+def _multiply_blocks(operations: AttentionOperations, left: FloatArray, right: FloatArray) -> Tensor:
+    return sum(
+        operations.multiply_matrices(left[..., block], right[..., block, :]) for block in _list_blocks(left.shape[-1])
+    )
 
 
 def _rotate_heads(heads: FloatArray, cosine: FloatArray, sine: FloatArray) -> FloatArray:
@@ -29,7 +50,9 @@ def _rotate_heads(heads: FloatArray, cosine: FloatArray, sine: FloatArray) -> Fl
     return np.concatenate(rotate_pair(first, second, cosine, sine), -1)
 
 
-def apply_attention(projections: FloatArray, tables: FloatArray, head_count: int) -> tuple[FloatArray, Backward]:
+def apply_attention(
+    projections: FloatArray, tables: FloatArray, head_count: int, operations: AttentionOperations = _DEFAULT_OPERATIONS
+) -> tuple[FloatArray, Backward]:
     length, width = tables.shape[1], projections.shape[1] // 3
 
     def split_heads(matrix: FloatArray) -> FloatArray:
@@ -40,21 +63,23 @@ def apply_attention(projections: FloatArray, tables: FloatArray, head_count: int
 
     queries, keys, values = map(split_heads, np.split(projections, 3, 1))
     queries, keys = _rotate_heads(queries, tables[0], tables[1]), _rotate_heads(keys, tables[2], tables[3])
-    queries, keys, values = (clip_values(heads, SOFTMAX_LIMIT) for heads in (queries, keys, values))
+    queries, keys, values = (operations.clip_inputs(heads) for heads in (queries, keys, values))
     is_visible = np.tri(length, dtype=np.bool_)
-    scores = np.where(is_visible, multiply_matrices(queries, keys.mT), -np.inf)
-    weights = compute_exp(scores - scores.max(-1, keepdims=True)) * is_visible
-    inverse_sums = 1.0 / _sum_blocks(weights)
+    scores = np.where(is_visible, operations.multiply_matrices(queries, keys.mT), -np.inf)
+    weights = operations.compute_exp(scores - scores.max(-1, keepdims=True)) * is_visible
+    inverse_sums = 1.0 / _sum_blocks(operations, weights)
 
     def backpropagate(output_gradient: FloatArray) -> FloatArray:
-        gradient, probabilities = clip_values(split_heads(output_gradient), SOFTMAX_LIMIT), weights * inverse_sums
-        probability_gradient = multiply_matrices(gradient, values.mT)
-        score_gradient = probabilities * (probability_gradient - _sum_blocks(probabilities * probability_gradient))
+        gradient, probabilities = operations.clip_inputs(split_heads(output_gradient)), weights * inverse_sums
+        probability_gradient = operations.multiply_matrices(gradient, values.mT)
+        score_gradient = probabilities * (
+            probability_gradient - _sum_blocks(operations, probabilities * probability_gradient)
+        )
         parts = (
-            _rotate_heads(_multiply_blocks(score_gradient, keys), tables[0], -tables[1]),
-            _rotate_heads(_multiply_blocks(score_gradient.mT, queries), tables[2], -tables[3]),
-            _multiply_blocks(probabilities.mT, gradient),
+            _rotate_heads(_multiply_blocks(operations, score_gradient, keys), tables[0], -tables[1]),
+            _rotate_heads(_multiply_blocks(operations, score_gradient.mT, queries), tables[2], -tables[3]),
+            _multiply_blocks(operations, probabilities.mT, gradient),
         )
         return np.concatenate([merge_heads(part) for part in parts], 1)
 
-    return merge_heads(_multiply_blocks(weights, values) * inverse_sums), backpropagate
+    return merge_heads(_multiply_blocks(operations, weights, values) * inverse_sums), backpropagate

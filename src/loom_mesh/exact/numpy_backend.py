@@ -3,9 +3,8 @@
 import numpy as np
 
 from loom_mesh.exact import formulas, numpy_attention, reductions
-from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, SOFTMAX_LIMIT, SUM_BITS
+from loom_mesh.exact.formulas import NORM_EPSILON, OPERAND_BITS, SUM_BITS
 from loom_mesh.exact.interface import Backward, FloatArray, IntegerArray, LinearBackward, NormBackward
-from loom_mesh.exact.reductions import quantize_axis, sum_axis
 
 
 class NumpyBackend:
@@ -25,10 +24,19 @@ class NumpyBackend:
     ) -> FloatArray:
         return reductions.multiply_matrices(left, right, left_bits, right_bits)
 
+    def sum_axis(self, values: FloatArray, axis: int) -> FloatArray:
+        return reductions.sum_axis(values, axis)
+
+    def quantize_axis(self, values: FloatArray, axis: int, bits: int) -> FloatArray:
+        return reductions.quantize_axis(values, axis, bits)
+
+    def clip_softmax_inputs(self, values: FloatArray) -> FloatArray:
+        return np.asarray(numpy_attention.clip_softmax_inputs(values))
+
     def apply_embedding(self, table: FloatArray, tokens: IntegerArray) -> tuple[FloatArray, Backward]:
         def backpropagate(gradient: FloatArray) -> FloatArray:
             total = np.zeros(table.shape, np.float64)
-            np.add.at(total, tokens, quantize_axis(gradient, 0, SUM_BITS).astype(np.float64))
+            np.add.at(total, tokens, self.quantize_axis(gradient, 0, SUM_BITS).astype(np.float64))
             return total.astype(np.float32)
 
         return table[tokens], backpropagate
@@ -36,16 +44,16 @@ class NumpyBackend:
     def apply_norm(
         self, inputs: FloatArray, gain: FloatArray, epsilon: float = NORM_EPSILON
     ) -> tuple[FloatArray, NormBackward]:
-        inverse_rms = formulas.compute_inverse_rms(sum_axis(inputs * inputs, 1), len(gain), epsilon)
+        inverse_rms = formulas.compute_inverse_rms(self.sum_axis(inputs * inputs, 1), len(gain), epsilon)
         normalized = inputs * inverse_rms
 
         def backpropagate(gradient: FloatArray, residual_gradient: FloatArray | None) -> tuple[FloatArray, FloatArray]:
             scaled = gradient * gain
-            projection = sum_axis(scaled * normalized, 1) * (1.0 / len(gain))
+            projection = self.sum_axis(scaled * normalized, 1) * (1.0 / len(gain))
             input_gradient = (scaled - normalized * projection) * inverse_rms
             if residual_gradient is not None:
                 input_gradient += residual_gradient
-            return input_gradient, sum_axis(gradient * normalized, 0)[0]
+            return input_gradient, self.sum_axis(gradient * normalized, 0)[0]
 
         return normalized * gain, backpropagate
 
@@ -82,9 +90,9 @@ class NumpyBackend:
     def compute_cross_entropy(
         self, logits: FloatArray, targets: IntegerArray, scale: float
     ) -> tuple[FloatArray, FloatArray]:
-        logits = formulas.clip_values(logits, SOFTMAX_LIMIT)
+        logits = self.clip_softmax_inputs(logits)
         weights = formulas.compute_exp(logits - logits.max(1, keepdims=True))
-        gradient = weights * (1.0 / sum_axis(weights, 1))
+        gradient = weights * (1.0 / self.sum_axis(weights, 1))
         rows = np.arange(len(targets))
         target_probabilities = gradient[rows, targets]
         gradient[rows, targets] -= 1.0

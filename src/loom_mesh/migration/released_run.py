@@ -1,8 +1,9 @@
 """Verifies a stored run of genesis version 2, and rebuilds the weights of any of its epochs."""
 
+import functools
 import math
-from collections.abc import Iterator, Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Mapping
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -20,10 +21,13 @@ from loom_mesh.migration.learner.checkpoint import SketchCheckpoint
 from loom_mesh.migration.learner.initialization import create_initial_weights
 from loom_mesh.migration.learner.interface import SketchLayout, Task, WeightedSlice
 from loom_mesh.migration.learner.learner import SketchLearner, Update
+from loom_mesh.migration.learner.overflow_backend import OverflowBackend
 from loom_mesh.migration.ledger import Ledger
 from loom_mesh.migration.records import Commitment, Genesis, LedgerEntry
 from loom_mesh.storage.archive import MissingBlobError, find_latest_epoch
 from loom_mesh.storage.interface import Store
+
+Result = TypeVar("Result")
 
 
 class ReplayedEpoch(NamedTuple):
@@ -72,13 +76,15 @@ class ReleasedReplayer:
         layout = SketchLayout(plan.group_count, config.mesh.pipeline_depth, *slice_sizes, not plan.fan_ins)
         dataset = open_dataset(config.data, config.model.vocabulary_size, data_location)
         self._learner = SketchLearner(config.model, config.training, layout, dataset, select_backend(device))
+        self._overflow_learner = SketchLearner(config.model, config.training, layout, dataset, OverflowBackend())
 
     def load_weights(self, epoch: int) -> Mapping[str, FloatArray]:
         """Return the certified weights of `epoch`."""
         self._run.load_ledger(epoch)  # Verifies the blocks that name the roots of the snapshots and deltas.
         checkpoint = next(self._iterate_intact_snapshots(epoch), None) or self._create_initial_checkpoint()
         while checkpoint.epoch < epoch:
-            checkpoint = self._apply_delta(checkpoint, self._run.read_entry(checkpoint.epoch + 1))
+            entry = self._run.read_entry(checkpoint.epoch + 1)
+            checkpoint = self._run_step(functools.partial(self._apply_delta, checkpoint, entry), checkpoint)
         return checkpoint.weights
 
     def replay_epochs(self, last_epoch: int) -> Iterator[ReplayedEpoch]:
@@ -90,21 +96,63 @@ class ReleasedReplayer:
         for epoch in range(1, last_epoch + 1):
             ledger.append_entry(entry := self._run.read_entry(epoch))
             masks = [decode_mask(item.contributors) if item else 0 for item in entry.manifest]
-            bases.append((self._apply_delta(bases[-1][0], entry), masks))
+            checkpoints = [checkpoint for checkpoint, _ in bases]
+            apply_delta = functools.partial(self._apply_delta, checkpoints[-1], entry)
+            bases.append((self._run_step(apply_delta, *checkpoints), masks))
             if epoch in self._run.store.list_snapshots():
                 sum(map(len, self._run.read_snapshot(epoch)))
-            (base, base_masks), record = bases.pop(0), ledger.epochs[epoch]
-            for group in range(self._plan.group_count):
-                seed = hash_values("batch", record.batch_seed, group)
-                task = Task(epoch, group, seed, tuple(bool(mask >> group & 1) for mask in base_masks))
-                residual = updates[group].residual if epoch > record.era.start_epoch else None
-                updates[group] = self._learner.compute_update(base, task, residual)
             replayed = {recent: commitments for recent, commitments in replayed.items() if recent in ledger.epochs}
-            replayed[epoch] = {group: _create_commitment(update) for group, update in updates.items()}
-            _compare_commitments(ledger, replayed)
+            replay_tasks = functools.partial(self._replay_tasks, ledger, *bases.pop(0), updates, replayed)
+            updates = self._run_step(replay_tasks, *checkpoints)
             self._compare_merges(entry, masks, updates)
             update_count = sum(any(mask >> group & 1 for mask in masks) for group in updates)
             yield ReplayedEpoch(ledger.block_hash, update_count, sum(item is not None for item in entry.manifest))
+
+    def _run_step(self, step: Callable[[], Result], *checkpoints: SketchCheckpoint) -> Result:
+        """After a mismatch, repeat `step` with the slower backend that also reproduces overflows, and keep that one."""
+        with np.errstate(all="ignore"):
+            try:
+                return step()
+            except ChainError as error:
+                if self._learner is self._overflow_learner or isinstance(error, MissingBlobError):
+                    raise
+            self._learner = self._overflow_learner
+            for checkpoint in checkpoints:
+                checkpoint.subspace_cache.clear()
+            return step()
+
+    def _replay_tasks(
+        self,
+        ledger: Ledger,
+        base: SketchCheckpoint,
+        base_masks: list[int],
+        previous: Mapping[int, Update],
+        replayed: dict[int, dict[int, Commitment]],
+    ) -> dict[int, Update]:
+        """Return the updates of the ledger's epoch by group, and add their commitments to `replayed`."""
+        epoch, record, updates = ledger.epoch, ledger.epochs[ledger.epoch], {}
+        for group in range(self._plan.group_count):
+            seed = hash_values("batch", record.batch_seed, group)
+            task = Task(epoch, group, seed, tuple(bool(mask >> group & 1) for mask in base_masks))
+            residual = previous[group].residual if epoch > record.era.start_epoch else None
+            updates[group] = self._learner.compute_update(base, task, residual)
+        replayed[epoch] = {group: _create_commitment(update) for group, update in updates.items()}
+        try:
+            _compare_commitments(ledger, replayed)
+        except ChainError:
+            is_finite = all(np.isfinite(update.residual.error).all() for update in updates.values())
+            self._check_overflow(epoch, _has_overflow(base) or not is_finite)
+            raise
+        return updates
+
+    def _check_overflow(self, epoch: int, has_overflow: bool) -> None:
+        """A mismatch after an overflow shows no forgery."""
+        if has_overflow and self._learner is self._overflow_learner:
+            raise ValueError(
+                f"epoch {epoch} cannot be replayed: the training diverged and overflowed, where only the results of "
+                f"release 0.1.0 on an x86 CPU are reproduced; verify with --last-epoch {epoch - 1}, or export that "
+                f"epoch or one of the snapshots {self._run.store.list_snapshots()}"
+            )
 
     def _create_initial_checkpoint(self) -> SketchCheckpoint:
         config = self._config
@@ -133,12 +181,7 @@ class ReleasedReplayer:
         checkpoint = self._learner.apply_delta(parent, block.epoch, slices)
         encoding = self._learner.codec.encode_checkpoint(checkpoint)
         if hash_bytes(build_index_blobs(encoding, self._plan.chunk_bytes)[-1]) != block.weights_root:
-            if _has_overflow(checkpoint):
-                raise ValueError(
-                    f"epoch {block.epoch} cannot be replayed: the training diverged and overflowed, where the results "
-                    f"of release 0.1.0 depend on the backend; verify with --last-epoch {parent.epoch}, or export that "
-                    f"epoch or one of the snapshots {self._run.store.list_snapshots()}"
-                )
+            self._check_overflow(block.epoch, _has_overflow(checkpoint))
             raise ChainError(block.epoch, f"the weights do not match weights_root={block.weights_root.hex()}")
         return checkpoint
 

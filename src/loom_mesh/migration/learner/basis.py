@@ -15,10 +15,9 @@ from typing import NamedTuple, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from loom_mesh.exact.formulas import MIN_MAGNITUDE, OPERAND_BITS, ROUNDING_OFFSET, compute_step
+from loom_mesh.exact.formulas import MIN_MAGNITUDE, OPERAND_BITS, ROUNDING_OFFSET
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
-from loom_mesh.exact.reductions import sum_axis
 from loom_mesh.learning.model import Decoder
 from loom_mesh.migration.learner.core_layout import Core, CoreLayout
 from loom_mesh.migration.learner.matrix_functions import (
@@ -28,6 +27,7 @@ from loom_mesh.migration.learner.matrix_functions import (
     orthogonalize_matrices,
     sum_scaled_squares,
 )
+from loom_mesh.migration.learner.overflow_backend import compute_step, sum_axis
 from loom_mesh.migration.learner.weight_roles import REFERENCE_WIDTH
 
 DAMPING = 0.2  # Added to the eigenvalues of each covariance, whose mean is 1.

@@ -9,7 +9,6 @@ import numpy as np
 
 from loom_mesh.exact.formulas import ROUNDING_OFFSET, clear_mantissa
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
-from loom_mesh.exact.reductions import quantize_axis
 from loom_mesh.learning.data.sampling import Dataset
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
@@ -27,6 +26,7 @@ from loom_mesh.migration.learner.core_maps import create_core_maps
 from loom_mesh.migration.learner.interface import SketchLayout, Task, TrainingConfig, WeightedSlice
 from loom_mesh.migration.learner.local_training import train_cores
 from loom_mesh.migration.learner.matrix_functions import compute_norms
+from loom_mesh.migration.learner.overflow_backend import quantize_axis
 from loom_mesh.migration.learner.partition import EpochLayouts, select_group_bases
 from loom_mesh.migration.learner.ranks import RANK_WARMUP_EPOCHS
 from loom_mesh.migration.learner.schedule import Schedule

@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from loom_mesh.exact.interface import Backend, FloatArray, Tensor
-from loom_mesh.exact.reductions import sum_axis
+from loom_mesh.migration.learner.overflow_backend import sum_axis
 
 PRECISE_BITS = 15
 _GROWTH = (3.4445, -4.775, 2.0315)

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from loom_mesh.exact.formulas import LOG2_E, compute_exp
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.exact.reductions import sum_axis
+from loom_mesh.migration.learner.overflow_backend import sum_axis
 from loom_mesh.migration.learner.trellis import MAX_CODEWORD, decode_block, encode_block, get_codebook
 
 STATE_BIT_COUNT = 10
