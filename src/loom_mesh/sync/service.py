@@ -35,6 +35,7 @@ DOWNLOAD_TIMEOUT_EPOCHS = 16
 DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from renewals.
 BACKGROUND_RATE_SHARE = 0.5  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
 ENTRY_SIZE_RATIO = 3  # The bound on an entry, from which its timeout follows, over a typical entry.
+OVERDUE_EPOCHS = 2
 REQUERY_EPOCHS = 2  # Servers repeat their offers to a long download in every epoch.
 
 
@@ -58,6 +59,7 @@ class SyncService:
         self._sources = SourceSelector(transport, local.key.transport_key)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._mesh_epoch = local.state.epoch
+        self._clock, self._served_epoch, self._overdue_time = outbox, -1, 0.0
         self._history_epoch = -1  # Of the ledger, at the latest tick of the history.
         self._channels = {}
         for stream in Stream:
@@ -203,7 +205,9 @@ class SyncService:
         timing = self._local.timing
         self._timers.cancel("tick")
         self._timers.schedule(
-            "tick", min(2 * timing.epoch_seconds, self._local.plan.nominal_epoch_seconds), self._handle_tick
+            "tick",
+            min(OVERDUE_EPOCHS * timing.epoch_seconds, self._local.plan.nominal_epoch_seconds),
+            self._handle_tick,
         )
         is_near = self.ledger.estimate_latest_epoch() - self.ledger.tip_epoch <= MAX_URGENT_LAG_EPOCHS
         retired_channels = (item for run in self._iterate_retired_runs() for item in run.channels.items())
@@ -213,10 +217,19 @@ class SyncService:
             rate = factor * self._local.plan.uplink_bytes_per_second
             channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
             channel.resolver.timing = dataclasses.replace(timing, uplink_bytes_per_second=rate)
-        self.server.start_window(self.ledger.state, timing.epoch_seconds, self._checkpoint_bytes)
+        self._start_server_window()
         self.weights.check_progress(self._get_timeout_seconds())
         self._continue_ledger_download()
         self._continue_history()
+
+    def _start_server_window(self) -> None:
+        """The server treats a second window of one epoch as overdue, so none starts while the epoch is on time."""
+        state, now, epoch_seconds = self.ledger.state, self._clock.time(), self._local.timing.epoch_seconds
+        if state.epoch != self._served_epoch:
+            self._served_epoch, self._overdue_time = state.epoch, now + OVERDUE_EPOCHS * epoch_seconds
+        elif now < self._overdue_time and OVERDUE_EPOCHS * epoch_seconds > self._local.plan.nominal_epoch_seconds:
+            return
+        self.server.start_window(state, epoch_seconds, self._checkpoint_bytes)
 
     def _continue_history(self) -> None:
         """Repair advances with the chain, or with the renewals of a pause."""
