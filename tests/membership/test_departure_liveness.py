@@ -148,7 +148,15 @@ def test_unregistered_public_node_resumes_a_mesh_whose_last_public_node_has_left
     assert is_registered(simulation, first)
 
 
-@pytest.mark.xfail(strict=True, reason="a key without an account cannot substitute for the public nodes")
+@pytest.mark.parametrize("pause_seconds", [60, 400])
+def test_status_names_the_missing_public_node(pause_seconds):
+    simulation = start_mesh(5, public_count=1)
+    simulation.stop_process(*list_public_hosts(simulation))
+    simulation.advance_time(pause_seconds)
+    for host in simulation.hosts:
+        assert not host.process or "--advertise" in host.process.core.get_status().stall_reason
+
+
 def test_public_newcomer_resumes_a_mesh_whose_public_node_is_lost():
     simulation = start_mesh(5, public_count=1)
     (lost,) = list_public_hosts(simulation)
@@ -162,3 +170,6 @@ def test_public_newcomer_resumes_a_mesh_whose_public_node_is_lost():
         host.settings = dataclasses.replace(host.settings, bootstrap_peers=contacts)
         simulation.restart_process(host, "intact")
     run_epochs(simulation, 4)
+    assert simulation.run_until(lambda: is_registered(simulation, newcomer))
+    run_epochs(simulation, LAG_EPOCHS + 6)
+    assert count_merging_blocks(simulation, 8) >= 6

@@ -1,11 +1,13 @@
 """Selects the nodes that aggregate and broadcast while no node that the chain lists as public answers.
 
-Only a block can list another public node, so a node that is reachable must serve before the chain says so.
+Only a block can list another public node, so a node that is reachable must serve before the chain says so. One without
+an account has no node id. It only lets the members punch holes to each other, and the first of them then serve.
 """
 
 from collections import Counter
 from collections.abc import Callable, Iterable
 
+from loom_mesh.chain.reachability import PUNCHABLE, can_connect
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_SUBSTITUTE_COUNT = 4
@@ -25,8 +27,13 @@ class SubstituteRelays:
         state = local.state
         if local.node_id not in state.roster.public_nodes:
             excluded = {*state.roster.public_nodes, *state.banned}
-            node_ids = map(state.find_node_id, self._list_contacts())
+            node_ids = list(map(state.find_node_id, self._list_contacts()))
             contacts = [node_id for node_id in node_ids if node_id is not None and node_id not in excluded]
+            if None in node_ids and len(state.roster.public_nodes) <= MAX_SUBSTITUTE_COUNT:
+                members = (node_id for node_id in state.registry if node_id not in excluded and node_id not in contacts)
+                contacts += [
+                    node for node in members if can_connect(PUNCHABLE, state.accounts[node].profile.reachability)
+                ]
             self.relays = sorted(contacts, key=self._unanswered_counts.__getitem__)[:MAX_SUBSTITUTE_COUNT]
             self._unanswered_counts.update(self.relays)
             self.is_active = True

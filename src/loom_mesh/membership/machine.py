@@ -19,6 +19,7 @@ from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.pace import create_declarations
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import (
     Body,
     Departure,
@@ -198,6 +199,8 @@ class Membership:
             # Hostile nodes can exhaust only the relays.
             sender_count = self._local.plan.direct_registration_count
             is_direct = self._random.random() < max(EXPECTED_SENDER_COUNT, sender_count) / registration.author_count
+            # It may have to replace relays that have all stopped.
+            is_direct |= is_public(self._applicant.profile.reachability) and len(relays) <= ENTRY_RELAY_COUNT
             receivers = self._random.sample(relays, min(ENTRY_RELAY_COUNT, len(relays)))
             if is_direct:
                 receivers += self._select_leaders(registration.operation, state)

@@ -37,10 +37,18 @@ class Connectivity:
         """It repeats until `close`."""
         self._timer = self._paths.clock.call_later(_MAINTENANCE_INTERVAL_SECONDS, self.run_maintenance)
         self.tester.continue_test()
+        self._check_public_nodes()
         self._directory.publish_record()
         for session in filter(None, map(self._paths.sessions.open_session, self.neighbor_keys)):
             self._paths.keep_open(session)
         self._paths.continue_tests()
+
+    def _check_public_nodes(self) -> None:
+        paths, book = self._paths, self._paths.book
+        if paths.is_stalled or book.lacks_public_nodes:
+            keys = book.get_peer_table().public_node_keys
+            sessions = filter(None, map(paths.sessions.get_session, keys))
+            book.lacks_public_nodes = book.key.transport_key not in keys and not any(map(paths.is_active, sessions))
 
     def close(self) -> None:
         self._paths.close()

@@ -142,6 +142,10 @@ class Endpoint:
             self._paths.find_address(session) if session else self.address_book.list_public_addresses(transport_key)
         )
 
+    def get_silent_seconds(self, transport_key: bytes) -> float:
+        session = self._sessions.get_session(transport_key)
+        return self._clock.time() - session.path.receive_time if session else math.inf
+
     def set_account_in_doubt(self, is_in_doubt: bool) -> None:
         self._is_account_in_doubt = is_in_doubt
 

@@ -98,6 +98,9 @@ class Transport(Protocol):
     def is_connected(self, transport_key: bytes) -> bool:
         """Return whether a message needs no lookup, which costs round trips and about 250 bytes at a public node."""
 
+    def get_silent_seconds(self, transport_key: bytes) -> float:
+        """Return the time since the peer's latest datagram."""
+
     def set_account_in_doubt(self, is_in_doubt: bool) -> None:
         """While true, act as a node without an account. Its account may have expired since its latest known block."""
 

@@ -353,7 +353,10 @@ class PathManager:
 
     def handle_connect(self, session: Session, connect: Connect) -> None:
         table = self.book.get_peer_table()
-        if table.is_public_node(session.transport_key):
+        if (
+            table.is_public_node(session.transport_key)
+            or session.transport_key in self.book.list_substitute_directory_keys()
+        ):
             for key in table.find_keys(connect.key) or [connect.key]:
                 if requester := self.sessions.accept_session(key, session.transport_key.hex()):
                     addresses = self.book.list_usable_addresses(connect.addresses)

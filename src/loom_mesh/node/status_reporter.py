@@ -15,6 +15,10 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.ledger import Ledger
 
 SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.
+PUBLIC_NODE_ADVICE = (
+    "no registered public node answers; start one of them, or start any node with --advertise and name it with "
+    "--peer KEY@HOST:PORT on the others"
+)
 
 
 class StatusReporter:
@@ -167,8 +171,17 @@ class StatusReporter:
                 "or name a running node with --peer KEY@HOST:PORT"
             )
         if silent_seconds > SILENT_STALL_SHARE * idle_seconds:
-            return "no peer has answered recently; check whether this node's network is down, and otherwise wait"
+            advice = f". Otherwise {PUBLIC_NODE_ADVICE}" if self._lacks_public_node(0) else ", and otherwise wait"
+            return f"no peer has answered recently; check whether this node's network is down{advice}"
+        if self._lacks_public_node(SILENT_STALL_SHARE * idle_seconds):
+            return PUBLIC_NODE_ADVICE
         return f"{self._explain_mesh_delay(phase, consensus)}. No action is needed; keep the node running"
+
+    def _lacks_public_node(self, min_silent_seconds: float) -> bool:
+        local, node_ids = self.local, self.local.state.roster.public_nodes
+        keys = (local.get_peer(node_id).transport_key for node_id in node_ids)
+        silent_seconds = min(map(self._transport.get_silent_seconds, keys), default=0)
+        return local.node_id not in node_ids and silent_seconds > min_silent_seconds
 
     def _explain_mesh_delay(self, phase: Phase, consensus: Consensus | None) -> str:
         state = self.local.state
