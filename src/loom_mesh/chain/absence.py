@@ -121,8 +121,8 @@ class AbsenceEditor:
     def cancel_misses(self, node_id: int) -> None:
         self._missed.pop(node_id, None)
 
-    def list_nodes_with_misses(self) -> list[int]:
-        return list(self._missed)
+    def list_nodes_with_misses(self, min_count: int = 1) -> list[int]:
+        return [node_id for node_id, count in self._missed.items() if count >= min_count]
 
     def list_absent_nodes(self, leader: int) -> list[int]:
         """Return the nodes that a block of `leader` may evict, the longest absent first."""

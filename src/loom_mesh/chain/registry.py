@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.absence import EVICTION_MISS_COUNT, AbsenceEditor
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT, AbsenceEditor
 from loom_mesh.chain.admission import verify_admission
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE as MIN_REGISTRY_SIZE
@@ -195,8 +195,20 @@ class RegistryEditor:
     def _can_register(self, profile: Profile) -> bool:
         if profile.lacks_history and not self._state.has_history_quorum(len(self._registry) + 1):
             return False
+        if self._would_quorum_need_newcomer(profile):
+            return False
         size = len(self._state.registry)
         return len(self._registry) < min(MAX_REGISTRY_SIZE, size + max(1, size // GROWTH_DIVISOR))
+
+    def _would_quorum_need_newcomer(self, profile: Profile) -> bool:
+        """Nothing shows that a newcomer can vote, so it waits for the evictions that lower the quorum, if any can."""
+        state = self._state
+        absent = self._registry.intersection(self.absences.list_nodes_with_misses(SUSPECT_MISS_COUNT))
+        if not (state.has_protocol_2 and absent and len(state.registry) > MIN_REGISTRY_SIZE):
+            return False
+        if state.roster.public_nodes and absent.issuperset(state.roster.public_nodes):  # The last one is never evicted.
+            return False
+        return len(state.registry) - len(absent) < compute_quorum(len(self._registry) + 1)
 
     def _is_current(self, operation: Join | Presence) -> bool:
         return (
