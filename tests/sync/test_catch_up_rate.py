@@ -23,3 +23,11 @@ def test_newcomer_is_served_in_epochs_that_are_longer_than_the_nominal_one(seed)
     assert simulation.run_to_epoch(20)
     simulation.admit_host()
     assert count_epochs_until_registered(simulation, 60) < 20
+
+
+def test_sole_founder_slows_down_until_its_newcomers_are_registered():
+    simulation = Simulation(create_small_config(node_count=1))
+    assert simulation.run_to_epoch(30)
+    for _ in range(2):
+        simulation.admit_host()
+    assert count_epochs_until_registered(simulation, 100) < 80

@@ -136,6 +136,10 @@ class InvitationReport(Record, frozen=True, tag=101):
     has_account: bool
 
 
+class SlowdownRequest(Record, frozen=True, tag=93):
+    """Asks for longer epochs, because the chain outruns a download that only the sender can serve."""
+
+
 class TicketProof(Record, frozen=True, tag=32):
     public_key: PublicKey
     admission: OptionalSignature
@@ -241,6 +245,7 @@ Message: TypeAlias = (
     | MembershipMessage
     | Poll
     | PollReply
+    | SlowdownRequest
     | InvitationQuery
     | InvitationReport
     | ChainComparison

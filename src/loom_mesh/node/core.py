@@ -61,6 +61,7 @@ from loom_mesh.network.messages import (
     Poll,
     PollReply,
     RetiredRunMessage,
+    SlowdownRequest,
     SyncMessage,
     TicketProof,
     decode_message,
@@ -431,6 +432,8 @@ class NodeCore:
                     self.membership.handle_message(key, message)
             case _ if sender is None:
                 pass
+            case SlowdownRequest():
+                self._sync.backpressure.handle_slowdown_request(state, sender)
             case _ if isinstance(message, ConsensusMessage):
                 self.consensus.handle_message(sender, message)
 
@@ -635,6 +638,8 @@ class NodeCore:
             self.apply_stored_entries()
             return
         self.consensus.open_epoch(self._votes.get_log(state.epoch + 1))
+        if instance := self.consensus.instance:
+            instance.min_commit_time = max(instance.min_commit_time, self._sync.backpressure.open_epoch(self.local))
         self.transport.budget.set_headroom(self.consensus.estimate_headroom())
         self.transport.budget.set_quota(TrafficAccount.CONSENSUS, *self.consensus.estimate_quota())
         self.transport.budget.set_quota(TrafficAccount.MEMBERSHIP, *self.membership.estimate_quota())

@@ -14,6 +14,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.backpressure import Backpressure
 from loom_mesh.sync.custody import Custody
 from loom_mesh.sync.custody_server import CustodyServer
 from loom_mesh.sync.downloads import Channel
@@ -78,6 +79,7 @@ class SyncService:
         self._custody_server = CustodyServer(outbox, budget, self.ledger, inventory, self.history)
         self._handover = Handover(outbox, budget, local, archive, self.ledger, inventory, self._list_successors)
         self._snapshot_repair = SnapshotRepair(outbox, archive, learner)
+        self.backpressure = Backpressure(outbox, archive.layout)
         self.server = SyncServer(outbox, transport, archive, local.state)
         self._current_run = CurrentRun(
             outbox, transport, local, archive.store, self.ledger, self._list_successors, retired_archives, keeps_history
@@ -151,6 +153,7 @@ class SyncService:
         elif is_admitted and isinstance(message, ChunkRequest) and key.stream in HISTORY_STREAMS:
             self._history_server.handle_request(sender, message)
         elif is_admitted and isinstance(message, ChunkRequest):
+            self.backpressure.record_chunk_request(self._local, sender, message)
             is_held = self.server.handle_request(sender, message)
             if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
                 self.history.request_entry_for_peer(key.index)  # The sender cannot know its replicas.

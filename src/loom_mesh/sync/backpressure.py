@@ -1,0 +1,83 @@
+"""Lengthens the epochs while a peer that only one or two nodes can serve stays behind.
+
+A chain that grows as fast as those nodes can send would outrun every download. Only they see the requests, so they
+ask the registry to delay its commit votes.
+"""
+
+import math
+
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
+from loom_mesh.chain.reachability import OUTBOUND_ONLY
+from loom_mesh.chain.state import ChainState
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import ChunkAction, ChunkRequest
+from loom_mesh.network.messages import SlowdownRequest
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.storage.layout import StorageLayout
+from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS, insert_bounded
+from loom_mesh.sync.streams import Stream
+
+MAX_SERVER_COUNT = 2
+MAX_NODE_COUNT = 64  # Each registered node gets every SlowdownRequest.
+MIN_DOWNLOAD_EPOCHS = 12  # A shorter catch-up slows nothing.
+MAX_IDLE_EPOCHS = 8  # Between two requests of one catch-up.
+REQUEST_LIFETIME_EPOCHS = 6
+MAX_EPOCH_GROWTH = 1.75  # Of the usual epoch. Nodes treat a longer one as overdue.
+TRANSFER_COUNT = 4  # A slow epoch lets the planned uplink send this many deltas and entries...
+MIN_SLOW_EPOCH_SECONDS = 1.0  # ...and a follower make the round trips that one of them takes.
+# Slow epochs are limited by a token bucket, since a peer may never catch up. It holds those of one snapshot, and these.
+EXTRA_TOKEN_COUNT = 64
+TOKENS_PER_EPOCH = 1 / 8
+
+
+def _is_scarce_server(state: ChainState, node_id: int | None) -> bool:
+    servers = state.registry if len(state.registry) < MIN_REGISTRY_SIZE else state.roster.public_nodes
+    is_scarce = len(state.registry) < MIN_REGISTRY_SIZE or len(servers) <= MAX_SERVER_COUNT
+    return is_scarce and len(state.registry) <= MAX_NODE_COUNT and node_id in servers
+
+
+def _is_dependent_download(state: ChainState, peer: bytes, request: ChunkRequest) -> bool:
+    node_id, key = state.find_node_id(peer), request.key
+    if request.action == ChunkAction.CANCEL or (node_id in state.registry and key.index >= state.epoch):
+        return False
+    if len(state.registry) < MIN_REGISTRY_SIZE:
+        return key.stream in (Stream.ENTRY, Stream.DELTA, Stream.SNAPSHOT)
+    may_be_symmetric = node_id is None or state.accounts[node_id].profile.reachability == OUTBOUND_ONLY
+    return may_be_symmetric and key.stream in (Stream.DELTA, Stream.SNAPSHOT)
+
+
+class Backpressure:
+    def __init__(self, outbox: Outbox, layout: StorageLayout) -> None:
+        self._outbox, self._layout = outbox, layout
+        self._downloads: dict[bytes, tuple[int, int]] = {}  # By peer, the epochs of its first and latest request.
+        self._end_epoch = 0  # Of the slowdown.
+        self._max_token_count = EXTRA_TOKEN_COUNT + layout.snapshot_bytes / layout.epoch_bytes
+        self._token_count = self._max_token_count
+
+    def record_chunk_request(self, local: LocalState, peer: bytes, request: ChunkRequest) -> None:
+        """`peer` has an account or a ticket."""
+        state = local.state
+        if not (_is_scarce_server(state, local.node_id) and _is_dependent_download(state, peer, request)):
+            return
+        first_epoch, latest_epoch = self._downloads.get(peer, (state.epoch, state.epoch))
+        first_epoch = first_epoch if state.epoch - latest_epoch <= MAX_IDLE_EPOCHS else state.epoch
+        insert_bounded(self._downloads, peer, (first_epoch, state.epoch), MAX_RESPONSIVE_PEERS)
+        is_expiring = self._end_epoch - state.epoch <= REQUEST_LIFETIME_EPOCHS // 2
+        if is_expiring and state.epoch - first_epoch >= MIN_DOWNLOAD_EPOCHS:
+            self._end_epoch = state.epoch + REQUEST_LIFETIME_EPOCHS
+            self._outbox.send_message(state.registry, SlowdownRequest(), TrafficAccount.POLLING)
+
+    def handle_slowdown_request(self, state: ChainState, sender: int) -> None:
+        if _is_scarce_server(state, sender):
+            self._end_epoch = state.epoch + REQUEST_LIFETIME_EPOCHS
+
+    def open_epoch(self, local: LocalState) -> float:
+        """Return the earliest time for a commit vote in the epoch after `local.state`."""
+        is_slow = local.state.epoch < self._end_epoch and self._token_count >= 1
+        self._token_count = min(self._max_token_count, self._token_count + TOKENS_PER_EPOCH - is_slow)
+        if not is_slow:
+            return -math.inf
+        transfer_seconds = TRANSFER_COUNT * self._layout.epoch_bytes / local.plan.uplink_bytes_per_second
+        seconds = min(max(transfer_seconds, MIN_SLOW_EPOCH_SECONDS), MAX_EPOCH_GROWTH * local.timing.epoch_seconds)
+        return self._outbox.time() + seconds
