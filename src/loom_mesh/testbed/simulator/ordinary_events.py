@@ -54,6 +54,7 @@ class OrdinaryEventSimulation(Simulation):
         self._leaving_hosts: set[Host] = set()
         self._retired_hosts: set[Host] = set()  # They are meant to leave permanently.
         self._stop_epochs: dict[Host, int] = {}
+        self._vote_epochs: dict[Host, int] = {}  # The latest in which each host was seen to vote.
         self._loss_epoch = -DETECTION_EPOCHS  # Of the latest loss of a vote log.
         self._changes: list[ChangeTraining] = []
         self._steered_epoch = -1
@@ -216,9 +217,10 @@ class OrdinaryEventSimulation(Simulation):
     def _explain_failure(self, first_epoch: int) -> str | None:
         epoch = self.monitor.latest_state.epoch
         running = [host for host in self.hosts if host.is_running]
-        if indices := [host.index for host in running if not self._has_voted(host, max(first_epoch, epoch - 2))]:
-            return f"hosts {indices} do not vote"
         epochs = range(max(first_epoch, epoch - MERGE_WINDOW_EPOCHS) + 1, epoch + 1)
+        self._vote_epochs |= dict.fromkeys(filter(self._is_voting, running), epoch)
+        if indices := [host.index for host in running if self._vote_epochs.get(host) not in epochs]:
+            return f"hosts {indices} do not vote"
         merging_count = sum(bool(list_merged_groups(self.monitor.chain[index].entry.manifest)) for index in epochs)
         if merging_count < MIN_MERGING_BLOCKS:
             return f"{merging_count} of the latest {MERGE_WINDOW_EPOCHS} blocks merge an update"
@@ -238,9 +240,15 @@ class OrdinaryEventSimulation(Simulation):
                 host.settings = dataclasses.replace(host.settings, bootstrap_peers=contacts)
                 self.restart_process(host, "intact")
 
-    def _has_voted(self, host: Host, epoch: int) -> bool:
+    def _is_voting(self, host: Host) -> bool:
+        """A certificate names only the fastest quorum, but each vote is in a log."""
         log = self._read_vote_log(host)
-        return self._is_registered(host) and log is not None and log.epoch >= epoch and log.lock is not None
+        return (
+            self._is_registered(host)
+            and log is not None
+            and log.epoch >= self.monitor.latest_state.epoch
+            and max(log.prepared_view, log.lock_view) >= 0
+        )
 
     # Shared by the events
 
