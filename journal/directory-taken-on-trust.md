@@ -13,4 +13,4 @@
 
 The first version also distrusted the point to which a node had skipped, so `export` refused a late joiner's own directory. That
 point is now trusted without `--run-id` if the store's markers show that a node wrote it in place (`tests/cli/test_own_directory.py`).
-`migrate`, `admit` and `steer` always trust it.
+[The operator's commands](operator-commands-trust-skips.md) follow the same rule.

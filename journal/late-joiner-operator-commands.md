@@ -8,6 +8,6 @@
 
 **Fix.** They start from the first entry that the node has verified.
 
-**Cost.** These commands trust the operator's own directory.
+**Cost.** These commands trust the operator's own directory, but [no copy](operator-commands-trust-skips.md).
 
 **Test.** `tests/cli/test_migrate.py`.

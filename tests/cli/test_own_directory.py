@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from loom_mesh.cli import sources
+from loom_mesh.cli.files import write_json
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node import first_start
 from loom_mesh.node.data_directory import DataDirectory
@@ -17,7 +18,8 @@ from loom_mesh.storage.archive import MissingRecordError
 from loom_mesh.storage.interface import VOTE_LOG_KEY
 
 
-def test_skip_is_trusted_only_in_the_store_that_the_node_wrote(run_loom, stored_chain, monkeypatch):
+@pytest.fixture
+def skipped_chain(stored_chain, monkeypatch):
     def fail_to_link(*arguments):
         raise MissingRecordError(1, "the founders have left")
 
@@ -25,10 +27,50 @@ def test_skip_is_trusted_only_in_the_store_that_the_node_wrote(run_loom, stored_
     archive.write_values(archive.encode_skip(stored_chain.tips[3].state) | {"latest_epoch": 6})
     create_key_file(directory.key_path, bytes(range(32)))
     monkeypatch.setattr(sources, "load_verified_state", fail_to_link)
+    monkeypatch.setattr(sources, "can_skip_to_block", lambda *arguments: False)
+    return stored_chain
+
+
+def test_skip_is_trusted_only_in_the_store_that_the_node_wrote(run_loom, skipped_chain):
+    archive, directory = skipped_chain.archive, skipped_chain.directory
     with use_vote_log(directory, archive.store):
         assert run_loom("credits", directory.path).exit_status == 0
-        assert "--trusted-checkpoint" in run_loom("credits --run-id", stored_chain.run_id, directory.path).stderr
+        assert "--trusted-checkpoint" in run_loom("credits --run-id", skipped_chain.run_id, directory.path).stderr
         assert "--trusted-checkpoint" in run_loom("credits", shutil.copytree(directory.path, "copy")).stderr
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "invite --run-directory {0} --source {0}",
+        "admit member.json --run-directory {0} --source {0}",
+        "steer pause --run-directory {0} --source {0}",
+        "steer show {0}",
+        "migrate {0} --members member.json",
+    ],
+)
+def test_operator_commands_trust_the_skip_of_a_copy_only_with_a_checkpoint(run_loom, skipped_chain, command):
+    directory, error = skipped_chain.directory, "lacks the entries that link"
+    with use_vote_log(directory, skipped_chain.archive.store):
+        shutil.copytree(directory.path, "copy")
+    assert error not in run_loom(command.format(directory.path)).stderr
+    result = run_loom(command.format("copy"))
+    assert result.exit_status == 2 and error in result.stderr
+    command = f"{command.format('copy')} --trusted-checkpoint 5:"
+    assert "epoch 5: the source has hash" in run_loom(command + "00" * 32).stderr
+    stderr = run_loom(command + skipped_chain.tips[5].state.block_hash.hex()).stderr
+    assert error not in stderr and "epoch 5:" not in stderr
+
+
+def test_local_successor_does_not_vouch_for_a_copied_predecessor(run_loom, skipped_chain):
+    directory = DataDirectory(Path(shutil.copytree(skipped_chain.directory.path, "copy")))
+    write_json(Path("member.json"), skipped_chain.genesis.members[0])
+    checkpoint = f"5:{skipped_chain.tips[5].state.block_hash.hex()}"
+    assert (
+        run_loom("migrate copy --device numpy --members member.json --trusted-checkpoint", checkpoint).exit_status == 0
+    )
+    with directory.open_store() as store, use_vote_log(directory, store):
+        assert "lacks the entries that link" in run_loom("credits copy").stderr
 
 
 def test_store_can_move_after_an_interrupted_start(run_loom):

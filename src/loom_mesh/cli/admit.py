@@ -15,7 +15,7 @@ from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.node_files import PeerList, TicketFile
-from loom_mesh.cli.options import parse_path
+from loom_mesh.cli.options import add_checkpoint_option, parse_path
 from loom_mesh.cli.sources import open_any_source, open_stored_run
 from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
@@ -50,6 +50,7 @@ def add_issuer_options(parser: argparse.ArgumentParser) -> None:
         metavar="SOURCE",
         help="a node's URL or data directory, for the recent hash and peers (default: those of the genesis)",
     )
+    add_checkpoint_option(parser)
     add_run_directory_option(parser)
 
 
@@ -111,7 +112,9 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
     key_path, run_id = arguments.run_directory / ADMISSION_KEY_FILE_NAME, genesis.run_id.hex()
     key = NodeKey(read_key_file(key_path)) if key_path.exists() else None
     state = (
-        read_latest_state(arguments.source, run_id) if arguments.source else ChainRules(genesis).create_initial_state()
+        read_latest_state(arguments.source, run_id, arguments.trusted_checkpoint)
+        if arguments.source
+        else ChainRules(genesis).create_initial_state()
     )
     if key is None or key.public_key != state.authority.admission_key:
         raise ValueError(f"{key_path} is missing or is not the admission key of run {run_id} at epoch {state.epoch}")
@@ -119,14 +122,21 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
 
 
 @contextlib.contextmanager
-def open_operator_source(location: str, run_id: str | None) -> Iterator[ChainSource]:
-    """Open the current run of a URL, or of the operator's own data directory, whose first stored entry is trusted.
+def open_operator_source(
+    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
+) -> Iterator[ChainSource]:
+    """Open the current run of a URL or a data directory.
 
     A migrated `run_id` is refused, because only the operator can tell whether the successor is genuine.
     """
     directory = DataDirectory(parse_path(location))
     is_stored = not is_url(location) and directory.genesis_path.is_file()
-    with open_stored_run(directory) if is_stored else open_any_source(location, None) as source:
+    context = (
+        open_stored_run(directory, trusted_checkpoint)
+        if is_stored
+        else open_any_source(location, None, trusted_checkpoint)
+    )
+    with context as source:
         if isinstance(source, ReleasedRun):
             raise ValueError(f"{location} holds a run of an earlier release; continue it with `loom migrate`")
         genesis = source.rules.genesis
@@ -140,6 +150,8 @@ def open_operator_source(location: str, run_id: str | None) -> Iterator[ChainSou
         yield source
 
 
-def read_latest_state(location: str, run_id: str | None) -> ChainState:
-    with open_operator_source(location, run_id) as source:
+def read_latest_state(
+    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
+) -> ChainState:
+    with open_operator_source(location, run_id, trusted_checkpoint) as source:
         return load_verified_state(source, source.read_latest_epoch())

@@ -15,7 +15,7 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
-from loom_mesh.cli.options import add_training_options, parse_path
+from loom_mesh.cli.options import add_checkpoint_option, add_training_options, parse_path
 from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.cli.steering_changes import describe_change, describe_steering
 from loom_mesh.cli.successor_genesis import derive_genesis, load_first_checkpoint
@@ -44,6 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--members", type=parse_path, nargs="+", metavar="FILE", help="founders' member files (default: the registry)"
     )
+    add_checkpoint_option(parser)
     add_training_options(parser)
 
 
@@ -86,7 +87,7 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
     source, header = _list_continuable_runs(directory)[:2][-1], directory.read_genesis_header()
     if header.predecessor and header.predecessor.run_id != _read_run_id(source):
         source = directory
-    with open_stored_run(source) as run:
+    with open_stored_run(source, arguments.trusted_checkpoint) as run:
         successor = derive_genesis(run, arguments)
         predecessor = successor.predecessor
         assert predecessor is not None
@@ -153,7 +154,11 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, last_epoch = None, 0
     if predecessor.run_id in runs:
-        with contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError), open_stored_run(source) as run:
+        trusted_checkpoint = predecessor.epoch, predecessor.block_hash
+        with (
+            contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
+            open_stored_run(source, trusted_checkpoint) as run,
+        ):
             last_epoch = run.read_latest_epoch()
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
     if checkpoint and compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes) != predecessor.weights_root:

@@ -91,6 +91,10 @@ def add_workers_option(parser: argparse.ArgumentParser) -> None:
 def add_source_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("source", metavar="SOURCE", help="a node's URL or data directory")
     parser.add_argument("--run-id", metavar="HEX", help="refuse a source that holds another run")
+    add_checkpoint_option(parser)
+
+
+def add_checkpoint_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--trusted-checkpoint",
         type=parse_checkpoint,

@@ -9,6 +9,7 @@ from loom_mesh.api.client import RemoteArchive
 from loom_mesh.audit.ledger import ChainSource, load_verified_state
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import hash_block
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
@@ -30,16 +31,17 @@ MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
 def open_any_source(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
 ) -> Iterator[ChainSource | ReleasedRun]:
+    """A store that its node wrote in place is trusted, unless `run_id` is given."""
     with contextlib.ExitStack() as resources:
-        source = _open_url(location, run_id) if is_url(location) else _open_directory(resources, location, run_id)
-        if trusted_checkpoint and isinstance(source, ReleasedRun):
-            if source.load_ledger(trusted_checkpoint[0]).block_hash != trusted_checkpoint[1]:
-                raise ChainError(trusted_checkpoint[0], f"the hash is not {trusted_checkpoint[1].hex()}")
-        elif not isinstance(source, ReleasedRun):
-            source.trusted_checkpoint = trusted_checkpoint or _find_skipped_checkpoint(source, run_id)
+        source: RemoteArchive | Archive | ReleasedRun
+        if is_url(location):
+            source, is_local = _open_url(location, run_id), False
+        else:
+            source, is_local = _open_directory(resources, location, run_id)
         actual_run_id = get_run_id(source).hex()
         if run_id is not None and run_id.lower() != actual_run_id:
             raise ChainError(0, f"{redact_url(location)} holds run {actual_run_id}, expected {run_id=}")
+        _set_checkpoint(source, trusted_checkpoint, is_local and not run_id)
         yield source
 
 
@@ -48,10 +50,6 @@ def open_untrusted_source(arguments: argparse.Namespace) -> Iterator[ChainSource
     """Trust only the options, or without them a local node's skip. Data that a directory lacks raises OSError."""
     with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
         try:
-            if isinstance(source, Archive) and not arguments.trusted_checkpoint:
-                directory = DataDirectory(parse_path(arguments.source))
-                if arguments.run_id or not is_local_store(directory, directory.store_path):
-                    _verify_skipped_checkpoint(source)
             yield source
         except (MissingBlobError, MissingRecordError) as error:
             advice = "if this node is catching up or holds only part of the history, verify its URL or name an epoch"
@@ -67,18 +65,38 @@ def _is_absent(run: Archive | ReleasedRun, error: MissingBlobError | MissingReco
     return isinstance(run, Archive) and not run.read_first_epoch() < error.epoch <= run.read_latest_epoch()
 
 
-def _verify_skipped_checkpoint(archive: Archive) -> None:
-    """Start from the first stored entry only if certificates link it to the genesis."""
-    archive.trusted_checkpoint = None
-    if checkpoint := _find_skipped_checkpoint(archive, None):
-        epoch, block_hash = checkpoint
-        try:
-            archive.trusted_checkpoint = epoch, load_verified_state(archive, epoch).block_hash
-        except MissingRecordError:
-            raise FileNotFoundError(
-                f"the directory lacks the entries that link {epoch=} to the genesis; use the node's URL or pass "
-                f"--trusted-checkpoint, which is {epoch}:{block_hash.hex()} if only your own node wrote the directory"
-            ) from None
+def _select_checkpoint(archive: Archive, trusts_store: bool) -> tuple[int, bytes] | None:
+    """Return the first entry after a node's skip. Without `trusts_store`, certificates must link it to the genesis."""
+    epoch = archive.read_first_epoch() + 1
+    if epoch == 1 or not (entry := archive.find_entry(epoch)):
+        return None
+    try:
+        if trusts_store or can_skip_to_block(
+            archive.rules,
+            archive.rules.create_initial_state(),
+            archive.read_parent_state(entry.block),
+            CertifiedBlock(entry.block, entry.certificate),
+        ):
+            return epoch, hash_block(entry.block)
+        return epoch, load_verified_state(archive, epoch).block_hash
+    except MissingRecordError:
+        raise FileNotFoundError(
+            f"the directory lacks the entries that link {epoch=} to the genesis; use the node's URL or pass "
+            f"--trusted-checkpoint, which is {epoch}:{hash_block(entry.block).hex()} if only your own node wrote the "
+            "directory"
+        ) from None
+
+
+def _set_checkpoint(
+    run: RemoteArchive | Archive | ReleasedRun, checkpoint: tuple[int, bytes] | None, trusts_store: bool
+) -> None:
+    if isinstance(run, ReleasedRun):
+        if checkpoint and run.load_ledger(checkpoint[0]).block_hash != checkpoint[1]:
+            raise ChainError(checkpoint[0], f"the hash is not {checkpoint[1].hex()}")
+    elif checkpoint or isinstance(run, RemoteArchive):
+        run.trusted_checkpoint = checkpoint
+    else:
+        run.trusted_checkpoint = _select_checkpoint(run, trusts_store)
 
 
 def require_current_run(source: ChainSource | ReleasedRun, location: str) -> ChainSource:
@@ -96,7 +114,16 @@ def open_source(
 
 
 @contextlib.contextmanager
-def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
+def open_stored_run(
+    directory: DataDirectory, trusted_checkpoint: tuple[int, bytes] | None = None
+) -> Iterator[Archive | ReleasedRun]:
+    with _open_store(directory) as run:
+        _set_checkpoint(run, trusted_checkpoint, is_local_store(directory, directory.store_path))
+        yield run
+
+
+@contextlib.contextmanager
+def _open_store(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
     with directory.open_store(read_only=True) as store:
         run: Archive | ReleasedRun
         if directory.read_genesis_header().version == RELEASED_VERSION:
@@ -106,8 +133,6 @@ def open_stored_run(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]
         run.read_latest_epoch()
         if store.is_corrupt:  # A failed query may have hidden later entries.
             raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
-        if isinstance(run, Archive):
-            run.trusted_checkpoint = _find_skipped_checkpoint(run, None)
         yield run
 
 
@@ -122,27 +147,24 @@ def _open_url(url: str, run_id: str | None) -> RemoteArchive:
     return source
 
 
-def _open_directory(resources: contextlib.ExitStack, location: str, run_id: str | None) -> Archive | ReleasedRun:
-    """Among the runs of a migrated directory, select `run_id`, or else the latest that has finalized an epoch."""
+def _open_directory(
+    resources: contextlib.ExitStack, location: str, run_id: str | None
+) -> tuple[Archive | ReleasedRun, bool]:
+    """Among the runs of a migrated directory, select `run_id`, or else the latest that has finalized an epoch.
+
+    Also return whether a node wrote the store of that run in place.
+    """
     directory = DataDirectory(parse_path(location))
     if not directory.genesis_path.is_file():
         raise ValueError(
             f"source={redact_url(location)!r} is neither an http:// URL nor a directory with a genesis.json"
         )
-    run = resources.enter_context(open_stored_run(directory))
+    run = resources.enter_context(_open_store(directory))
     for _ in directory.path.glob("genesis-*.json"):
         is_selected = get_run_id(run).hex() == run_id.lower() if run_id else run.read_latest_epoch() > 0
         if not is_selected and (predecessor := directory.find_predecessor()):
-            directory, run = predecessor, resources.enter_context(open_stored_run(predecessor))
-    return run
-
-
-def _find_skipped_checkpoint(source: ChainSource, run_id: str | None) -> tuple[int, bytes] | None:
-    """A node that skipped old entries has verified its first one. With `run_id`, the directory is not trusted."""
-    if not isinstance(source, Archive) or run_id or not (first_epoch := source.read_first_epoch()):
-        return None
-    entry = source.find_entry(first_epoch + 1)
-    return (first_epoch + 1, hash_block(entry.block)) if entry else None
+            directory, run = predecessor, resources.enter_context(_open_store(predecessor))
+    return run, is_local_store(directory, directory.store_path)
 
 
 def get_run_id(source: ChainSource | ReleasedRun) -> bytes:

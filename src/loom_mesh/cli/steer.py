@@ -1,8 +1,9 @@
 """Change a running run. Create and sign a change where the keys are kept, then submit its file through any node."""
 
 import argparse
+import functools
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -29,7 +30,14 @@ from loom_mesh.cli.admit import add_run_directory_option, open_operator_source, 
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
-from loom_mesh.cli.options import add_data_directory_option, add_source_options, parse_count, parse_index, parse_path
+from loom_mesh.cli.options import (
+    add_checkpoint_option,
+    add_data_directory_option,
+    add_source_options,
+    parse_count,
+    parse_index,
+    parse_path,
+)
 from loom_mesh.cli.sources import open_source
 from loom_mesh.cli.steering_changes import add_change_parsers, describe_change, describe_steering
 from loom_mesh.crypto.keys import NodeKey
@@ -60,6 +68,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         numbering.add_argument("--source", metavar="SOURCE", help="a node's URL or data directory, for the number")
         change.add_argument("--epoch", type=parse_index, default=0, help="takes effect there (default: at once)")
         change.add_argument("--output", type=parse_path, metavar="FILE", help="default: steering-NUMBER.json")
+        add_checkpoint_option(change)
         add_run_directory_option(change)
         _add_key_option(change, f"a steering key; repeatable (default: {ADMISSION_KEY_FILE_NAME} of the run directory)")
     sign = add_command("sign", "add the signature of another steering key to a change")
@@ -70,6 +79,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     submit.set_defaults(run_subcommand=_submit_file)
     submit.add_argument("file", type=parse_path, metavar="FILE")
     submit.add_argument("--timeout", type=parse_count, default=1800, metavar="SECONDS", help="default: 1800")
+    add_checkpoint_option(submit)
     add_data_directory_option(submit)
     show = add_command("show", "print the current settings, keys and scheduled changes")
     show.set_defaults(run_subcommand=_show_state)
@@ -99,7 +109,10 @@ def _print_public_key(arguments: argparse.Namespace) -> None:
 
 def _create_file(arguments: argparse.Namespace) -> None:
     genesis = read_json(arguments.run_directory / GENESIS_FILE_NAME, Genesis)
-    number = arguments.number or read_latest_state(arguments.source, genesis.run_id.hex()).steering_count + 1
+    number = (
+        arguments.number
+        or read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint).steering_count + 1
+    )
     if max(number, arguments.epoch) >= 2**31:
         raise ValueError(f"{number=} and epoch={arguments.epoch} must be below {2**31}")
     file = SteeringFile(genesis.run_id, Steering(number, arguments.epoch, arguments.create_change(arguments, genesis)))
@@ -122,7 +135,7 @@ def _add_signatures(path: Path, file: SteeringFile, key_paths: list[Path]) -> No
 
 def _submit_file(arguments: argparse.Namespace) -> None:
     file, directory = read_json(arguments.file, SteeringFile), DataDirectory(arguments.data_directory)
-    location = str(directory.path), file.run_id.hex()
+    location = str(directory.path), file.run_id.hex(), arguments.trusted_checkpoint
     state, signatures = read_latest_state(*location), dict(file.signatures)
     indexed = [(index, signatures[key]) for index, key in enumerate(state.authority.steering_keys) if key in signatures]
     steering = replace(file.steering, signatures=tuple(indexed[: state.authority.threshold]))
@@ -130,7 +143,7 @@ def _submit_file(arguments: argparse.Namespace) -> None:
         raise ValueError(f"the chain would refuse {arguments.file}: {reason}")
     if reason := explain_futile_change(state, steering):
         raise ValueError(f"{arguments.file} was not submitted: {reason}")
-    _wait_for_number(directory, steering, file.run_id, arguments.timeout)
+    _wait_for_number(directory, steering, functools.partial(read_latest_state, *location), arguments.timeout)
     with open_operator_source(*location) as source:
         for entry, next_state in iterate_ledger(source, source.read_latest_epoch(), state):
             parent, body, state = state, entry.body, next_state
@@ -141,11 +154,13 @@ def _submit_file(arguments: argparse.Namespace) -> None:
     _print_state(state, _describe_side_effects(parent, state, steering))
 
 
-def _wait_for_number(directory: DataDirectory, steering: Steering, run_id: bytes, timeout_seconds: int) -> None:
+def _wait_for_number(
+    directory: DataDirectory, steering: Steering, read_state: Callable[[], ChainState], timeout_seconds: int
+) -> None:
     """Let the node submit `steering` until a block has used its number."""
     write_json(directory.steering_path, steering)
     deadline = time.monotonic() + timeout_seconds
-    while (state := read_latest_state(str(directory.path), run_id.hex())).steering_count < steering.number:
+    while (state := read_state()).steering_count < steering.number:
         if state.is_finished:
             raise ValueError(f"the run finished at epoch {state.epoch}, before a block held the change")
         if time.monotonic() > deadline:

@@ -169,7 +169,7 @@ def _adopt_weights(arguments: argparse.Namespace, genesis: Genesis) -> AdoptWeig
         raise ValueError("`loom steer adopt` needs --source, from which it reads the restore points")
     if arguments.url and not (is_url(arguments.url) and create_public_url(arguments.url) == arguments.url):
         raise ValueError("--url becomes public, so it must be an http:// or https:// URL without credentials")
-    state = read_latest_state(arguments.source, genesis.run_id.hex())
+    state = read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint)
     lasting = [
         point for point in state.restore_points if compute_retention_end(point[0]) > state.epoch + SUBMISSION_EPOCHS
     ]
