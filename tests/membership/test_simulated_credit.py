@@ -87,3 +87,15 @@ def test_node_that_returns_after_its_periods_have_expired_gets_all_credit():
     simulation.start_process(simulation.hosts[0])
     simulation.run_to_epoch(55)
     assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], 20)
+
+
+@pytest.mark.parametrize(("exchange", "return_epoch"), [("direct", 28), ("gossip", 90)])
+def test_tasks_before_a_crash_are_credited_whenever_the_node_returns(period_epochs, exchange, return_epoch):
+    simulation = start_mesh(EXCHANGE_SETTINGS[exchange], node_count=8)
+    simulation.stop_process(simulation.hosts[0])
+    events = (event for event in simulation.monitor.records.events if event.host_index == 0)
+    last_epoch = max(event.fields["epoch"] for event in events if event.name == "task_finished")
+    assert simulation.run_to_epoch(return_epoch)
+    simulation.start_process(simulation.hosts[0])
+    assert simulation.run_to_epoch(return_epoch + 20)
+    assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], last_epoch)

@@ -55,6 +55,8 @@ def test_old_epochs_and_an_old_ticket_outlive_all_founders(ticket_epoch, min_joi
         simulation.rules.verify_entry(chain[epoch - 1].state, archive.read_entry(epoch))
 
     assert simulation.run_to_epoch(min_join_epoch)
+    # A download of the whole ledger could otherwise overtake the skip.
+    hidden_entries = {host: host.disk.records.pop("entry/2") for host in simulation.hosts}
     late = simulation.admit_host()
     simulation.stop_process(late)
     ticket = replace(
@@ -62,8 +64,10 @@ def test_old_epochs_and_an_old_ticket_outlive_all_founders(ticket_epoch, min_joi
     )
     late.settings = dataclasses.replace(late.settings, ticket=ticket)
     simulation.start_process(late)
+    assert simulation.run_until(lambda: list_event_epochs(simulation, late, "skipped"))
+    for host, entry in hidden_entries.items():
+        host.disk.records["entry/2"] = entry
     assert wait_for_registration(simulation, late)
-    assert list_event_epochs(simulation, late, "skipped")
     assert simulation.monitor.records.violations == []
 
 

@@ -43,13 +43,16 @@ def _select_nodes(state: ChainState, miss_limit: int) -> set[int]:
     return set(state.registry) - {node for node, count in state.missed_heartbeats.items() if count >= miss_limit}
 
 
-def _iterate_expired_tasks(state: ChainState, periods: tuple[CreditPeriod, ...]) -> Iterator[tuple[int, RetainedTask]]:
-    """Yield the uncredited tasks of the periods of `state` that `periods` lacks, each with its node id."""
+def _iterate_expired_tasks(
+    parent: ChainState, state: ChainState, periods: tuple[CreditPeriod, ...]
+) -> Iterator[tuple[int, RetainedTask]]:
+    """Yield the tasks of the expiring periods that `parent` does not credit, each with its node id."""
     kept = {(period.group, period.first_epoch) for period in periods}
-    for period in state.credit_periods:
+    for earlier, period in zip(parent.credit_periods, state.credit_periods, strict=True):
         for node_id in () if (period.group, period.first_epoch) in kept else period.members:
-            for epoch in () if node_id in state.banned else list_uncredited_epochs(period, node_id):
-                yield node_id, RetainedTask(epoch, period.group, CLAIM_BLOCK_COUNT)
+            for epoch in () if node_id in state.banned else list_uncredited_epochs(earlier, node_id):
+                is_credited = epoch not in list_uncredited_epochs(period, node_id)
+                yield node_id, RetainedTask(epoch, period.group, CLAIM_BLOCK_COUNT, is_credited)
 
 
 def advance_absentees(
@@ -71,7 +74,7 @@ def advance_absentees(
         tasks = (task._replace(remaining_block_count=task.remaining_block_count - 1) for task in tasks)
         kept = tuple(task for task in tasks if task.remaining_block_count or task.is_credited)
         absentees[key_hash] = replace(absentees[key_hash], tasks=kept)
-    for node_id, task in _iterate_expired_tasks(state, periods):
+    for node_id, task in _iterate_expired_tasks(parent, state, periods):
         if (owner := absentees.get(key_hash := get_key_hash(state, node_id))) and task.epoch <= owner.last_epoch:
             absentees[key_hash] = replace(owner, tasks=(*owner.tasks, task)[-MAX_RETAINED_TASK_COUNT:])
     first_open_epoch = min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in periods)])
