@@ -1,6 +1,7 @@
 """Rebuilds old checkpoints, on one thread that starts with the first request."""
 
 import asyncio
+import contextlib
 import functools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from typing import NamedTuple, Protocol, TypeVar, TypeVarTuple
 
 from loom_mesh.api.restoration import POLL_INTERVAL_SECONDS, DeltaRestorer, RestorationPendingError
 from loom_mesh.api.status import NodeStatus
-from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.checkpoints import Tip, skip_replaced_weights
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
@@ -106,6 +107,11 @@ class History:
             if not is_fetchable:
                 raise
             tip = await self.read_restored(0, load_nearest_tip)
+        exact_tip = tip
+        if epoch > tip.state.epoch + 1:
+            with contextlib.suppress(ChainError):  # The loop fetches what is missing.
+                target = await self.run_job(archive.read_state, epoch)
+                tip = await self.run_job(skip_replaced_weights, tip, target, archive.read_state)
         try:
             while tip.state.epoch < epoch:
                 if may_restore:
@@ -116,9 +122,9 @@ class History:
                     deadline = await self.restore_delta(entry, deadline)
                 change = tip.state.assignments[0].adoption
                 adopted = (await self.load_tip(change.source_epoch, may_restore)).checkpoint if change else None
-                tip = await run_job(archive.advance_tip, self._learner, tip, adopted)
+                tip = exact_tip = await run_job(archive.advance_tip, self._learner, tip, adopted)
         finally:
-            self._cache_tip(tip)  # A repeated request continues from here.
+            self._cache_tip(exact_tip)  # A repeated request continues from here.
         return tip
 
     def _load_nearest_tip(self, epoch: int, cached_tip: Tip | None) -> Tip:

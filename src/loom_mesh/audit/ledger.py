@@ -6,11 +6,11 @@ from typing import Protocol, TypeAlias
 
 from loom_mesh.audit.delta_restorer import DeltaRestorer
 from loom_mesh.audit.light_client import LedgerSource, LightClient
-from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
-from loom_mesh.chain.records import LedgerEntry, list_part_digests
+from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
+from loom_mesh.chain.records import AdoptWeights, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.learning.interface import Learner
+from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.storage.archive import Archive
 
 # Receives a description and the epochs to process, and yields those epochs.
@@ -46,16 +46,28 @@ def load_verified_state(source: ChainSource, epoch: int) -> ChainState:
 
 
 def iterate_checkpoints(
-    source: ChainSource, learner: Learner, tip: Tip, last_epoch: int, restorer: DeltaRestorer | None = None
+    source: ChainSource,
+    learner: Learner,
+    tip: Tip,
+    last_epoch: int,
+    restorer: DeltaRestorer | None = None,
+    adopted: Tip | None = None,
 ) -> Iterator[tuple[LedgerEntry, Tip]]:
-    """Apply each certified delta after `tip`, and compare the result with the block's `weights_root`."""
+    """Apply each certified delta after `tip`, and compare the result with the block's `weights_root`.
+
+    `adopted` is a verified tip that a block may adopt.
+    """
+
+    def load_adopted_checkpoint(change: AdoptWeights) -> Checkpoint:
+        nonlocal adopted
+        if adopted is None or adopted.state.epoch != change.source_epoch:
+            adopted = load_verified_tip(source, learner, change.source_epoch, lambda _, epochs: epochs, adopted=adopted)
+        return adopted.checkpoint
+
     for entry, state in iterate_ledger(source, last_epoch, tip.state):
         read_blob = (restorer or source).read_blob
         payloads = {digest: read_blob(state.epoch, digest) for digest in list_part_digests(entry.manifest)}
-        tip = adopt_weights(
-            tip,
-            lambda change: load_verified_tip(source, learner, change.source_epoch, lambda _, epochs: epochs).checkpoint,
-        )
+        tip = adopt_weights(tip, load_adopted_checkpoint)
         tip = Tip(state, apply_manifest(learner, tip, entry.manifest, payloads))
         _check_weights_root(source, learner, entry, tip)
         yield entry, tip
@@ -68,21 +80,28 @@ def _check_weights_root(source: ChainSource, learner: Learner, entry: LedgerEntr
 
 
 def load_verified_tip(
-    source: ChainSource, learner: Learner, epoch: int, track_progress: ProgressTracker, may_restore: bool = True
+    source: ChainSource,
+    learner: Learner,
+    epoch: int,
+    track_progress: ProgressTracker,
+    may_restore: bool = True,
+    adopted: Tip | None = None,
 ) -> Tip:
     """Return the tip of `epoch`. With `may_restore`, the deltas that a directory lacks are recomputed."""
     snapshot = source.read_nearest_snapshot(learner, epoch)
     client = LightClient(source)
-    block_hash = client.read_state(epoch).block_hash
+    block_hash = (target := client.read_state(epoch)).block_hash
     tip = Tip(source.rules.create_initial_state(), snapshot.checkpoint)
     if snapshot.state.epoch:
         entry, state = client.read_epoch(snapshot.state.epoch)
         tip = Tip(state, snapshot.checkpoint)
         _check_weights_root(source, learner, entry, tip)
+    tip = skip_replaced_weights(tip, target, client.read_state)
     epochs = track_progress("Applying deltas", range(tip.state.epoch, epoch))
     with contextlib.ExitStack() as resources:
         restorer = DeltaRestorer(source, learner, resources) if may_restore and isinstance(source, Archive) else None
-        for _, (_, next_tip) in zip(epochs, iterate_checkpoints(source, learner, tip, epoch, restorer), strict=True):
+        checkpoints = iterate_checkpoints(source, learner, tip, epoch, restorer, adopted)
+        for _, (_, next_tip) in zip(epochs, checkpoints, strict=True):
             tip = next_tip
     if tip.state.block_hash != block_hash:
         raise ChainError(epoch, f"the source has the hashes {tip.state.block_hash.hex()} and {block_hash.hex()}")

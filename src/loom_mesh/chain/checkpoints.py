@@ -55,6 +55,15 @@ def adopt_weights(parent: Tip, read_checkpoint: Callable[[AdoptWeights], Checkpo
     return Tip(parent.state, Checkpoint(parent.state.epoch, read_checkpoint(change).tensors))
 
 
+def skip_replaced_weights(tip: Tip, target: ChainState, read_state: Callable[[int], ChainState]) -> Tip:
+    """Move `tip` to the block before the last adoption up to `target`, which discards the weights of the result.
+
+    Computing those too would double the work with each adoption.
+    """
+    epoch = target.recent[-1].assignment.controls.adoption_epoch - 1 if target.recent else 0
+    return Tip(read_state(epoch), tip.checkpoint) if epoch > tip.state.epoch else tip
+
+
 def apply_manifest(learner: Learner, parent: Tip, manifest: Manifest, payloads: Mapping[bytes, bytes]) -> Checkpoint:
     settings = parent.state.assignments[0].settings
     delta: list[list[WeightedSlice]] = [[] for _ in range(settings.slice_count)]

@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from loom_mesh.chain.audit_cases import list_audit_base_epochs
-from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
+from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
 from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import AdoptWeights, Block, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
@@ -180,7 +180,7 @@ class Archive:
             return learner.deserialize_checkpoint(
                 read_chunks(change.weights_root, functools.partial(self.read_blob, epoch))
             )
-        tip = self.read_nearest_snapshot(learner, epoch)
+        tip = skip_replaced_weights(self.read_nearest_snapshot(learner, epoch), self.read_state(epoch), self.read_state)
         while tip.state.epoch < epoch:
             tip = self.advance_tip(learner, tip)
         return tip.checkpoint
