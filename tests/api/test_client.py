@@ -57,3 +57,12 @@ def test_remote_blob_must_match_its_digest(create_stored_chain, start_api):
     chain.archive.store.read_blob = lambda digest: b"other bytes"
     with pytest.raises(ChainError, match=r"epoch 4: .*does not match"):
         RemoteArchive(start_api(chain)).read_blob(4, bytes(32))
+
+
+def test_download_deletes_the_partial_files_of_other_epochs(stored_chain, start_api, tmp_path):
+    (directory := tmp_path / "downloads").mkdir()
+    other_names = {"[a].notes.partial", "[a].b.0123456789abcdef.partial", "a.0123456789abcdef.partial"}
+    for name in ("[a].0123456789abcdef.partial", *other_names):
+        (directory / name).write_bytes(b"x")
+    MeshClient(start_api(stored_chain), stored_chain.run_id).download_weights(directory / "[a]")
+    assert {path.name for path in directory.iterdir()} == {"[a]", *other_names}

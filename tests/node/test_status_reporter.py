@@ -3,13 +3,16 @@ from msgspec.structs import replace
 
 from loom_mesh.api.status import describe_activity
 from loom_mesh.chain.credit import get_credit_status, iterate_credited_updates
-from loom_mesh.chain.records import ChangeTraining, RemoveKey, Steering, hash_public_key
+from loom_mesh.chain.records import ChangeTraining, ExpiredAccount, RemoveKey, Steering, hash_public_key
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+from tests.sync.test_old_epochs import create_successor, store_initial_weights
 
 
 def create_simulation(*faults):
@@ -168,3 +171,26 @@ def test_leaving_node_says_so():
     core.leave_mesh()
     assert simulation.run_until(lambda: 0 not in core.tip.state.registry)
     assert describe_activity(core.get_status()) == "leaving the mesh"
+
+
+def test_finished_successor_is_not_caught_up_without_its_weights(monkeypatch):
+    def create_finished_state(rules, create_state=ChainRules.create_initial_state):
+        return replace(create_state(rules), is_finished=True)
+
+    monkeypatch.setattr(ChainRules, "create_initial_state", create_finished_state)
+    simulation, learner, _ = create_successor(monkeypatch)
+    simulation.advance_time(60)
+    core = simulation.hosts[0].process.core
+    assert (core.get_status().is_caught_up, core.get_status().phase) == (False, "syncing")
+    for host in simulation.hosts[1:]:
+        store_initial_weights(simulation, learner, host)
+    simulation.advance_time(3600)
+    assert (core.get_status().is_caught_up, core.get_status().phase) == (True, "finished")
+
+
+def test_status_shows_the_credit_of_an_expired_account(monkeypatch):
+    simulation = create_simulation()
+    core = simulation.admit_host().process.core
+    account = ExpiredAccount(hash_public_key(core.local.key.public_key), 16, False)
+    monkeypatch.setattr(ChainState, "find_expired_account", {account.key_hash: account}.get)
+    assert (core.get_status().node_id, core.get_status().credit) == (None, 16)

@@ -1,5 +1,6 @@
 """A client that trusts only a run id. A node can withhold recent epochs from it, but cannot alter any."""
 
+import glob
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -89,6 +90,8 @@ class RemoteArchive:
         """Create `path` only if the download hashes to `weights_root`. A repeated call resumes an interrupted one."""
         genesis, partial_path = self.rules.genesis, path.with_name(f"{path.name}.{weights_root[:8].hex()}.partial")
         byte_count = CheckpointCodec(genesis.config.model, genesis.config.mesh.pipeline_depth).byte_count
+        for stale_path in set(path.parent.glob(f"{glob.escape(path.name)}.{'[0-9a-f]' * 16}.partial")) - {partial_path}:
+            stale_path.unlink(missing_ok=True)
         try:
             with partial_path.open("a+b") as file:
                 route = f"/v1/checkpoints/{epoch}/weights?offset={file.tell()}"
@@ -137,7 +140,10 @@ class MeshClient:
         return describe_credits(self._client.read_state(self.fetch_checkpoint().epoch))
 
     def download_weights(self, path: str | Path, epoch: int | None = None) -> CheckpointView:
-        """Stream a checkpoint to a safetensors file, which appears only if it matches the block's `weights_root`."""
+        """Stream a checkpoint to a safetensors file, which appears only if it matches the block's `weights_root`.
+
+        A repeated call resumes the download of the same epoch. Without `epoch`, it selects the latest one again.
+        """
         checkpoint = self.fetch_checkpoint(epoch)
         if checkpoint.weights_root:
             weights_root = bytes.fromhex(checkpoint.weights_root)

@@ -21,6 +21,7 @@ from loom_mesh.learning.weights import MAX_WEIGHT
 
 _RANGE_BYTES = 16 << 20
 _MAX_HEADER_BYTES = 4 << 20
+_DOWNLOAD_RETRY_COUNT = 2  # After a wrong hash. It is small, because a mirror may hold another file of gigabytes.
 _FLOAT_TYPES = ("F32", "F16", "BF16")
 
 
@@ -60,6 +61,9 @@ class WeightsSource:
                 if not is_url(store.location):
                     return self._verify_file(store, Path(store.location, WEIGHTS_FILE_NAME))
                 directory = self._cache_directory or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+                for _ in range(_DOWNLOAD_RETRY_COUNT):
+                    with contextlib.suppress(DataError):
+                        return self._download_file(store, directory)
                 return self._download_file(store, directory)
             except (OSError, DataError) as error:
                 errors.append(error)

@@ -2,6 +2,7 @@
 
 from loom_mesh.api.status import DATA_ADVICE, STALL_EPOCH_COUNT, NodeStatus, Phase
 from loom_mesh.chain.checkpoints import create_commitment
+from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.learning.interface import Update
@@ -104,7 +105,7 @@ class StatusReporter:
             sent_bytes=self._transport.sent_bytes,
             received_bytes=self._transport.received_bytes,
             payload_bytes=payload_bytes,
-            credit=0 if node_id is None else state.credits[node_id],
+            credit=self._get_credit(),
             network=self._transport.get_network_status(),
             credit_refusals={} if phase == "syncing" else dict(self._credit_log.refusals),
             first_listed_epoch=None if phase == "syncing" else self._credit_log.first_epoch,
@@ -117,10 +118,16 @@ class StatusReporter:
             epoch_seconds=local.timing.epoch_seconds,
         )
 
+    def _get_credit(self) -> int:
+        if self.local.node_id is not None:
+            return self.local.state.credits[self.local.node_id]
+        account = self.local.state.find_expired_account(hash_public_key(self.local.key.public_key))
+        return account.credit if account else 0
+
     def _get_phase(self, consensus: Consensus | None, is_training: bool) -> Phase:
         state, node_id = self.local.state, self.local.node_id
         if state.is_finished:
-            return "finished"
+            return "finished" if self._ledger.tip_epoch >= 0 else "syncing"
         if node_id in state.banned:
             return "banned"
         if consensus is None or not self._ledger.is_caught_up:

@@ -138,7 +138,7 @@ class Poller:
         """Return whether unexpired evidence shows that the tip is the mesh's latest epoch, or just behind it."""
         state, ledger = self._local.state, self._ledger
         if state.is_finished:
-            return True
+            return ledger.tip_epoch >= 0
         return (
             ledger.is_caught_up
             and ledger.tip_epoch >= max(0, ledger.certified_epoch - MAX_BASE_LAG_EPOCHS)

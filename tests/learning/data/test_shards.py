@@ -499,3 +499,13 @@ def test_verifier_waits_for_an_outage_when_it_opens_steered_data(config, mirror,
     learner = create_learner(RunConfig(model=MODEL_PRESETS["tiny"]), None, "numpy", outage_timeout_seconds=600)
     steered = msgspec.structs.replace(config, location=mirror.url)
     assert learner._open_task_data(steered).content_hash == config.content_hash
+
+
+def test_corrupt_download_of_the_initial_weights_is_repeated(mirror):
+    model, path = MODEL_PRESETS["tiny"], mirror.data_directory / "model.safetensors"
+    write_weights_file(split_llama_tensors(model, weights := initialize_weights(model, 0)), path)
+    mirror.transform_response = lambda status, headers, body: (
+        (status, headers, body[::-1] if len(mirror.response_sizes) == 1 else body)
+    )
+    config = DataConfig("shards", mirror.url)
+    np.testing.assert_equal(exported_weights.load_exported_weights(model, config, hash_weights_file(path)), weights)
