@@ -99,3 +99,10 @@ def test_tasks_before_a_crash_are_credited_whenever_the_node_returns(period_epoc
     simulation.start_process(simulation.hosts[0])
     assert simulation.run_to_epoch(return_epoch + 20)
     assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], last_epoch)
+
+
+def test_leaver_of_three_nodes_gets_all_credit(period_epochs):
+    simulation = start_mesh({"group_count": 1}, node_count=3)
+    simulation.request_leave(simulation.hosts[0])
+    assert simulation.run_to_epoch(50) and not simulation.hosts[0].process
+    assert_merged_tasks_are_credited(simulation, simulation.hosts, 24)

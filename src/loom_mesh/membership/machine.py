@@ -375,7 +375,7 @@ class Membership:
             self._send_message(list_departure_collectors(state.assignments[-1], index), LeaveRequest(departure))
 
     def _can_await_credit(self) -> bool:
-        is_mesh_stopping = self._staying_count < compute_quorum(MIN_REGISTRY_SIZE)
+        is_mesh_stopping = self._staying_count < compute_quorum(min(MIN_REGISTRY_SIZE, len(self._local.state.registry)))
         return not is_mesh_stopping and has_pending_credit(self._local, self._log.results)
 
     def _finish_leaving(self) -> None:
