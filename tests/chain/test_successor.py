@@ -91,6 +91,18 @@ def test_config_replaces_only_the_steered_values_whose_settings_it_changes(creat
     assert controls == replace(chain.state.controls, data=None, final_epoch=70)
 
 
+def test_steered_data_moves_with_the_location_of_the_config(chain):
+    old_data = DataConfig("shards", "http://127.0.0.1/old", "a" * 64)
+    steered_data, other_data = replace(old_data, content_hash="b" * 64), replace(old_data, location="other")
+    for data, epoch in [(steered_data, 0), (old_data, 50), (other_data, 60)]:
+        chain.append_block(steer_chain(chain, ChangeTraining(data=data), epoch))
+    inheritance = inherit_current_run(chain.genesis, chain.state)
+    inheritance = inheritance._replace(config=replace(inheritance.config, data=old_data))
+    state = replace_config(inheritance, replace(inheritance.config, data=replace(old_data, location="new"))).state
+    assert state.controls[-1].data == replace(chain.state.controls.data, location="new")
+    assert [item.change.data.location for item in state.pending_steering] == ["new", "other"]
+
+
 class RunModel:
     """A run without migrations, in which a node is credited for every task that it is assigned."""
 

@@ -83,30 +83,47 @@ def _list_continuable_runs(directory: DataDirectory) -> list[DataDirectory]:
     return runs
 
 
+def _find_complete_predecessor(directory: DataDirectory) -> DataDirectory | None:
+    """Return the run that the current one continues, if its store holds every epoch that the current one inherits."""
+    if (source := directory.find_predecessor()) and (predecessor := read_genesis(directory).predecessor):
+        with (
+            contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
+            open_stored_run(source, (predecessor.epoch, predecessor.block_hash)) as run,
+        ):
+            if _read_run_id(source) == predecessor.run_id and run.read_latest_epoch() >= predecessor.epoch:
+                return source
+    return None
+
+
 def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -> None:
-    source, header = _list_continuable_runs(directory)[:2][-1], directory.read_genesis_header()
-    if header.predecessor and header.predecessor.run_id != _read_run_id(source):
-        source = directory
+    source = directory if has_run_started(directory) else _find_complete_predecessor(directory) or directory
+    replaced = None if source is directory else read_genesis(directory)
     with open_stored_run(source, arguments.trusted_checkpoint) as run:
-        successor = derive_genesis(run, arguments)
+        successor = derive_genesis(run, arguments, replaced)
         predecessor = successor.predecessor
         assert predecessor is not None
         audit_alarms = _list_audit_alarms(run, predecessor.epoch)
-        replaced = None if source is directory else read_genesis(directory)
-        has_epochs = has_run_started(source) or (replaced and replaced.predecessor and replaced.predecessor.epoch)
-        if has_epochs and not predecessor.epoch:
+        if has_run_started(source) and not predecessor.epoch:
             raise ValueError(f"{directory.path} lacks the finalized epochs of its run; migrate another node first")
         learner = create_learner(successor.config, arguments.training_data, arguments.device)
         try:
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
         except ChainError as error:
+            if not predecessor.epoch:
+                raise ValueError(
+                    f"{directory.path} lacks the weights of its run ({error}); migrate another node first, or start "
+                    "this one beside a node that has them. Only if no node has them, return to an earlier run with "
+                    "fewer epochs: copy its genesis-ID.json over genesis.json"
+                ) from None
             if not (adoption := predecessor.adoption):
                 raise
             predecessor = replace(predecessor, adoption=UNSET)
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
             print(f"Withdrawn: {describe_change(adoption)}, whose weights this node lacks ({error})")
     root = compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes)
-    successor = replace(successor, seed=header.seed, predecessor=replace(predecessor, weights_root=root))
+    successor = replace(
+        successor, seed=directory.read_genesis_header().seed, predecessor=replace(predecessor, weights_root=root)
+    )
     if successor != replaced:
         successor = replace(successor, seed=_create_seed(directory, successor))
     _switch_run(source, successor, learner, checkpoint, predecessor.epoch)

@@ -152,6 +152,7 @@ def _open_directory(
 ) -> tuple[Archive | ReleasedRun, bool]:
     """Among the runs of a migrated directory, select `run_id`, or else the latest that has finalized an epoch.
 
+    Without `run_id`, a retired run qualifies only if its store ends where its successor starts.
     Also return whether a node wrote the store of that run in place.
     """
     directory = DataDirectory(parse_path(location))
@@ -160,11 +161,33 @@ def _open_directory(
             f"source={redact_url(location)!r} is neither an http:// URL nor a directory with a genesis.json"
         )
     run = resources.enter_context(_open_store(directory))
+    earlier_directory, earlier_run = directory, run
     for _ in directory.path.glob("genesis-*.json"):
         is_selected = get_run_id(run).hex() == run_id.lower() if run_id else run.read_latest_epoch() > 0
-        if not is_selected and (predecessor := directory.find_predecessor()):
-            directory, run = predecessor, resources.enter_context(_open_store(predecessor))
+        if is_selected or not (predecessor := earlier_directory.find_predecessor()):
+            break
+        if run_id:
+            earlier_run = resources.enter_context(_open_store(predecessor))
+        elif continued_run := _open_continued_run(resources, predecessor, earlier_run):
+            earlier_run = continued_run
+        else:
+            break
+        earlier_directory = predecessor
+        if run_id or earlier_run.read_latest_epoch():
+            directory, run = earlier_directory, earlier_run
     return run, is_local_store(directory, directory.store_path)
+
+
+def _open_continued_run(
+    resources: contextlib.ExitStack, directory: DataDirectory, successor: Archive | ReleasedRun
+) -> Archive | ReleasedRun | None:
+    """Return the run of `directory` if `successor` starts from its latest epoch."""
+    with contextlib.suppress(CorruptStoreError, FileNotFoundError):
+        run = resources.enter_context(_open_store(directory))
+        start = isinstance(successor, Archive) and successor.rules.genesis.predecessor
+        if start and (start.run_id, start.epoch) == (get_run_id(run), run.read_latest_epoch()) and not start.adoption:
+            return run
+    return None
 
 
 def get_run_id(source: ChainSource | ReleasedRun) -> bytes:

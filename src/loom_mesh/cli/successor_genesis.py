@@ -25,8 +25,11 @@ from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
 
 
-def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace) -> Genesis:
-    """Equal inputs give equal results. `seed` and `predecessor.weights_root` are placeholders."""
+def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, replaced: Genesis | None) -> Genesis:
+    """Equal inputs give equal results. `seed` and `predecessor.weights_root` are placeholders.
+
+    `replaced` is an earlier successor of `run` that has finalized nothing. It supplies the default settings.
+    """
     epoch = select_epoch(run, None)
     if isinstance(run, ReleasedRun):
         inheritance = inherit_released_run(run.genesis, run.load_ledger(epoch))
@@ -37,11 +40,12 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace) ->
         check_distinct_addresses(members := [read_json(path, Member) for path in arguments.members])
     elif not members:
         raise ValueError("name the founders of the successor with --members")
+    config = replaced.config if replaced else inheritance.config
     if arguments.config:
-        config = _read_config(arguments.config, inheritance.config, len(members), arguments.training_data)
-        inheritance = replace_config(inheritance, config)
+        config = _read_config(arguments.config, config, len(members), arguments.training_data)
+    inheritance = replace_config(inheritance, config)
     config, state, _, predecessor = inheritance
-    old_members = (run if isinstance(run, ReleasedRun) else run.rules).genesis.members
+    old_members = (replaced or (run if isinstance(run, ReleasedRun) else run.rules).genesis).members
     if len(members) < len(old_members) and not arguments.config:  # Fewer founders may not fill the old groups.
         config = replace(config, mesh=replace(config.mesh, group_count=None))
     predecessor = replace(predecessor, state=state)

@@ -11,7 +11,7 @@ from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.credit import locate_attempt
 from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
-from loom_mesh.chain.records import AdoptWeights, ExpiredAccount, Identity, Upgrade, hash_public_key
+from loom_mesh.chain.records import AdoptWeights, ChangeTraining, ExpiredAccount, Identity, Upgrade, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.crypto.hashing import DIGEST_BYTES
@@ -106,6 +106,8 @@ def replace_config(inheritance: Inheritance, config: RunConfig) -> Inheritance:
     if not has_same_content(config.data, old_config.data):
         data = continue_reading(state.controls[0].data or old_config.data, config.data, state.first_sequence_index)
         changes["data"] = data if data != config.data else None
+    else:
+        state = _relocate_steered_data(state, old_config.data, config.data)
     if new.final_epoch != old.final_epoch:
         if new.final_epoch != state.controls[-1].final_epoch:
             if 0 < new.final_epoch <= state.trained_epoch_count:
@@ -117,6 +119,26 @@ def replace_config(inheritance: Inheritance, config: RunConfig) -> Inheritance:
         changes["final_epoch"] = new.final_epoch
     state = replace(state, controls=tuple(replace(controls, **changes) for controls in state.controls))
     return inheritance._replace(config=replace(config, initial_weights_hash=None), state=state)
+
+
+def _relocate_steered_data(state: InheritedState, old: DataConfig, new: DataConfig) -> InheritedState:
+    """Steered and scheduled data at the location of `old` moves with it."""
+
+    def relocate_data(data: DataConfig | None) -> DataConfig | None:
+        if data is None or old == new or data.location.rstrip("/") != old.location.rstrip("/"):
+            return data
+        return replace(
+            data, location=new.location, mirrors=new.mirrors if data.mirrors == old.mirrors else data.mirrors
+        )
+
+    pending_steering = tuple(
+        replace(item, change=replace(item.change, data=relocate_data(item.change.data)))
+        if isinstance(item.change, ChangeTraining)
+        else item
+        for item in state.pending_steering
+    )
+    controls = tuple(replace(item, data=relocate_data(item.data)) for item in state.controls)
+    return replace(state, controls=controls, pending_steering=pending_steering)
 
 
 def _count_open_credits(state: ChainState) -> Counter[int]:

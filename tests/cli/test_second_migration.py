@@ -1,0 +1,65 @@
+"""Commands on a directory whose successor has finalized no epoch."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.cli.files import write_json
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import read_genesis
+
+MIGRATE = "migrate --device numpy"
+
+
+@pytest.fixture(params=["lagging", "key_backup"])
+def follower(request, create_stored_chain, run_loom):
+    """The node has missed the last epochs of the old run, and follows the successor of the directory `creator`."""
+    chain = create_stored_chain().append_epochs(1)
+    shutil.copytree(chain.directory.path, "follower")
+    if request.param == "key_backup":
+        shutil.rmtree("follower/store")
+    shutil.copytree(chain.append_epochs(2).directory.path, "creator")
+    for index, member in enumerate(chain.genesis.members):
+        write_json(Path(f"{index}.json"), member)
+    assert run_loom(f"{MIGRATE} creator --config run.toml --members 0.json 1.json 2.json").exit_status == 0
+    assert run_loom(f"{MIGRATE} follower --genesis creator/genesis.json").exit_status == 0
+    return DataDirectory(Path("follower"))
+
+
+def copy_weights(follower):
+    shutil.rmtree(follower.store_path)
+    shutil.copytree(DataDirectory(Path("creator")).store_path, follower.store_path)
+
+
+@pytest.mark.parametrize(("first_name", "second_name"), [("follower", "creator"), ("creator", "follower")])
+def test_second_migration_keeps_the_weights_credit_and_settings(run_loom, follower, first_name, second_name):
+    copy_weights(follower)
+    expected = read_genesis(follower)
+    assert (result := run_loom(f"{MIGRATE} {first_name} --members 0.json 1.json")).exit_status == 0, result.stderr
+    actual = read_genesis(DataDirectory(Path(first_name)))
+    for name in ("weights_root", "accounts", "state"):
+        assert getattr(actual.predecessor, name) == getattr(expected.predecessor, name)
+    assert replace(actual.config, mesh=replace(actual.config.mesh, group_count=1)) == expected.config
+    assert run_loom(f"{MIGRATE} {first_name} --members 0.json 1.json").exit_status == 0
+    assert run_loom(f"{MIGRATE} {second_name} --genesis {first_name}/genesis.json").exit_status == 0
+    assert read_genesis(DataDirectory(Path(second_name))) == actual
+
+
+def test_follower_without_the_weights_neither_migrates_nor_exports_older_ones(run_loom, follower):
+    genesis, result = read_genesis(follower), run_loom(f"{MIGRATE} follower --members 0.json")
+    assert result.exit_status == 2 and "lacks the weights" in result.stderr and read_genesis(follower) == genesis
+    assert run_loom("export follower --device numpy --output-directory model").exit_status == 2
+
+
+def test_export_and_credits_are_those_of_the_successor(run_loom, follower):
+    copy_weights(follower)
+    outputs = [
+        (
+            run_loom(f"export {source} --device numpy --output-directory {index}").stdout.split()[-1],
+            run_loom(f"credits {source}").stdout,
+        )
+        for index, source in enumerate(["follower", f"creator --run-id {read_genesis(follower).run_id.hex()}"])
+    ]
+    assert outputs[0] == outputs[1]
