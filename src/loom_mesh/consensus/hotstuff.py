@@ -344,7 +344,7 @@ class Consensus:
         spread_seconds = factor * timing.spread_seconds
         if self.view in self._rejected_views:
             proposal_seconds = 0.0
-        elif self._held_share:
+        elif self._held_share or not self._assignment.has_task:  # Without a task, each node's own timer ends the wait.
             proposal_seconds = spread_seconds + phase_seconds
         else:  # The mesh has just started or resumed, so a proposal may need new paths through NAT.
             is_mostly_public = 2 * len(self._aggregators.relays) > len(self._registry)

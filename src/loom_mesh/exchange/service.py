@@ -10,7 +10,7 @@ from loom_mesh.chain.planner import DELTAS_PER_WINDOW, MAX_LOAD_FACTOR, NEIGHBOR
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Commitment, Operation
 from loom_mesh.exchange.channel import Channel, is_output_stream
-from loom_mesh.exchange.epoch_exchange import EpochExchange
+from loom_mesh.exchange.epoch_exchange import STAGE_WAIT_HOPS, EpochExchange
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.network.budget import Quota
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkLease, ChunkRequest, ChunkStatus
@@ -19,6 +19,7 @@ from loom_mesh.network.messages import ChunkMessage, Message, ResultVote
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import PROPAGATION_SECONDS
 
 RETAINED_EPOCH_COUNT = 2  # Finalized epochs whose chunks are still served, and whose evidence is still submitted.
 MAX_EARLY_MESSAGE_COUNT = 256
@@ -242,7 +243,9 @@ class Exchange:
             timeout = exchange.estimate_idle_seconds()
         else:
             exchange.start_body()
-            timeout = exchange.estimate_transfer_seconds()
+            # The view timers start after this wait, so it must not follow the hops that each node has measured.
+            timeout = exchange.assignment.era.exchange.delta_inbound_bytes / timing.uplink_bytes_per_second
+            timeout += STAGE_WAIT_HOPS * min(timing.hop_seconds, PROPAGATION_SECONDS)
         if now >= exchange.activity_time + timeout:
             exchange.end_wait()
         elif not exchange.is_delta_ready:

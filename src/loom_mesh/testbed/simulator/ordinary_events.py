@@ -29,6 +29,7 @@ DETECTION_EPOCHS = 6  # After so many blocks without a node, the chain has had t
 RECOVERY_EPOCHS = 120  # After healing, every node must vote within so many blocks.
 MERGE_WINDOW_EPOCHS, MIN_MERGING_BLOCKS = 8, 6
 ADVICE_DELAY_SECONDS = 300.0  # A volunteer follows the advice of a status after so long without a block.
+ADVICE_INTERVAL_EPOCHS = 20  # Or this often, if other nodes finalize.
 
 
 def draw_ordinary_scenario(seed: int) -> SimulationConfig:
@@ -209,7 +210,7 @@ class OrdinaryEventSimulation(Simulation):
                 self._follow_advice()
                 if not self.run_to_epoch(self.monitor.latest_state.epoch + 1):
                     return
-            if self._count_epochs_since(first_epoch) == RECOVERY_EPOCHS // 2:
+            if self._count_epochs_since(first_epoch) % ADVICE_INTERVAL_EPOCHS == 0:
                 self._follow_advice()
         if failure:
             self.monitor.add_violation("recovery", failure)
