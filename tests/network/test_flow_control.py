@@ -73,3 +73,12 @@ def test_stalled_node_sends_few_keepalives_and_is_reachable_afterwards(network):
     assert sum(not packet.data for packet in network.packets) <= 2 * (37 + 3 * 8)
     host.endpoint.set_stalled(False)
     assert is_delivered(sender, host, timeout_seconds=20)
+
+
+@pytest.mark.parametrize(("method_name", "argument"), [("set_lag", 3), ("renew_window", 0.5)])
+def test_throttle_ends_with_a_block_that_the_sender_lacks_or_with_a_renewal(network, method_name, argument):
+    sender, receiver = network.add_host(), network.add_host()
+    receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes
+    assert send_requests(sender, receiver, TrafficAccount.SYNC, 10) == 2
+    getattr(sender.endpoint.budget, method_name)(argument)
+    assert not sender.endpoint.is_throttled(receiver.key, TrafficAccount.SYNC)

@@ -72,6 +72,7 @@ class TrafficBudget:
         self._reserved_bytes = self._headroom_bytes = 0
         self.is_resyncing = False  # The node takes no part in the exchange, so RESYNC may use what is kept for it.
         self.window_index, self.epoch = -1, 0
+        self.extension_count = 0  # Grows with each renewal in a pause, and each block that this node lags behind.
         self.start_window()
 
     def start_window(self, epoch: int = 0) -> None:
@@ -94,13 +95,14 @@ class TrafficBudget:
     def renew_window(self, share: float) -> None:
         """Extend the window in a pause. EXCHANGE gets nothing, since a block without a delta can end the pause."""
         self.extend_window(share)
+        self.extension_count += 1
         self._renewed_bytes += int(share * self._limit_bytes)
 
     def is_extended(self) -> bool:
         return self._scale > 1
 
     def refill_upkeep(self) -> None:
-        """Fund a few polls and paths in a full window. Without them, the node would never learn of the next block."""
+        """Fund a few polls and paths beyond every limit. Without them, the node would never learn of the next block."""
         for account in (TrafficAccount.TRANSPORT, TrafficAccount.POLLING):
             self._upkeep_bytes[account] = int(UPKEEP_SHARE * self._limit_bytes)
 
@@ -128,6 +130,7 @@ class TrafficBudget:
 
     def set_lag(self, epoch_count: int) -> None:
         """This window lasts until the node has caught up on `epoch_count` more epochs, each of which funds RESYNC."""
+        self.extension_count += epoch_count > self._lag_epoch_count
         self._lag_epoch_count = epoch_count
 
     def count_window_bytes(self) -> int:

@@ -36,7 +36,10 @@ class FlowControl:
 
     def handle_throttle(self, session: Session, throttle: Throttle) -> None:
         session.throttle = throttle.account, throttle.epoch, self._clock.time() + throttle.seconds
+        session.throttle_extension_count = self._budget.extension_count
 
     def is_throttled(self, session: Session, account: TrafficAccount) -> bool:
+        """A throttle ends with the peer's allowance: at the next block, even if this node lags, or at a renewal."""
         closed_account, epoch, end_time = session.throttle
-        return self._clock.time() < end_time and account >= closed_account and self._budget.epoch <= epoch
+        is_current = self._budget.epoch <= epoch and session.throttle_extension_count == self._budget.extension_count
+        return is_current and self._clock.time() < end_time and account >= closed_account

@@ -95,6 +95,7 @@ class Session:
     path_request_count: int = 0  # Likewise.
     flood_window_index: int = -2  # The latest one in which it exceeded its quota.
     throttle: tuple[int, int, float] = (0, 0, -math.inf)  # The account, epoch and end time of its latest Throttle.
+    throttle_extension_count: int = 0  # Of this node's budget, when that Throttle arrived.
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
 
     flow: PeerFlow | None = None  # Created for the first fragmented message.

@@ -10,7 +10,7 @@ import heapq
 from collections import Counter
 from dataclasses import dataclass
 
-from loom_mesh.chain.reachability import OUTBOUND_ONLY
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
@@ -28,6 +28,7 @@ MAX_DOWNLOAD_COUNT = 256
 IDLE_TIMEOUT_WINDOWS = 3  # An admitted download that sends no request for this long yields its slot.
 RETENTION_WINDOWS = 32  # Of an idle download's rank, and of its snapshot.
 MIN_LIMITED_SERVER_COUNT = 3  # Fewer public nodes serve as much as their budgets allow.
+MAX_SCARCE_PUBLIC_SHARE = 1 / 3
 LONG_PAUSE_WINDOWS = 16  # A shorter pause spends its renewals only on registered nodes.
 MAX_VOTER_LAG_EPOCHS = 3
 MAX_URGENT_LAG_EPOCHS = 16
@@ -92,6 +93,8 @@ class SyncServer:
         self._quota_bytes = QUOTA_DOWNLOAD_COUNT * download_bytes // server_count
         guaranteed_bytes = GUARANTEED_UPLINK_SHARE * self._transport.uplink_bytes_per_second * epoch_seconds
         guaranteed_bytes += GUARANTEED_GROWTH_FACTOR * layout.epoch_bytes / server_count
+        if any(map(self._reaches_only_public_nodes, self._list_active_peers(is_repair=False))):
+            guaranteed_bytes = max(guaranteed_bytes, self._count_dependent_bytes())
         if not was_overdue:
             self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * guaranteed_bytes)
         self._admitted_bytes = 0
@@ -157,6 +160,8 @@ class SyncServer:
         is_dependent = self._reaches_only_public_nodes(peer)
         has_quota = (is_urgent or is_dependent) and not self._is_overdue()
         quota_bytes = self._archive.rules.genesis.plan.urgent_sync_bytes
+        if is_dependent and not self._is_voting(peer):
+            quota_bytes = max(quota_bytes, self._count_dependent_bytes())
         self._transport.budget.set_quota(TrafficAccount.SYNC, has_quota * quota_bytes, 0)
         is_repair = is_admitted and self._downloads[peer].is_repair
         balance = self._guaranteed_bytes[is_repair]
@@ -196,8 +201,20 @@ class SyncServer:
         return node_id in self._state.registry and node_id not in self._state.missed_heartbeats
 
     def _reaches_only_public_nodes(self, peer: bytes) -> bool:
-        node_id = self._state.find_node_id(peer)
-        return node_id is not None and self._state.accounts[node_id].profile.reachability == OUTBOUND_ONLY
+        """A newcomer has no profile yet. Where few nodes are public, it asks them only if the others fail."""
+        state = self._state
+        if (node_id := state.find_node_id(peer)) is None:
+            is_scarce = MAX_SCARCE_PUBLIC_SHARE * len(state.registry) > len(state.roster.public_nodes)
+            return is_scarce and is_public(self._transport.get_reachability() or OUTBOUND_ONLY)
+        reachability = state.accounts[node_id].profile.reachability
+        return not can_connect(reachability, reachability)
+
+    def _count_dependent_bytes(self) -> int:
+        """Return what each public node must serve per epoch, so that peers without other servers outrun the chain."""
+        peer_count = sum(map(self._reaches_only_public_nodes, self._lagging_peers))
+        growth_bytes = estimate_wire_bytes(self._archive.layout.epoch_bytes)
+        factor = max(GUARANTEED_GROWTH_FACTOR, 1 + peer_count)
+        return factor * growth_bytes // max(1, len(self._state.roster.public_nodes))
 
     def _exceeds_voter_limit(self, peer: bytes, key: ChunkKey) -> bool:
         if self._transport.budget.is_extended():  # A paused mesh needs its voters.
