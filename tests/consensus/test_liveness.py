@@ -1,10 +1,13 @@
 import pytest
 
+from loom_mesh.chain.planner import GENESIS_VERSION, MAX_PAYLOAD_CAP_SHARES
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.testbed.simulator.campaign import run_seed
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+
+FAILING_VIEW_SEEDS = [("staggered", 19), ("outage", 15), ("outage", 22), ("outage", 23)]
 
 
 @pytest.mark.parametrize("node_count", [4, 10, 30])
@@ -77,9 +80,19 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
     assert chain[epoch + 1].time - 170 < 3 * (chain[3].time - chain[1].time) / 2
 
 
-@pytest.mark.parametrize(("family", "seed"), [("staggered", 19), ("outage", 15), ("outage", 22), ("outage", 23)])
+@pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
 def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed):
     assert run_seed(family, seed).violations == []
+
+
+def test_failing_views_with_the_payload_of_genesis_3_stay_under_the_traffic_cap(monkeypatch, request):
+    monkeypatch.setitem(MAX_PAYLOAD_CAP_SHARES, GENESIS_VERSION, MAX_PAYLOAD_CAP_SHARES[3])
+    violations = [item for family, seed in FAILING_VIEW_SEEDS for item in run_seed(family, seed).violations]
+    assert {item.invariant for item in violations} <= {"traffic"}
+    for seed in range(17, 60):  # Whether a seed exceeds the cap changes with every block hash.
+        violations = violations or [item for item in run_seed("outage", seed).violations if item.invariant == "traffic"]
+    request.applymarker(pytest.mark.xfail(strict=True, reason="P5: a payload of 11.9 kB leaves too little for repairs"))
+    assert violations == []
 
 
 def test_one_of_two_relays_cannot_confirm_an_old_base_alone():

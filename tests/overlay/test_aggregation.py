@@ -135,3 +135,12 @@ def test_valid_contributions_of_one_sender_cost_few_verifications(create_mesh):
         aggregate = Aggregate(encode_mask(2**count - 1), VALID_SIGNATURE)
         mesh.deliver_contribution(sender, root, Contribution(TOPIC, bytes(32), 1, 0, aggregate))
     assert mesh.verification_count == MAX_DIGESTS_PER_SENDER + MAX_VERIFICATION_COUNT
+
+
+def test_one_early_voter_causes_no_repeated_reports_within_an_epoch(create_mesh):
+    mesh = create_mesh(64)
+    voter = next(node for node in mesh.nodes if node not in mesh.relays)
+    mesh.cast_votes([voter], mesh.aggregations[voter]._local.timing.epoch_seconds)
+    reports = [item for *_, item in mesh.network.sent_messages if isinstance(item, Contribution) and item.level]
+    holder_count = sum(bool(aggregation._report_counts) for aggregation in mesh.aggregations)
+    assert 0 < len(reports) <= holder_count * mesh.tree.max_copy_count

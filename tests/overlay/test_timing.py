@@ -66,3 +66,11 @@ def test_follower_of_a_fast_mesh_assumes_no_longer_epochs_than_its_peers_report(
     estimator = TimingEstimator(create_plan(RunConfig(mesh=MeshConfig(uplink_bits_per_second=1e8)), 16))
     estimator.record_peer_estimates([0.001, 0.3, 500])
     assert estimator.estimate_timing().epoch_seconds == pytest.approx(0.3, rel=0.1)
+
+
+def test_spread_grows_with_long_tasks(estimator):
+    estimator.record_task(240)
+    for _ in range(7):
+        estimator.record_epoch(240)
+        estimator.record_phase(PhaseSeconds(3, 2), REGISTRY_SIZE)
+    assert estimator.estimate_timing().spread_seconds == 30

@@ -184,6 +184,8 @@ def test_founders_download_the_initial_weights_from_a_node_that_is_no_founder(mo
 @pytest.mark.parametrize("is_finished", [True, False])
 def test_history_is_copied_from_the_last_node_of_a_finished_or_halted_run(is_finished):
     simulation = finish_run(5) if is_finished else start_mesh(62, node_count=5)
+    last_node = simulation.hosts[0].process.core  # It must hold the epoch that the ticket of `copy` names.
+    assert simulation.run_until(lambda: last_node.tip.state.epoch == simulation.monitor.latest_state.epoch)
     for host in simulation.hosts[1:]:
         simulation.stop_process(host)
     copy = admit_archive_node(simulation)

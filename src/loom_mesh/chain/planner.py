@@ -46,7 +46,9 @@ MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
 DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
 OVERLAP_CAP_SHARE = 0.45
 MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
+WAIT_BYTES_PER_SECOND = 70  # What keepalives, lookups and polls cost a public node among nodes behind NAT.
 NEIGHBOR_BYTES = 220  # Per window: queries, leases and the upkeep of the path.
+SUBMISSION_BYTES_PER_NODE = 6  # Received by an epoch's leader.
 BODY_COPY_COUNT = 3  # Sent by a relay.
 # A payload is worthwhile up to the fixed costs of an epoch: its round trips, and several times its control bytes.
 PAYLOAD_SECONDS = 2
@@ -191,6 +193,11 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     def overlap_traffic_bytes(self) -> int:
         """A fuller window gets no parts of later epochs, which leaves room to repair those of the next block."""
         return int(OVERLAP_CAP_SHARE * self.traffic_cap_bytes)
+
+    @property
+    def max_wait_seconds(self) -> float:
+        """In a longer epoch, the upkeep of paths through NAT leaves a public node no room for the exchange."""
+        return self.traffic_cap_bytes / 3 / WAIT_BYTES_PER_SECOND
 
     @property
     def max_sync_bytes(self) -> int:
@@ -362,6 +369,18 @@ def validate_group_count(mesh: MeshConfig, node_count: int) -> None:
         threshold = compute_threshold(node_count, _count_attesters(node_count, mesh.group_count), mesh)
         raise PlanError(
             f"{mesh.group_count=} leaves {node_count // mesh.group_count} nodes in a group, below {threshold=}"
+        )
+
+
+def check_window_fits(plan: Plan) -> None:
+    """Reject a plan for a new run if its worst node overfills a window, with the costs that `budget_bytes` omits."""
+    byte_count = sum(plan.budget_bytes.values()) + plan.exchange.upkeep_bytes
+    byte_count += SUBMISSION_BYTES_PER_NODE * plan.node_count
+    if byte_count > plan.usable_traffic_bytes:
+        raise PlanError(
+            f"the busiest of {plan.node_count} nodes needs {byte_count} bytes per epoch, but the traffic cap leaves "
+            f"{plan.usable_traffic_bytes}; set mesh.payload_bytes below {plan.exchange.payload_bytes}, "
+            "or raise mesh.traffic_fraction"
         )
 
 

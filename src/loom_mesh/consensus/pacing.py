@@ -21,8 +21,12 @@ class CommitPacer:
         self._paces: deque[float] = deque(maxlen=PACE_VALIDITY_EPOCHS + PACED_EPOCH_COUNT - 1)
 
     def record_vote(self, local: LocalState, epoch: int, time: float) -> None:
-        """A chain without a pace depends on each voter's own estimate."""
-        self._vote_times.append((epoch, time, local.timing.min_epoch_seconds))
+        """A chain without a pace depends on each voter's own estimate. With one, all voters wait equally long."""
+        seconds = self._get_pace_seconds(local) if min(self._paces, default=0) else local.timing.min_epoch_seconds
+        self._vote_times.append((epoch, time, seconds))
+
+    def _get_pace_seconds(self, local: LocalState) -> float:
+        return min(max(self._paces), MAX_PACE_EPOCHS * local.timing.epoch_seconds)
 
     def record_finalization(self, epoch: int, time: float) -> None:
         """This node held a lock in `epoch`, which was finalized by `time`. Only the first call counts."""
@@ -32,7 +36,7 @@ class CommitPacer:
     def open_epoch(self, local: LocalState) -> float:
         """Return the earliest time for a commit vote in the epoch after `local.state`."""
         self._paces.append(get_pace_seconds(local.state))
-        next_epoch, pace = local.state.epoch + 1, min(max(self._paces), MAX_PACE_EPOCHS * local.timing.epoch_seconds)
+        next_epoch, pace = local.state.epoch + 1, self._get_pace_seconds(local)
         leases = [(epoch, time, pace) for epoch, time in self._finalization_times if epoch < local.state.epoch]
         times = (
             time + (next_epoch - epoch) * MIN_EPOCH_SHARE * seconds

@@ -140,10 +140,23 @@ class EpochExchange:
         sketches = range(topology.group_count * topology.slice_count) if stage else outputs
         groups = (topology.get_role(output) for output in sketches if output not in self._announced_outputs)
         pending = [group for group in groups if not self._attested_mask >> group & 1]
-        task_count = len(pending) / len(sketches)
+        task_count, task_seconds = len(pending) / len(sketches), self._channel.task_seconds
         if not all(map(self._is_failing, set(pending))):
-            task_count = 1 + stage / 2 + TASKS_PER_PENDING_SHARE * min(task_count, 1 / 2)
-        return task_count * self._channel.task_seconds
+            extra_seconds = TASKS_PER_PENDING_SHARE * min(task_count, 1 / 2) * task_seconds
+            return (1 + stage / 2) * task_seconds + min(extra_seconds, self._compute_max_extra_seconds())
+        return task_count * task_seconds
+
+    def _compute_max_extra_seconds(self) -> float:
+        """Return how long after one task the public nodes can still afford the exchange."""
+        local, task_seconds = self._channel.local, self._channel.task_seconds
+        if 2 * len(local.state.roster.public_nodes) > len(local.state.registry):
+            return math.inf
+        return max(task_seconds / 2, local.plan.max_wait_seconds - task_seconds)
+
+    def _get_stage_start_time(self, stage: int) -> float:
+        """Return since when the mergers of `stage` have waited for tasks. Their receivers must not repeat that wait."""
+        latest_time = self._channel.finalization_time + self._channel.task_seconds
+        return min(self.start_time, latest_time) if stage else math.inf
 
     def _estimate_stage_seconds(self, stage: int) -> float:
         """An output of `stage` may have waited for its own inputs."""
@@ -294,6 +307,7 @@ class EpochExchange:
             functools.partial(self._list_unlikely_outputs, outputs),
             functools.partial(self._estimate_stage_seconds, stage),
             functools.partial(self._estimate_task_seconds, outputs),
+            functools.partial(self._get_stage_start_time, stage),
             request_output,
             on_due,
         )
@@ -312,7 +326,8 @@ class EpochExchange:
             is_replaced = latest.mergers[merge] != assignment.mergers[merge]
             return is_replaced or (assignment.epoch == state.epoch + 1 and state.merger_miss_counts.get(merge, 0) > 1)
         start_epoch = assignment.residual_start_epochs[role]
-        blocks = [item.commitments for item in state.recent[-min_count:] if item.assignment.epoch >= start_epoch]
+        epochs = range(start_epoch, assignment.epoch + 1)  # A later era may have fewer groups.
+        blocks = [item.commitments for item in state.recent[-min_count:] if item.assignment.epoch in epochs]
         is_reset_pending = latest.residual_start_epochs[role] > start_epoch
         return sum(not block[role] and (is_reset_pending or any(block)) for block in blocks) == min_count
 

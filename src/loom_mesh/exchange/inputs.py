@@ -23,17 +23,19 @@ class InputSet:
         list_unlikely_outputs: Callable[[], Set[int]],
         estimate_transfer_seconds: Callable[[], float],
         estimate_task_seconds: Callable[[], float],
+        get_stage_start_time: Callable[[], float],
         request_output: Callable[[int], None],
         on_due: Callable[[], None],
     ) -> None:
         """`routes` is by output. `on_due` is called once, when all have arrived or the deadline has passed.
 
-        Unlikely outputs get a shorter wait, and are requested only on evidence that they exist.
+        Unlikely outputs get a shorter wait, and are requested only on evidence that they exist. The wait for tasks
+        counts from `get_stage_start_time` at the latest.
         """
         self._channel, self._missing, self._outputs = channel, dict(routes), routes.keys()
         self._list_unlikely_outputs, self._unlikely_outputs = list_unlikely_outputs, list_unlikely_outputs()
         self._estimate_transfer_seconds, self._estimate_task_seconds = estimate_transfer_seconds, estimate_task_seconds
-        self._request_output, self._on_due = request_output, on_due
+        self._get_stage_start_time, self._request_output, self._on_due = get_stage_start_time, request_output, on_due
         self._epoch = next(iter(routes.values())).key.index
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
@@ -104,7 +106,7 @@ class InputSet:
         if self._epoch > channel.local.state.epoch + 1:  # Senders may have deferred the input.
             return math.inf
         return max(
-            max(self._start_time, channel.finalization_time) + task_seconds,
+            max(min(self._start_time, self._get_stage_start_time()), channel.finalization_time) + task_seconds,
             max(self._progress_time, channel.finalization_time) + transfer_seconds,
         )
 

@@ -363,6 +363,9 @@ class NodeCore:
         if instance and (instance.view or instance.has_timed_out):
             self.transport.budget.fund_repairs()
         is_stalled = self._is_finalizing or not is_in_first_round
+        if instance and instance.has_timed_out:
+            self._window.record_timeout()
+        self._window.refill_upkeep(is_stalled or is_overdue)
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)
         self.apply_stored_entries()

@@ -7,20 +7,34 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Clock
 
 MIN_PAUSE_EPOCHS = 12  # A shorter stall may be a slow epoch, which earns nothing.
+MIN_TIMEOUT_PERIODS = 3  # In nominal epochs. A node that timed out so long ago, and one usual epoch ago, is in a pause.
 RENEWAL_SHARE = 0.5  # Of the cap, per period or missed epoch. P5 allows the whole cap for each.
 
 
 class TrafficWindow:
     def __init__(self, clock: Clock, budget: TrafficBudget, plan: Plan, epoch: int) -> None:
         self._clock, self._budget, self._plan = clock, budget, plan
-        budget.epoch, self._upkeep_time = epoch, -math.inf
+        budget.epoch, self._upkeep_time, self._timeout_time = epoch, -math.inf, math.inf
         self._start_time, self._renewal_time, self._missed_epoch_count = clock.time(), math.inf, 0.0
 
     def start_window(self, epoch: int) -> None:
         """The mesh has just finalized `epoch`."""
         if epoch > self._budget.epoch:
             self._start_time, self._renewal_time, self._missed_epoch_count = self._clock.time(), math.inf, 0.0
+            self._timeout_time = math.inf
             self._budget.start_window(epoch)
+
+    def record_timeout(self) -> None:
+        """A round of views has passed without a block."""
+        self._timeout_time = min(self._timeout_time, self._clock.time())
+
+    def refill_upkeep(self, is_stalled: bool) -> None:
+        """Call regularly. An account's ceiling never stops the upkeep, and a full window only until `is_stalled`."""
+        now, period_seconds = self._clock.time(), self._plan.nominal_epoch_seconds
+        is_full = (self._budget.find_closed_account() or TrafficAccount.SYNC) < TrafficAccount.SYNC
+        if now >= self._upkeep_time and (is_stalled if is_full else now >= self._start_time + period_seconds):
+            self._upkeep_time = now + period_seconds
+            self._budget.refill_upkeep()
 
     def renew_allowance(self, epoch_seconds: float, certified_epoch: int) -> None:
         """Call regularly while the node is behind, or once a round of views has passed without a block."""
@@ -29,10 +43,8 @@ class TrafficWindow:
         if missed_epoch_count > self._missed_epoch_count:
             budget.extend_window(RENEWAL_SHARE * (missed_epoch_count - self._missed_epoch_count))
             self._missed_epoch_count = missed_epoch_count
-        if (budget.find_closed_account() or TrafficAccount.SYNC) < TrafficAccount.SYNC and now >= self._upkeep_time:
-            self._upkeep_time = now + self._plan.nominal_epoch_seconds
-            budget.refill_upkeep()
-        if now - self._start_time >= MIN_PAUSE_EPOCHS * epoch_seconds:
+        timeout_seconds = max(epoch_seconds, MIN_TIMEOUT_PERIODS * self._plan.nominal_epoch_seconds)
+        if now >= min(self._start_time + MIN_PAUSE_EPOCHS * epoch_seconds, self._timeout_time + timeout_seconds):
             period_seconds = max(self._plan.nominal_epoch_seconds, epoch_seconds)
             self._renewal_time = min(self._renewal_time, now + period_seconds)
         if now >= self._renewal_time:

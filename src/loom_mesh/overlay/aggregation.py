@@ -29,6 +29,7 @@ MAX_VERIFICATION_COUNT = 3 * MAX_REPORT_COUNT  # Per sender, range and epoch dur
 LOWEST_MARGIN = 0.45
 UPPER_MARGIN = 0.2
 RETRY_GROWTH = 1.5
+MIN_RETRIED_SHARE = 1 / 3  # Of a range.
 DEBOUNCE_HOPS = 2.0
 DEBOUNCE_GROWTH = 1.6  # Per report.
 
@@ -76,6 +77,7 @@ class Aggregation:
         self._digest_counts: Counter[tuple[int, int, int]] = Counter()
         self._senders: dict[tuple[int, int], ContributionSender] = {}  # By level and index.
         self._has_retries, self._is_redundant, self._is_persistent = bool(on_certificate), is_redundant, is_persistent
+        self._has_voted = False
         self._report_counts: Counter[tuple[int, int]] = Counter()
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
         self.tree = AggregationTree(len(committee), relays, topic)
@@ -98,6 +100,8 @@ class Aggregation:
             )
             self._start_retries(0, index, lambda: (vote, 1))
             self._get_sender(0, index).send_contribution(vote)
+            self._has_voted = True
+            self._start_report_retries()
 
     def handle_acknowledgement(self, node_id: int, message: Acknowledgement) -> bool:
         """Return whether `node_id` was unreachable before."""
@@ -182,7 +186,10 @@ class Aggregation:
     def _handle_improvement(self, level: int, index: int, digest: bytes) -> None:
         pool = self._pools[level, index][digest]
         if level < self.tree.root_level:
-            self._start_retries(level, index, functools.partial(self._build_report, level, index))
+            if self._has_voted or pool.signer_count >= MIN_RETRIED_SHARE * len(self.tree.get_range(level, index)):
+                self._start_report_retries()
+            else:  # A few early voters must not make every aggregator repeat its report to all others.
+                self._timers.schedule("retries", self._local.timing.epoch_seconds, self._start_report_retries)
             has_share = pool.signer_count * len(self._committee) >= self._threshold * len(
                 self.tree.get_range(level, index)
             )
@@ -225,6 +232,11 @@ class Aggregation:
             copy_count = self.tree.max_copy_count if self._is_redundant else self.tree.copy_counts[level + 1]
             self._senders[level, index] = ContributionSender(self._outbox, nodes, copy_count, self._send_contribution)
         return self._senders[level, index]
+
+    def _start_report_retries(self) -> None:
+        for level, index in self._pools:
+            if level < self.tree.root_level:
+                self._start_retries(level, index, functools.partial(self._build_report, level, index))
 
     def _start_retries(self, level: int, index: int, get_contribution: Callable[[], tuple[Contribution, int]]) -> None:
         if self._has_retries:

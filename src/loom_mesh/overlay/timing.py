@@ -22,6 +22,7 @@ FLOOR_FACTOR = 1.4
 MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
 MIN_EPOCH_SHARE = 0.65  # Of `min_epoch_seconds`: the fastest pace at which the next few epochs may be finalized.
 MAX_RETRY_EPOCHS = 2
+MIN_SPREAD_EPOCH_SHARE = 1 / 8  # Paths close during a long task, and the waits for slow groups differ with its length.
 
 
 def count_phase_hops(node_count: int) -> float:
@@ -116,6 +117,7 @@ class TimingEstimator:
                 self._plan.roofline_epoch_seconds / 2,
                 min(sorted(self._spread_samples)[2 * (len(self._spread_samples) - 1) // 3], epoch_seconds),
             )
+        spread_seconds = max(spread_seconds, MIN_SPREAD_EPOCH_SHARE * min(epoch_seconds, work_seconds))
         # After a few empty blocks, the evidence for a base would otherwise expire before the running task has ended.
         task_seconds = min(self._task_seconds, peer_seconds)
         # A measured hop includes the wait for voters with a slower pace, so it must not raise this node's pace.

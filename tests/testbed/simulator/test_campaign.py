@@ -29,10 +29,8 @@ def test_node_that_never_catches_up_fails_the_recovery_check():
     assert {violation.invariant for violation in simulation.monitor.records.violations} == {"recovery"}
 
 
-def test_long_tasks_behind_nat_do_not_stall_the_mesh(request):
+def test_long_tasks_behind_nat_do_not_stall_the_mesh():
     simulation = BoundedFaultSimulation(SCENARIO_FAMILIES["home_long_tasks"](200002))
     simulation.check_recovery()
     invariants = {violation.invariant for violation in simulation.monitor.records.violations}
-    assert invariants <= {"liveness", "traffic"}
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: long tasks behind NAT stall"))
-    assert "liveness" not in invariants
+    assert invariants <= {"traffic"}

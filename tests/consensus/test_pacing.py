@@ -1,0 +1,18 @@
+from types import SimpleNamespace
+
+import pytest
+
+from loom_mesh.consensus.pacing import CommitPacer
+from loom_mesh.overlay.timing import MIN_EPOCH_SHARE
+
+
+@pytest.mark.parametrize("pace_seconds", [0, 150])
+@pytest.mark.parametrize("own_seconds", [100, 240])
+def test_voter_waits_for_its_own_estimate_only_while_the_chain_has_no_pace(own_seconds, pace_seconds):
+    state = SimpleNamespace(epoch=9, pace_declarations=(1000 * pace_seconds,) * 7 if pace_seconds else ())
+    local = SimpleNamespace(state=state, timing=SimpleNamespace(epoch_seconds=240, min_epoch_seconds=own_seconds))
+    pacer = CommitPacer()
+    pacer.open_epoch(local)
+    pacer.record_vote(local, epoch=10, time=0)
+    state.epoch = 10
+    assert pacer.open_epoch(local) == MIN_EPOCH_SHARE * (pace_seconds or own_seconds)
