@@ -7,11 +7,13 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW, SECONDS_PER_DAY, Plan
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.overlay.timing import TimingEstimator
+from loom_mesh.sync.server import MIN_LIMITED_SERVER_COUNT
 
 DEFAULT_TOKENS_PER_SECOND = 5000  # One GPU on the 1.3B model.
 OVERHEAD_SECONDS_PER_PARAMETER = 4 / 1.3e9  # Sketching, applying and hashing, on 8 cores.
 LINK_UTILIZATION = 0.5  # Uneven links, repairs and silent attackers take the rest.
 TRANSFER_FACTOR = 3  # From the release of the sketches until a quorum holds the delta, in roofline epoch times.
+QUEUEING_FACTOR = 1.6  # What parts on the same links add to the two vote phases, in roofline epoch times.
 
 
 class Forecast(NamedTuple):
@@ -47,9 +49,15 @@ def estimate_run(config: RunConfig, plan: Plan, tokens_per_second: float = DEFAU
         "mesh.pipeline_depth": (compute_seconds + latency_seconds) / mesh.pipeline_depth,
         "mesh.daily_traffic_bytes": plan.min_epoch_seconds,
     }
+    queueing_seconds = QUEUEING_FACTOR * plan.roofline_epoch_seconds
+    name = "uplinks" if queueing_seconds > consensus_seconds else "consensus"
+    limits[name] = max(limits[name], consensus_seconds + queueing_seconds)
     # A newcomer gets what one traffic cap leaves per epoch, from the unused uplinks, and must outrun the deltas.
     epoch_seconds, sent_bytes = max(limits.values()), plan.roofline_epoch_seconds * uplink
-    spare_bytes = min(plan.traffic_cap_bytes, plan.node_count * (uplink * epoch_seconds - sent_bytes))
+    server_bytes = uplink * epoch_seconds - sent_bytes
+    if plan.node_count >= MIN_LIMITED_SERVER_COUNT:
+        server_bytes = min(server_bytes, plan.max_sync_bytes)
+    spare_bytes = min(plan.usable_traffic_bytes, plan.node_count * server_bytes)
     checkpoint_bytes = estimate_memory(config.model, config.training, mesh.pipeline_depth).checkpoint_bytes
     gained_bytes = spare_bytes - plan.exchange.delta_bytes
     join_seconds = epoch_seconds * checkpoint_bytes / gained_bytes if gained_bytes > 0 else math.inf

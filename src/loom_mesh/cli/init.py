@@ -6,6 +6,7 @@ import secrets
 import msgspec
 
 from loom_mesh.chain.genesis import Member, create_genesis
+from loom_mesh.chain.planner import check_window_fits
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
@@ -49,6 +50,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     secret = read_key_file(key_path) if key_path.exists() else secrets.token_bytes(SECRET_BYTES)
     genesis = create_genesis(config, NodeKey(secret).public_key, members, secrets.token_bytes(SECRET_BYTES))
+    check_window_fits(genesis.plan)
     if not key_path.exists():
         create_key_file(key_path, secret)
     write_json(genesis_path, genesis, is_exclusive=True)

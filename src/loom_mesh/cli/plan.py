@@ -6,7 +6,7 @@ from pathlib import Path
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, create_plan
+from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, check_window_fits, create_plan
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
@@ -39,6 +39,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     scenario_speed = config.cpu.tokens_per_second if isinstance(config, Scenario) else None
     speed = arguments.tokens_per_second or scenario_speed or DEFAULT_TOKENS_PER_SECOND
     print_fields(list_plan_fields(config, plan) + list_forecast_fields(config, plan, speed))
+    check_window_fits(plan)
     return 0
 
 
@@ -46,6 +47,7 @@ def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
     if path.suffix.lower() == ".json":
         genesis = read_json(path, Genesis)
         config = replace_node_count(genesis.config, node_count or len(genesis.members), path)
+        return config, create_plan(config, len(genesis.members), genesis.version)
     elif parse_toml(path).keys() >= {"node_count", "duration_epochs"}:
         scenario = read_scenario(path, [f"mesh.expected_node_count={node_count}"] if node_count else [])
         return scenario, create_plan(scenario, scenario.node_count)

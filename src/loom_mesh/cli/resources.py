@@ -18,6 +18,8 @@ _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_e
 _INTERPRETER_BYTES = 300_000_000
 # One more is the base of an audit, and a new snapshot is complete before an old one is deleted.
 _EXTRA_SNAPSHOT_COUNT = MAX_REQUESTED_SNAPSHOT_COUNT + 2
+# A longer run also keeps that of epoch 0, the bases of a pending audit and of the residuals, and two adopted ones.
+_OLD_SNAPSHOT_COUNT = 5
 _STATE_BYTES_PER_NODE = 400
 _TYPICAL_BODY_BYTES = 4096
 _EVENT_LOG_BYTES = 32 << 20
@@ -44,7 +46,8 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     """For a node that takes part in all `epoch_count` epochs."""
     layout = StorageLayout(config, plan)
     checkpoint_bytes = estimate_memory(config.model, config.training, config.mesh.pipeline_depth).checkpoint_bytes
-    snapshot_bytes = (layout.retained_snapshot_count + _EXTRA_SNAPSHOT_COUNT) * checkpoint_bytes
+    old_count = min(_OLD_SNAPSHOT_COUNT, epoch_count // config.mesh.snapshot_interval_epochs)
+    snapshot_bytes = (layout.retained_snapshot_count + _EXTRA_SNAPSHOT_COUNT + old_count) * checkpoint_bytes
     entry_bytes = plan.entry_bytes - plan.body_bytes + min(plan.body_bytes, _TYPICAL_BODY_BYTES)
     ledger_bytes = epoch_count * (entry_bytes + _STATE_BYTES_PER_NODE * plan.node_count // layout.segment_epochs)
     old_count = layout.find_retention_start(epoch_count)
