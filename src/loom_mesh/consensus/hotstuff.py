@@ -398,8 +398,14 @@ class Consensus:
             if log.lock:
                 self._outbox.emit(FetchBlock(log.lock, send))
             elif view < VIEWS_PER_ROUND:
-                # If the previous block got this node's vote but no quorum, too few nodes can get its delta.
-                self._outbox.emit(BuildBlock(view, log.prepared_view > 0, send))
+                self._outbox.emit(BuildBlock(view, self._should_omit_delta(view), send))
+
+    def _should_omit_delta(self, view: int) -> bool:
+        """If the previous block got this node's vote but no quorum, too few nodes can get its delta.
+
+        After a failed round, the last leader takes no risk: default blocks evict nobody, so churn would end the quorum.
+        """
+        return self.log.prepared_view > 0 or (view == VIEWS_PER_ROUND - 1 and self._aggregators.failed_round_count > 0)
 
     def _has_many_newcomers(self) -> bool:
         """Nodes that joined during the era have no scheduled parents. A proposal makes them request the delta."""
