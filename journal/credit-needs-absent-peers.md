@@ -26,7 +26,7 @@ And in gossip rounds a block can merge a group without its commitment; see [miss
 **Cost (calculated).** About 120 bytes per proof. The state holds about 25 bytes for each update with an uncredited member,
 up to 100 kB with 64 groups. A false proof needs a second preimage of 64 bits before the period expires, and gains only credit.
 
-**Still open.** Protocol 1 has no proofs. A node that stays offline until its period expires, 20 to 35 epochs after it
-closes, forfeits it. The chain would have to keep every commitment and credit mask for an unbounded time.
+**Still open.** Protocol 1 has no proofs. [A later fix](absent-member-loses-credit.md) covers a node that stays offline, and changes
+the commitment.
 
 **Tests.** `tests/membership/test_simulated_credit.py`, `tests/chain/test_result_proofs.py`.
