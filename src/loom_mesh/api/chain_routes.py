@@ -16,6 +16,7 @@ from loom_mesh.api.history import History, NodeView, RetiredRunView
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response
 from loom_mesh.chain.state import ChainState
 from loom_mesh.learning.interface import Learner, count_checkpoint_bytes
+from loom_mesh.migration.released_archive import ReleasedArchive
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
 MAX_HISTORY_REQUEST_COUNT = 16  # Transfers and waiting requests together.
@@ -39,6 +40,12 @@ class ChainRoutes:
     async def route_request(self, route: list[str], resources: contextlib.AsyncExitStack) -> Response | None:
         """`route` holds the segments of the path, and then the query's values. Return None for another route."""
         state = self._node.state if isinstance(self._node, RetiredRunView) else self._node.tip.state
+        if isinstance(archive := self._node.archive, ReleasedArchive) and "parts" not in route:
+            if route == ["v1", "genesis"]:
+                return await self.run_job(lambda: create_json_response(archive.ledger.genesis))
+            if route != ["v1", "ledger"]:
+                return None
+            return await self.run_job(lambda: Response(msgspec.msgpack.encode(archive.ledger)))
         match route:
             case ["v1", "genesis"]:
                 return await self.run_job(lambda: create_json_response(self._genesis))

@@ -6,6 +6,7 @@ import functools
 from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
+from loom_mesh.api.http_client import fetch_json
 from loom_mesh.audit.ledger import ChainSource, load_verified_state
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
@@ -14,11 +15,12 @@ from loom_mesh.chain.records import hash_block
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
+from loom_mesh.cli.remote_released_run import RemoteReleasedRun
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.migration.records import RELEASED_VERSION
 from loom_mesh.migration.records import Genesis as ReleasedGenesis
 from loom_mesh.migration.released_run import ReleasedRun
-from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
 from loom_mesh.node.first_start import is_local_store
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
@@ -136,11 +138,14 @@ def _open_store(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
         yield run
 
 
-def _open_url(url: str, run_id: str | None) -> RemoteArchive:
+def _open_url(url: str, run_id: str | None) -> RemoteArchive | ReleasedRun:
     """Select `run_id` among the runs that the node's own continues."""
     source = RemoteArchive(url)
     while run_id and get_run_id(source).hex() != run_id.lower() and (predecessor := source.rules.genesis.predecessor):
-        earlier = RemoteArchive(f"{url.rstrip('/')}/runs/{predecessor.run_id.hex()}")
+        earlier_url = f"{url.rstrip('/')}/runs/{predecessor.run_id.hex()}"
+        if fetch_json(earlier_url, "/v1/genesis", GenesisHeader).version == RELEASED_VERSION:
+            return RemoteReleasedRun(earlier_url)
+        earlier = RemoteArchive(earlier_url)
         if get_run_id(earlier) != predecessor.run_id:
             break
         source = earlier

@@ -1,28 +1,40 @@
 """Opens the runs that migrations have left in a data directory, so that the node serves them."""
 
 import contextlib
+import itertools
 import logging
 
-from loom_mesh.chain.genesis import INITIAL_UPGRADES
+import msgspec
+
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.migration import records
+from loom_mesh.migration.released_archive import ReleasedArchive, ReleasedLedger
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.interface import Store
 
 logger = logging.getLogger(__name__)
 
 
+def _open_archive(directory: DataDirectory, store: Store) -> tuple[bytes, Archive]:
+    if directory.read_genesis_header().version != records.RELEASED_VERSION:
+        return (genesis := read_genesis(directory)).run_id, Archive(ChainRules(genesis), store)
+    released = msgspec.json.decode(directory.genesis_path.read_text(encoding="utf-8-sig"), type=records.Genesis)
+    values = itertools.takewhile(bool, (store.read_record(f"entry/{epoch}") or b"" for epoch in itertools.count(1)))
+    ledger = ReleasedLedger(released, tuple(msgspec.msgpack.decode(item, type=records.LedgerEntry) for item in values))
+    return released.run_id, ReleasedArchive(ChainRules(read_genesis(DataDirectory(directory.path))), store, ledger)
+
+
 def open_retired_archives(directory: DataDirectory, resources: contextlib.ExitStack) -> dict[bytes, Archive]:
     """Return read-only archives by run id. The node fetches an unreadable run from its peers."""
-    archives = {}
+    archives = []
     for _ in directory.path.glob("genesis-*.json"):
         if (predecessor := directory.find_predecessor()) is None:
             break
         directory = predecessor
         try:
-            if directory.read_genesis_header().version in INITIAL_UPGRADES:
-                genesis, store = read_genesis(directory), resources.enter_context(directory.open_store(read_only=True))
-                archives[genesis.run_id] = Archive(ChainRules(genesis), store)
+            archives.append(_open_archive(directory, resources.enter_context(directory.open_store(read_only=True))))
         except (OSError, ValueError) as error:
             logger.warning("cannot open the retired run of %s: %s", directory.genesis_path, error)
-    return archives
+    return dict(archives)

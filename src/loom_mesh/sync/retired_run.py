@@ -4,19 +4,22 @@ The current registry holds them. Each retired run has its own state machines, wh
 """
 
 import dataclasses
+import functools
 from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Predecessor
+from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.network.messages import CustodyQuery, CustodyReport, HistoryMessage, RetiredRunMessage
 from loom_mesh.overlay.chunk_server import ChunkServer
-from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, WriteValues
+from loom_mesh.overlay.effects import CancelMessages, Effect, JobQueue, Outbox, RecordEvent, SendMessage, WriteValues
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.storage.archive import Archive, decode_value
@@ -29,13 +32,26 @@ from loom_mesh.sync.history import History
 from loom_mesh.sync.history_server import HistoryServer
 from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.run_summary import SUMMARY_STREAM, SummaryDownload, create_summary, split_summary, verify_summary
+from loom_mesh.sync.run_summary import (
+    SUMMARY_STREAM,
+    SummaryDownload,
+    create_summary,
+    decode_released_ledger,
+    is_valid_summary,
+    split_summary,
+    verify_summary,
+)
 from loom_mesh.sync.streams import Stream
 
 SUMMARY_KEY = "summary"
 SUMMARY_TIMEOUT_TICKS = 8  # Without progress for this long, another peer is asked for the root.
 SUMMARY_ATTEMPT_COUNT = 3  # After so many, the run counts as unobtainable.
 SUMMARY_RETRY_TICKS = 64  # Between later attempts.
+
+
+def count_max_blob_bytes(plan: Plan, is_successor: bool) -> int:
+    """The plan of a retired run can have larger parts than its successor's."""
+    return max(plan.delta_part_bytes, plan.chunk_bytes, is_successor * plan.old_delta_bytes)
 
 
 @dataclasses.dataclass
@@ -102,7 +118,10 @@ class RetiredEpochs:
         channels: Mapping[Stream, Channel],
     ) -> None:
         key, budget, inventory = current.local.key.transport_key, current.transport.budget, Inventory(outbox, archive)
-        self.archive, self.ledger = archive, ledger
+        self.archive, self.ledger, genesis = archive, ledger, archive.rules.genesis
+        chunk_bytes = genesis.plan.chunk_bytes if genesis.predecessor else 0  # Of its initial weights.
+        max_bytes = max(archive.layout.part_bytes, genesis.plan.entry_bytes, chunk_bytes)
+        self.is_transferable = max_bytes <= count_max_blob_bytes(current.local.plan, is_successor=True)
         self.history = History(outbox, key, archive, ledger, inventory, channels, current.keeps_history)
         self.server = HistoryServer(outbox, current.transport, archive, key)
         self.custody_server = CustodyServer(outbox, budget, ledger, inventory, self.history)
@@ -128,8 +147,8 @@ class RetiredRun:
         self._summary_server = ChunkServer(
             outbox, transport, account, Peer, lambda _, key: self._summary_chunks.get(key), lambda _: Priority.BULK
         )
-        self._download = SummaryDownload(self.channels[SUMMARY_STREAM], self._store_summary)
-        self._has_started_download = self._is_leaving = False
+        self._download = SummaryDownload(self.channels[SUMMARY_STREAM], self._verify_download)
+        self._has_started_download = self._is_verifying = self._is_leaving = False
         self.epochs: RetiredEpochs | None = None
         self.earlier_run: RetiredRun | None = None
         if not self._open_run(decode_value(self._store.read_record(SUMMARY_KEY) or b"", bytes) or b"") and original:
@@ -147,7 +166,8 @@ class RetiredRun:
         self._download.cancel()
         if self.epochs:
             self.epochs.custody_server.is_leaving = True
-            self.epochs.handover.start()
+            if self.epochs.is_transferable:
+                self.epochs.handover.start()
 
     def start_window(self) -> None:
         local = self._current.local
@@ -161,7 +181,7 @@ class RetiredRun:
         if self.epochs:
             self.epochs.history.responsive_peers = responsive_peers
             self.epochs.history.handle_tick(sources)
-        elif not self._is_leaving:
+        elif not (self._is_leaving or self._is_verifying):
             channel, idle_count = self.channels[SUMMARY_STREAM], self._download.idle_tick_count
             channel.set_sources([*responsive_peers, *sources])
             channel.resolver.reset_backoff(SUMMARY_STREAM)
@@ -181,7 +201,7 @@ class RetiredRun:
                 self.channels[Stream(key.stream)].resolver.handle_message(sender, message)
             case ChunkRequest(key) if key.stream == SUMMARY_STREAM:
                 self._summary_server.handle_request(sender, message)
-            case ChunkRequest(key) if epochs and key.stream in self.channels:
+            case ChunkRequest(key) if epochs and epochs.is_transferable and key.stream in self.channels:
                 epochs.server.handle_request(sender, message)
             case CustodyQuery() if epochs:
                 epochs.handover.handle_message(sender, message)
@@ -198,17 +218,34 @@ class RetiredRun:
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         return self.epochs.server.count_reserved_bytes(key) if self.epochs else 0
 
-    def _store_summary(self, summary: bytes) -> bool:
-        if is_valid := self._open_run(summary):
+    def _verify_download(self, summary: bytes) -> None:
+        def handle_result(is_valid: bool) -> None:
+            self._is_verifying = False
+            if self._is_leaving:
+                return
+            if is_valid:
+                self._store_summary(summary)
+            else:
+                self._download.start()
+
+        self._is_verifying = True
+        job = functools.partial(is_valid_summary, summary, self._predecessor)
+        self._outbox.submit_job(JobQueue.SNAPSHOT, job, handle_result)
+
+    def _store_summary(self, summary: bytes) -> None:
+        if self._open_run(summary):
             self._outbox.write_values({SUMMARY_KEY: summary})
-        return is_valid
 
     def _open_run(self, summary: bytes) -> bool:
         """Return whether `summary` is valid."""
-        if (verified := verify_summary(summary, self._predecessor)) is None:
+        current = self._current
+        if verified := verify_summary(summary, self._predecessor):
+            archive = Archive(ChainRules(verified[0], current.local.rules.scheme), self._store)
+        elif released := decode_released_ledger(summary, self._predecessor):
+            archive = ReleasedArchive(current.local.rules, self._store, released)
+        else:
             return False
-        (genesis, history_peaks), current = verified, self._current
-        archive = Archive(ChainRules(genesis, current.local.rules.scheme), self._store)
+        genesis, history_peaks = archive.rules.genesis, verified[1] if verified else ()
         ledger = _RetiredLedger(current.ledger, self._predecessor.epoch, history_peaks)
         self.epochs = RetiredEpochs(current, self._outbox, archive, ledger, self.channels)
         self._summary_chunks = split_summary(summary)

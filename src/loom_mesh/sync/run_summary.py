@@ -15,6 +15,7 @@ from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf, hash_peaks
+from loom_mesh.migration.released_archive import ReleasedArchive, ReleasedLedger
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.storage.archive import Archive, decode_value
 from loom_mesh.sync.compression import compress_blob
@@ -22,7 +23,7 @@ from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.streams import Stream
 
 SUMMARY_STREAM = Stream.BLOCK
-MAX_SUMMARY_BLOB_COUNT = 2048  # Enough for a genesis with 20,000 founders.
+MAX_SUMMARY_BLOB_COUNT = 2048  # Enough for a genesis with 20,000 founders, or about 10,000 entries of version 2.
 
 
 class _RunSummary(Record, frozen=True):
@@ -33,6 +34,9 @@ class _RunSummary(Record, frozen=True):
 
 def create_summary(archive: Archive, predecessor: Predecessor) -> bytes | None:
     """Return None if `archive` lacks the epoch that the successor continues."""
+    if isinstance(archive, ReleasedArchive):
+        data = msgspec.msgpack.encode(replace(archive.ledger, entries=archive.ledger.entries[: predecessor.epoch]))
+        return data if len(split_summary(data)) <= MAX_SUMMARY_BLOB_COUNT else None
     summary = _RunSummary(msgspec.msgpack.encode(archive.rules.genesis, order="deterministic"), None, ())
     with contextlib.suppress(ChainError):
         if epoch := predecessor.epoch:
@@ -56,6 +60,19 @@ def verify_summary(data: bytes, predecessor: Predecessor) -> tuple[Genesis, tupl
     return (genesis, append_leaf(peaks, block.epoch, predecessor.block_hash)) if is_valid else None
 
 
+def decode_released_ledger(data: bytes, predecessor: Predecessor) -> ReleasedLedger | None:
+    """The summary of genesis version 2 is the ledger. This checks only its first and last hash."""
+    ledger = decode_value(data, ReleasedLedger)
+    hashes = ledger and (ledger.genesis.run_id, ledger.compute_last_hash())
+    return ledger if hashes == (predecessor.run_id, predecessor.block_hash) else None
+
+
+def is_valid_summary(data: bytes, predecessor: Predecessor) -> bool:
+    """It can take a minute."""
+    ledger = decode_released_ledger(data, predecessor)
+    return ledger.verify_entries() if ledger else verify_summary(data, predecessor) is not None
+
+
 def split_summary(data: bytes) -> dict[ChunkKey, bytes]:
     """Return the chunks to serve. The key without a digest yields the root of their tree."""
     blobs = [*map(bytes, split_chunks([data], STATE_CHUNK_BYTES)), *build_index_blobs([data], STATE_CHUNK_BYTES)]
@@ -64,10 +81,10 @@ def split_summary(data: bytes) -> dict[ChunkKey, bytes]:
 
 
 class SummaryDownload:
-    """One peer names the root, so the download is bounded, and `accept` verifies it at the end."""
+    """One peer names the root, so the download is bounded. The owner verifies the result, or starts again."""
 
-    def __init__(self, channel: Channel, accept: Callable[[bytes], bool]) -> None:
-        self._channel, self._accept = channel, accept
+    def __init__(self, channel: Channel, on_done: Callable[[bytes], None]) -> None:
+        self._channel, self._on_done = channel, on_done
         self._blobs: dict[bytes, bytes] = {}
         self._source = self._root = b""
         self.idle_tick_count = 0  # The owner increments it.
@@ -110,5 +127,4 @@ class SummaryDownload:
             return
         except (ValueError, RecursionError):
             data = b""
-        if not self._accept(data):
-            self.start()
+        self._on_done(data)
