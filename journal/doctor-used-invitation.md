@@ -4,7 +4,7 @@
 
 **Cause.** Only the chain state lists used invitations, and a key that is not admitted cannot download it.
 
-**Fix.** The doctor sends an `InvitationQuery` to up to eight peers, and takes the most frequent report. That also says whether this
+**Fix.** The doctor sends an `InvitationQuery` to the peers that answer its poll, and takes the most frequent report. That also says whether this
 key has joined, so a restored node's own invitation passes. Reports share the rate limit of admission refusals.
 
 Sending a `TicketProof` for the doctor's one-time key was rejected: an invitation admits two keys at a time, so two checks would delay the node.

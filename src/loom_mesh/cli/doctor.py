@@ -18,10 +18,12 @@ from loom_mesh import __version__
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.cli import resources
+from loom_mesh.cli.data_copies import verify_data_copies
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
 from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
 from loom_mesh.cli.node_files import (
+    PeerList,
     RunFiles,
     add_node_options,
     check_admission,
@@ -34,8 +36,6 @@ from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_add
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
-from loom_mesh.learning.data.dataset import list_locations, pin_data_config
-from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.network.interface import Contact, NetworkStatus
@@ -46,11 +46,12 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import has_run_started
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.known_mesh import read_known_mesh
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.machine_limits import measure_available_memory_bytes
 
 SPEED_TEST_SECONDS = 3.0
-MAX_POLLED_PEER_COUNT = 8
+MAX_POLLED_PEER_COUNT = 32  # Above the count in known-mesh.json, all of which may have left.
 
 
 class Finding(NamedTuple):
@@ -114,11 +115,12 @@ class Doctor:
         return Finding("warn", f"{text}, but {explanation}") if explanation else Finding("ok", text)
 
     def _check_data(self, genesis: Genesis) -> Finding:
-        config = genesis.config.data
-        if config.source == "synthetic" or is_url(location := list_locations(config, self._list_data_locations())[0]):
+        results = verify_data_copies(genesis, self._directory, self._list_data_locations())
+        if not results:
             return Finding("ok", "there is no local copy to verify")
-        pin_data_config(msgspec.structs.replace(config, location=location, mirrors=()), show_progress=True)
-        return Finding("ok", f"all training data in {location} is intact")
+        if unverified := [str(path) for path, is_verified in results.items() if not is_verified]:
+            return Finding("warn", f"cannot verify {', '.join(unverified)}: it holds no data that this node knows of")
+        return Finding("ok", f"all training data in {' and '.join(map(str, results))} is intact")
 
     def _check_key(self) -> Finding:
         path = self._directory.key_path
@@ -283,6 +285,9 @@ class Doctor:
         )
 
     def _list_peers(self, files: RunFiles) -> list[Contact]:
+        """Return the peers of --peer, then those of the node's latest run, then the ticket's."""
+        if known := read_known_mesh(self._directory):
+            files = files._replace(peers=PeerList((*known.peers, *files.peers.entries)))
         return list(map(resolve_peer, list_bootstrap_peers(files, self._arguments.peer)))
 
     def _is_node_running(self) -> bool:

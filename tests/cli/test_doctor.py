@@ -1,0 +1,51 @@
+"""`loom doctor` checks the data and the peers that the node uses now, and not only those of its genesis."""
+
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.records import ChangeTraining, Steering
+from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.cli import doctor
+from loom_mesh.cli.main import create_parser
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import pin_data_config
+from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
+
+
+def run_check(check_name, chain, options=""):
+    arguments = ["doctor", "--data-directory", str(chain.directory.path), *options.split()]
+    checks = doctor.Doctor(create_parser("doctor").parse_args(arguments)).iterate_checks()
+    return [check() for name, check in checks if name in ("version", check_name)][-1]
+
+
+@pytest.mark.parametrize("is_change_stored", [True, False])
+def test_truncated_copy_of_steered_data_fails(run_loom, create_stored_chain, is_change_stored):
+    chain = create_stored_chain()
+    Path("new.txt").write_text("value = 1\n" * 1000)
+    assert run_loom("data prepare new.txt --output-directory original").exit_status == 0
+    if is_change_stored:
+        steering = Steering(1, 0, ChangeTraining(data=pin_data_config(DataConfig("shards", "original"))))
+        signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
+        chain.append_epoch(body=(replace(steering, signatures=((0, signature),)),))
+    shutil.move("original", "copy")
+    assert run_check("data", chain, "--training-data copy").level == "ok"
+    for path in Path("copy").glob("shards/*.bin"):
+        path.write_bytes(path.read_bytes()[:100])
+    for options in ["--training-data copy", *[""] * is_change_stored]:
+        with pytest.raises((ValueError, OSError), match="copy" if options else "original"):
+            run_check("data", chain, options)
+
+
+def test_known_peers_replace_departed_founders(run_loom, create_stored_chain, monkeypatch):
+    def poll_known_peer(genesis, peers):
+        return {peer.transport_key: 9 for peer in peers if peer.transport_key == bytes(32)}
+
+    chain = create_stored_chain()
+    known = KnownMesh(chain.genesis.seed, 9, bytes(32), ((bytes(32), ("127.0.0.1", 9)),))
+    chain.directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
+    monkeypatch.setattr(doctor, "poll_peers", poll_known_peer)
+    assert run_check("peers", chain).level == "ok"
