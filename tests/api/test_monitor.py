@@ -13,8 +13,10 @@ from loom_mesh.api.http_client import fetch_json, stream_response
 from loom_mesh.api.metrics import format_metrics
 from loom_mesh.api.monitor import Monitor, limit_time_share
 from loom_mesh.api.status import NodeStatus
+from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
 from loom_mesh.cli.main import main
+from loom_mesh.learning.data.config import DataConfig
 
 
 @pytest.fixture(autouse=True)
@@ -239,3 +241,12 @@ def test_tip_is_evaluated_once_the_node_has_caught_up_without_a_new_epoch(create
             return monitor.get_status().training.loss_epoch
 
     assert asyncio.run(wait_for_loss()) == 1
+
+
+def test_rising_loss_after_a_change_of_data_names_both_causes(create_stored_chain, start_api, monkeypatch):
+    chain, losses = create_stored_chain().append_epochs(1), [5.5, 7.5]
+    state = replace(chain.tip.state, controls=replace(chain.tip.state.controls, data=DataConfig(seed=1)))
+    chain.tips.append(Tip(state, chain.tip.checkpoint))
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
+    training = wait_for_training(start_api(chain, loss_interval_epochs=1), lambda training: training.loss)
+    assert "or forgets the original data" in training.alarms["divergence"]

@@ -89,3 +89,11 @@ def test_wait_for_an_unobtainable_epoch_ends_and_a_later_request_waits_again():
     requests = [(0, 5, True), (40, 5, True), (70, 5, False), (70, 6, True), (200, 5, True)]
     for outbox.time.return_value, epoch, expected in requests:
         assert extend_wait(epoch) == expected
+
+
+def test_suspension_during_a_job_does_not_block_old_epochs_for_hours(monkeypatch):
+    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds, process_time=lambda: 0.0)
+    monkeypatch.setattr(restoration, "time", clock)
+    with (budget := restoration.TimeBudget()).charge_time():
+        clock.seconds += 8 * 3600
+    assert budget.get_throttle_seconds() <= 120

@@ -225,7 +225,9 @@ def test_replay_stops_after_its_burst_until_the_budget_refills(stored_chain, sta
             yield 0
 
     monkeypatch.setattr(restoration, "restore_deltas", restore_deltas)
-    monkeypatch.setattr(restoration, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(
+        restoration, "time", SimpleNamespace(monotonic=lambda: clock.seconds, process_time=lambda: clock.seconds)
+    )
     monkeypatch.setattr(history, "RESTORATION_TIMEOUT_SECONDS", 0.1)
     url, path = start_api(stored_chain), delete_part(stored_chain, 1)
     refill_seconds = restoration.REPLAY_BURST_SECONDS / restoration.REPLAY_TIME_SHARE

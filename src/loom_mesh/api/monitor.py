@@ -103,8 +103,9 @@ class Monitor:
                 f"the model diverges: its outputs are not finite at epoch {loss_epoch}; tell the run's operator"
             )
         elif loss is not None and loss_epoch and loss > DIVERGENCE_RATIO * lowest_loss:
+            cause = "diverges, or forgets the original data after a change" if state.controls.data else "diverges"
             alarms["divergence"] = (
-                f"the model diverges: the validation loss rose from {lowest_loss:.3f} to {loss:.3f} at epoch "
+                f"the model {cause}: the validation loss rose from {lowest_loss:.3f} to {loss:.3f} at epoch "
                 f"{loss_epoch}; tell the run's operator"
             )
         if merged_counts[-EMPTY_BLOCK_ALARM_COUNT:] == [0] * EMPTY_BLOCK_ALARM_COUNT:

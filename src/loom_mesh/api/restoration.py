@@ -17,6 +17,7 @@ from loom_mesh.storage.archive import Archive
 # All requests together recompute old epochs for a burst, and then for this share of one thread's time.
 REPLAY_TIME_SHARE = 0.25
 REPLAY_BURST_SECONDS = 30.0
+MAX_CHARGED_IDLE_SECONDS = 60.0  # Per job, since the process may have been suspended.
 REPLAY_IDLE_TIMEOUT_SECONDS = 600.0  # Then the replay's checkpoint and residuals are freed. Its deltas stay stored.
 POLL_INTERVAL_SECONDS = 0.5
 
@@ -37,11 +38,12 @@ class TimeBudget:
 
     @contextlib.contextmanager
     def charge_time(self) -> Iterator[None]:
-        start_time = time.monotonic()
+        start_time, start_cpu_time = time.monotonic(), time.process_time()
         try:
             yield
         finally:
-            refill_seconds = (time.monotonic() - start_time) / REPLAY_TIME_SHARE
+            limit_seconds = max(time.process_time() - start_cpu_time, MAX_CHARGED_IDLE_SECONDS)
+            refill_seconds = min(time.monotonic() - start_time, limit_seconds) / REPLAY_TIME_SHARE
             with self._lock:
                 self._refill_time = max(self._refill_time, start_time) + refill_seconds
 
