@@ -10,7 +10,7 @@ continues. A second migration also dropped the `--config` of the first.
 
 **Fix.** `migrate` uses the old store only if it reaches that epoch, and then defaults to the replaced successor's settings. Otherwise
 it continues the successor itself at epoch 0, or refuses if the node lacks its weights. Readers fall back only to a store that ends exactly
-at that epoch, and not past an adoption.
+at that epoch, and not past an adoption. `credits` and `steer show`, which cannot read genesis version 2, never fall back to it.
 
 Always continuing the successor was rejected: a node that is ahead could no longer repair a migration that began on the wrong node.
 

@@ -158,6 +158,12 @@ def test_migration_that_crashes_at_any_sync_loses_nothing_and_can_be_repeated(
     assert crash_index >= 6 and len(genesis_ids) == 1
 
 
+@pytest.mark.parametrize("command", ["credits", "steer show"])
+def test_successor_without_a_block_shows_its_inherited_state(directory, run_loom, command):
+    assert run_loom("migrate --device numpy", directory.path).exit_status == 0
+    assert (result := run_loom(command, directory.path)).exit_status == 0, result.stderr
+
+
 def test_node_that_stopped_earlier_can_replace_its_own_successor(directory, run_loom):
     behind = DataDirectory(shutil.copytree(directory.path, Path("behind")))
     with behind.open_store() as store:

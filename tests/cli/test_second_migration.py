@@ -1,14 +1,18 @@
 """Commands on a directory whose successor has finalized no epoch."""
 
+import argparse
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from loom_mesh.cli.files import write_json
+from loom_mesh.cli.node_files import list_bootstrap_peers, read_run_files
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
 
 MIGRATE = "migrate --device numpy"
 
@@ -63,3 +67,17 @@ def test_export_and_credits_are_those_of_the_successor(run_loom, follower):
         for index, source in enumerate(["follower", f"creator --run-id {read_genesis(follower).run_id.hex()}"])
     ]
     assert outputs[0] == outputs[1]
+
+
+def test_address_that_a_founder_has_changed_survives_two_migrations(run_loom, create_stored_chain):
+    chain, new_address = create_stored_chain().append_epochs(1), ("127.0.0.1", 9)
+    directory, members = chain.directory, chain.genesis.members
+    known = KnownMesh(
+        chain.genesis.seed, 1, chain.tip.state.block_hash, ((members[0].identity.transport_key, new_address),)
+    )
+    directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
+    for index in range(2):
+        write_json(Path(f"{index}.json"), members[index])
+        assert run_loom(MIGRATE, directory.path, "--members", *Path().glob("?.json")).exit_status == 0
+        peers = list_bootstrap_peers(read_run_files(argparse.Namespace(ticket=None, genesis=None), directory), [])
+        assert [peer.address for peer in peers] == [members[0].address, new_address]

@@ -10,7 +10,7 @@ from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.formatting import escape_text
 from loom_mesh.cli.options import add_source_options, parse_count
-from loom_mesh.cli.sources import open_untrusted_source, require_current_run, select_epoch
+from loom_mesh.cli.sources import open_untrusted_source, require_current_run, select_current_run_id, select_epoch
 
 # A spreadsheet would evaluate a cell that starts here. In many locales, it splits cells at semicolons.
 _FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-=+@])')
@@ -24,6 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    arguments.run_id = select_current_run_id(arguments.source, arguments.run_id)
     with open_untrusted_source(arguments) as run:
         source = require_current_run(run, arguments.source)
         client, first_epoch = LightClient(source), arguments.first_epoch

@@ -15,6 +15,7 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
+from loom_mesh.cli.node_files import store_known_peers
 from loom_mesh.cli.options import add_checkpoint_option, add_training_options, parse_path
 from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.cli.steering_changes import describe_change, describe_steering
@@ -200,6 +201,7 @@ def _switch_run(
     if ticket := read_ticket(directory):
         run_id = successor.run_id
         write_json(directory.ticket_path, replace(ticket, run_id=run_id, trusted_epoch=0, trusted_hash=run_id))
+    store_known_peers(directory, successor)
     directory.steering_path.unlink(missing_ok=True)  # Its signatures are bound to the old run.
     write_json(directory.genesis_path, successor)
     _get_nonce_path(directory).unlink(missing_ok=True)

@@ -19,6 +19,7 @@ from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import format_address, parse_address, resolve_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
+from loom_mesh.node.known_mesh import read_known_mesh
 from loom_mesh.node.options import NodeOptions
 
 
@@ -166,6 +167,15 @@ def store_run_files(files: RunFiles, directory: DataDirectory) -> None:
             if _read_stored_file(path, type(value)) == value:
                 continue
         write_json(path, value)
+
+
+def store_known_peers(directory: DataDirectory, successor: Genesis) -> None:
+    """Keep the peers of the current run for `successor`, whose member files may hold outdated addresses."""
+    if known := read_known_mesh(directory):
+        path, known_keys = _get_peers_path(directory), dict(known.peers)
+        founders = [entry for entry in successor.founder_addresses.items() if entry[0] in known_keys]
+        stored = _read_stored_file(path, PeerList) or PeerList()
+        write_json(path, PeerList(tuple(dict.fromkeys([*founders, *known.peers, *stored.entries]))))
 
 
 def parse_peer(text: str) -> tuple[bytes | None, Address]:

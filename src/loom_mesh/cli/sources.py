@@ -101,6 +101,16 @@ def _set_checkpoint(
         run.trusted_checkpoint = _select_checkpoint(run, trusts_store)
 
 
+def select_current_run_id(location: str, run_id: str | None) -> str | None:
+    """Return the `run_id` for a command that cannot read genesis version 2: by default that of its successor."""
+    if run_id or is_url(location):
+        return run_id
+    with contextlib.ExitStack() as resources:
+        if not isinstance(_open_directory(resources, location, None)[0], ReleasedRun):
+            return None
+        return get_run_id(resources.enter_context(_open_store(DataDirectory(parse_path(location))))).hex()
+
+
 def require_current_run(source: ChainSource | ReleasedRun, location: str) -> ChainSource:
     if isinstance(source, ReleasedRun):
         raise ValueError(f"{location} holds a run of genesis version {RELEASED_VERSION}; `loom verify` replays it")
@@ -111,7 +121,7 @@ def require_current_run(source: ChainSource | ReleasedRun, location: str) -> Cha
 def open_source(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
 ) -> Iterator[ChainSource]:
-    with open_any_source(location, run_id, trusted_checkpoint) as source:
+    with open_any_source(location, select_current_run_id(location, run_id), trusted_checkpoint) as source:
         yield require_current_run(source, location)
 
 
