@@ -3,13 +3,28 @@
 import sys
 from pathlib import Path
 
+from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.runtime import NodeComponents, run_node
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 
+
+class DamagingCore(NodeCore):
+    """The store reports damage in the process's first departure."""
+
+    has_failed = False
+
+    def leave_mesh(self):
+        self.archive.store.is_corrupt, DamagingCore.has_failed = not self.has_failed, True
+        super().leave_mesh()
+        self.outbox.record_event("departure_started")
+        self.apply_effects()
+
+
 if __name__ == "__main__":
     options = NodeOptions(Path(sys.argv[1]), api_address=("127.0.0.1", 0))
     genesis = read_genesis(DataDirectory(options.data_directory))
-    run_node(options, NodeComponents(learner=HashLearner(20_000)))
+    create_core = DamagingCore if "--damage-on-departure" in sys.argv else NodeCore
+    run_node(options, NodeComponents(learner=HashLearner(20_000), create_core=create_core))

@@ -176,3 +176,13 @@ def test_data_directory_is_exclusive_and_signals_stop_a_node_cleanly(nodes):
     genesis_path = nodes[0].directory.genesis_path
     genesis_path.write_text(json.dumps(json.loads(genesis_path.read_text()) | {"seed": "b3RoZXI="}))
     assert "use another data directory" in read_start_error()
+
+
+def test_damaged_store_does_not_cancel_a_stop(nodes):
+    node = nodes[0]
+    node.stop_process()
+    node.command.append("--damage-on-departure")
+    node.start_process()
+    node.wait_for_epoch(nodes[1].get_latest_epoch() + 4)
+    assert node.stop_process(signal.SIGTERM) == 0
+    assert [bool(event["error"]) for event in node.read_events("stopped")] == [True, False]

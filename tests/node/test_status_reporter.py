@@ -194,3 +194,18 @@ def test_status_shows_the_credit_of_an_expired_account(monkeypatch):
     account = ExpiredAccount(hash_public_key(core.local.key.public_key), 16, False)
     monkeypatch.setattr(ChainState, "find_expired_account", {account.key_hash: account}.get)
     assert (core.get_status().node_id, core.get_status().credit) == (None, 16)
+
+
+def test_restarted_node_does_not_deny_a_task_that_it_computed():
+    simulation = create_simulation()
+    host = simulation.hosts[0]
+    assert simulation.run_to_epoch(10)
+    core = host.process.core
+    assert simulation.run_until(lambda: max(core.membership._log.results) > core.tip.state.epoch)
+    simulation.advance_time(0.1)
+    simulation.restart_process(host, "intact")
+    core = host.process.core
+    epoch = max(core.membership._log.results)
+    core._trainer.start_next_task = core.membership._send_claims = lambda: None
+    assert simulation.run_until(lambda: epoch in core.get_status().credit_refusals)
+    assert "did not run" not in core.get_status().credit_refusals[epoch]

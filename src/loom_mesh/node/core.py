@@ -158,6 +158,8 @@ class NodeCore:
         self._trainer = Trainer(self.outbox, local, environment.learner, self.archive, self._is_base_current)
         self._auditor = Auditor(self.outbox, local, environment.learner, self.archive)
         self._reporter = StatusReporter(self.outbox, local, self.transport, settings, self.ledger, self._votes)
+        for epoch in membership_log.results:
+            self._reporter.record_task(epoch, None)
         self.consensus = ConsensusService(self.outbox, local, environment.transport.list_contacts)
         self._window = TrafficWindow(self.outbox, environment.transport.budget, self.local.plan, self.tip.state.epoch)
         self._ignored_keys: set[bytes] = set()  # Of the accounts that have sent an invalid signature.

@@ -95,31 +95,40 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
         key = NodeKey(read_key_file(directory.key_path))
         rules = components.rules or ChainRules(read_genesis(directory))
         ticket = read_ticket(directory)
+        pending_stop: StopReason | None = None  # Of a departure that a damaged store has interrupted.
         while True:
             with directory.open_store() as store:
                 bind_store(store, rules.genesis)
+                process = _NodeProcess(options, components, directory, store, pending_stop)
                 try:
                     with use_vote_log(directory, store):
-                        return _NodeProcess(options, components, directory, store).run_until_stopped(rules, key, ticket)
+                        return process.run_until_stopped(rules, key, ticket)
                 except (CorruptStoreError, ChainError) as error:
-                    if not store.is_corrupt:
+                    if pending_stop or not store.is_corrupt:
                         raise
+                    pending_stop = process.get_requested_stop()
                     # Synced writes may be lost, so the core must derive its state from the disk again.
                     logger.warning("%s; reopening it", error)
                     delay_seconds = _REOPEN_DELAY_SECONDS
                 except (DataError, DataUnavailableError) as error:
                     # A start can need the manifest, the initial weights and shared batches from a mirror.
                     cause = error.__cause__ if isinstance(error, DataError) else error
-                    if not (isinstance(cause, DataUnavailableError) and cause.is_temporary):
+                    if pending_stop or not (isinstance(cause, DataUnavailableError) and cause.is_temporary):
                         raise
                     delay_seconds = max(cause.retry_after_seconds, _MIRROR_RETRY_SECONDS)
                     logger.warning("%s; retrying in %.0f s", cause, delay_seconds)
+            del process  # It holds a checkpoint.
             time.sleep(delay_seconds)
 
 
 class _NodeProcess:
     def __init__(
-        self, options: NodeOptions, components: NodeComponents, directory: DataDirectory, store: DiskStore
+        self,
+        options: NodeOptions,
+        components: NodeComponents,
+        directory: DataDirectory,
+        store: DiskStore,
+        pending_stop: StopReason | None,
     ) -> None:
         self._known_mesh = read_known_mesh(directory)
         self._options = add_known_peers(options, self._known_mesh)
@@ -127,7 +136,9 @@ class _NodeProcess:
         self._directory = directory
         self._store = store
         self._stop_requested, self._is_leaving = asyncio.Event(), False
-        self._stop_reason = StopReason.STATUS
+        self._stop_reason = pending_stop or StopReason.STATUS
+        if pending_stop:
+            self._stop_requested.set()
         self._failure: BaseException | None = None
         self._has_logged_storage_error = False  # Since the last finalization.
         self._event_log: EventLog
@@ -198,6 +209,9 @@ class _NodeProcess:
             raise self._failure
         return self._stop_reason
 
+    def get_requested_stop(self) -> StopReason | None:
+        return self._stop_reason if self._is_leaving or self._stop_reason == StopReason.SIGNAL else None
+
     def _create_learner(self, config: RunConfig) -> Learner:
         options, cache_path = self._options, self._directory.mirror_cache_path
         return create_learner(config, options.data_location, options.device, options.thread_count, cache_path)
@@ -234,8 +248,10 @@ class _NodeProcess:
             self._record_event("stopped", {"error": self._failure and repr(self._failure)})
 
     def _handle_signal(self) -> None:
-        self._stop_reason = StopReason.SIGNAL
-        self._stop_requested.set()
+        """Only a second signal ends a departure, also one that the schedule has started."""
+        if self._stop_reason == StopReason.SIGNAL:
+            self._stop_requested.set()
+        self._handle_hangup()
 
     def _handle_hangup(self) -> None:
         """A closed terminal starts a departure, but never ends one."""
