@@ -1,0 +1,24 @@
+import pytest
+
+from loom_mesh.sync import backpressure
+from loom_mesh.testbed.simulator.campaign import ORDINARY_FAMILY, run_seed
+from loom_mesh.testbed.simulator.ordinary_events import OrdinaryEventSimulation
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+
+
+@pytest.mark.parametrize("seed", range(30, 37))
+def test_mesh_recovers_from_ordinary_events(seed):
+    assert run_seed(ORDINARY_FAMILY, seed).violations == []
+
+
+def test_invariant_fails_if_a_newcomer_never_votes(monkeypatch):
+    def join_late():
+        simulation.run_to_epoch(30)
+        simulation.admit_host()
+        simulation.admit_host()
+
+    monkeypatch.setattr(backpressure, "MAX_NODE_COUNT", 0)
+    simulation = OrdinaryEventSimulation(create_small_config(node_count=1))
+    monkeypatch.setattr(simulation, "_run_events", join_late)
+    simulation.check_recovery()
+    assert any("do not vote" in item.description for item in simulation.monitor.records.violations)
