@@ -75,7 +75,8 @@ def test_requested_epoch_is_fetched_with_its_proof_ahead_of_the_others():
     simulation = start_mesh(50)
     joiner = simulation.admit_host()
     core = joiner.process.core
-    assert simulation.run_until(lambda: core.ledger.is_caught_up and core.tip.state.epoch == core.ledger.state.epoch)
+    assert simulation.run_until(lambda: core.ledger.first_epoch > 36)
+    assert core.archive.find_entry(30) is None and core.archive.find_entry(36) is None
     assert simulation.run_until(lambda: core.fetch_epoch(36, True) and has_delta(simulation, joiner, 36))
     assert core.archive.read_ancestor_block(core.tip.state, 36) == simulation.monitor.chain[36].entry.block
     assert core.archive.find_entry(30) is None

@@ -159,6 +159,8 @@ class Endpoint:
 
     def send_introduction(self, transport_key: bytes) -> None:
         byte_count = wire.compute_wire_bytes(len(self._introduction), self._limits.datagram_bytes)
+        if session := self._sessions.open_session(transport_key):  # Its address may have to be validated first.
+            session.explicit_introduction_time = self._clock.time()
         if self.budget.try_spend(TrafficAccount.POLLING, byte_count):
             self.send_message(Peer(transport_key), self._introduction, Priority.CONTROL, introduce=True)
 
@@ -461,7 +463,8 @@ class Endpoint:
         max_bytes: float = math.inf,
     ) -> int:
         """Return the IP bytes that were queued."""
-        introduce = kind is Kind.PATH and self._needs_introduction(session)
+        is_introducing = session.explicit_introduction_time > session.path.receive_time
+        introduce = kind is Kind.PATH and (is_introducing or self._needs_introduction(session))
         message = OutboundMessage(session, kind, body, Priority.CONTROL, None, introduce)
         message.set_route(address, self._limits.datagram_bytes)
         if message.get_wire_bytes() > max_bytes:

@@ -82,6 +82,7 @@ class Session:
     received_mask: int = 0  # Bit i: `highest_sequence - i` was received.
     next_resync_time: float = float("-inf")
     next_introduction_time: float = -math.inf
+    explicit_introduction_time: float = -math.inf  # Until the peer sends again, path messages carry this node's key.
     resync_count: int = 0  # Recent RESYNC datagrams that named a number which this process had not used...
     resync_time: float = -math.inf  # ...and when the latest arrived.
     suspect_sequence: int | None = None  # The highest number of a possible replay that got a reply.
