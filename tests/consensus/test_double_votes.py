@@ -14,14 +14,7 @@ from loom_mesh.testbed.simulator.random_scenarios import CONSENSUS_BEHAVIORS, cr
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-@pytest.mark.parametrize(
-    ("kind", "delay_seconds"),
-    [
-        (Kind.PREPARE, 0),
-        (Kind.COMMIT, 0),
-        pytest.param(Kind.COMMIT, 20, marks=pytest.mark.xfail(strict=True, reason="late votes are not compared")),
-    ],
-)
+@pytest.mark.parametrize(("kind", "delay_seconds"), [(Kind.PREPARE, 0), (Kind.COMMIT, 0), (Kind.COMMIT, 20)])
 def test_double_vote_bans_its_signer(kind, delay_seconds, monkeypatch):
     send_contribution = Aggregation._send_contribution
 

@@ -48,6 +48,9 @@ class AggregatorChoice:
         all_relays = list(dict.fromkeys(order) | current) if local.state.has_protocol_2 else order
         self._later_view_relays = remove_slow_relays(local, all_relays)
 
+    def get_relays(self, view: int) -> Sequence[int]:
+        return self._later_view_relays if view else self.relays
+
     def record_certificate(self, local: LocalState, certificate: Certificate) -> None:
         self._signers.append((certificate.aggregate.signers, local.state.registry))
         if certificate.topic.kind == Kind.COMMIT:
@@ -70,7 +73,7 @@ class AggregatorChoice:
             local,
             topic,
             registry,
-            self._later_view_relays if topic.index else self.relays,
+            self.get_relays(topic.index),
             TrafficAccount.CONSENSUS,
             spread_seconds=0 if topic.kind == Kind.COMMIT else local.timing.spread_seconds,
             is_persistent=not is_expendable or self.failed_round_count > 0 or local.state.has_many_absent_nodes,

@@ -104,12 +104,11 @@ class Consensus:
         self._proposals: dict[int, Proposal] = {}
         self._rejected_views: set[int] = set()
         self._equivocated_views: set[int] = set()
-        self._double_voters: set[int] = set()
         self._view_time = self._block_time = outbox.time()  # When the view opened, and since when votes are possible.
         self._template: BlockTemplate | None = None
         self._derived_block: Block | None = None
         self._held_share = 1.0  # Of the delta's parts, when the wait for them ended.
-        self.may_sign = self.has_timed_out = False
+        self.may_sign = self.has_timed_out = self._has_view_timer = False
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
         self.is_late = False  # Others may have begun this round long ago, so a proposal opens its view at once.
@@ -134,13 +133,23 @@ class Consensus:
         expiry_time = self._compute_view_deadline() + STALL_EPOCH_COUNT * self.local.timing.epoch_seconds
         return self.has_timed_out and self._outbox.time() > expiry_time
 
+    def list_proposals(self) -> list[Proposal]:
+        return list(self._proposals.values())
+
     def count_votes(self) -> int:
         return max((aggregation.count_votes() for aggregation in self._aggregations.values()), default=0)
+
+    def enable_view_timer(self) -> None:
+        """Views can expire before this node may sign, so that the waits for an absent peer and for its view overlap."""
+        if not self._has_view_timer:
+            self._has_view_timer = True
+            self._restart_view_timer()
 
     def enable_signing(self) -> None:
         if not self.may_sign:
             self.may_sign = True
-            self._restart_view_timer()
+            self._has_view_timer &= self.view < self.log.last_view  # The last view gets its whole duration.
+            self.enable_view_timer()
             self._continue_view()
 
     def handle_delta_due(self, held_share: float) -> None:
@@ -196,12 +205,7 @@ class Consensus:
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         topic = contribution.topic
         if self._is_open(topic) and abs(topic.index - self.log.view) <= VIEWS_PER_ROUND:
-            aggregation = self._get_aggregation(topic.kind, topic.index)
-            aggregation.handle_contribution(sender, contribution)
-            is_checked = contribution.level == 0 and topic.kind != Kind.TIMEOUT and sender not in self._double_voters
-            if is_checked and (evidence := aggregation.find_equivocation(contribution.index)):
-                self._double_voters.add(sender)
-                self._outbox.emit(SubmitOperation(evidence))
+            self._get_aggregation(topic.kind, topic.index).handle_contribution(sender, contribution)
 
     def handle_acknowledgement(self, sender: int, acknowledgement: Acknowledgement) -> None:
         """A node that is reachable again may have seen other views."""
@@ -366,7 +370,7 @@ class Consensus:
     def _schedule_view_timeout(self) -> None:
         # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         delay = self._compute_view_deadline() - self._outbox.time()
-        if self.is_ready and self.may_sign and delay < math.inf:
+        if self.is_ready and self._has_view_timer and delay < math.inf:
             self._timers.cancel("view")
             self._timers.schedule("view", max(0, delay), self._handle_view_timeout)
 
@@ -374,7 +378,7 @@ class Consensus:
         if self.view < self.log.last_view:
             self._open_view(self.view + 1)
             self._handle_new_block(self.view)
-        else:  # A timeout cannot conflict with another vote, so it needs no log entry.
+        elif self.may_sign:  # A timeout cannot conflict with another vote, so it needs no log entry.
             self.has_timed_out = True
             self._get_aggregation(Kind.TIMEOUT, self.view).cast_vote(b"")
 

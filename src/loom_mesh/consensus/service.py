@@ -10,6 +10,7 @@ from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import BlockCommitted, PeerAhead, SubmitOperation
 from loom_mesh.consensus.hotstuff import Consensus, verify_proposal
 from loom_mesh.consensus.pacing import CommitPacer
+from loom_mesh.consensus.recent_votes import RecentVotes
 from loom_mesh.consensus.substitute_relays import SubstituteRelays
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.budget import Quota, TrafficAccount
@@ -20,10 +21,13 @@ from loom_mesh.network.messages import (
     ConsensusMessage,
     Contribution,
     Proposal,
+    SignatureQuery,
+    SignatureReport,
+    SignedVote,
     ViewStatus,
 )
 from loom_mesh.overlay.aggregation import Aggregation
-from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, AggregationTree
+from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, FIRST_COPY_COUNT, AggregationTree
 from loom_mesh.overlay.broadcast import Broadcast, create_announcement, get_signed_content
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -34,6 +38,7 @@ from loom_mesh.overlay.timing import PhaseSeconds
 MAX_EARLY_EPOCH_COUNT = 2
 MAX_EARLY_MESSAGES_PER_PEER = 16
 STATUS_RECEIVER_COUNT = 2
+MAX_SIGNATURE_REPORT_COUNT = 8  # Per peer and epoch duration.
 OVERDUE_EPOCH_COUNT = 1.25
 RESERVED_VIEW_COUNT = 2  # The quota covers the current view and the next.
 MAX_RESERVED_VIEW_COUNT = 4  # The votes of later views arrive in what the other accounts have left.
@@ -45,7 +50,14 @@ FAILED_VIEW_BYTES = 900  # The votes, polls and keepalives that one node sends t
 
 
 class ConsensusService:
-    def __init__(self, outbox: Outbox, local: LocalState, list_contacts: Callable[[], Iterable[bytes]] = tuple) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        list_contacts: Callable[[], Iterable[bytes]] = tuple,
+        find_certificate: Callable[[int], Certificate | None] = lambda epoch: None,
+    ) -> None:
+        self._find_certificate = find_certificate
         self._outbox, self._local, self._timers = outbox, local, Timers(outbox)
         self._heartbeats: dict[int, Aggregation] = {}
         self._early_messages: dict[int, list[BroadcastMessage | Contribution]] = {}
@@ -55,6 +67,8 @@ class ConsensusService:
         self._substitutes = SubstituteRelays(list_contacts)
         self._aggregators = AggregatorChoice(outbox, lambda: self._substitutes.relays)
         self._pacer = CommitPacer()
+        self._recent_votes = RecentVotes(outbox)
+        self._report_counts: Counter[int] = Counter()
         self._status_count = itertools.count()
         self._ready_time: float | None = None
         self._lock_time: float | None = None
@@ -82,6 +96,7 @@ class ConsensusService:
         self.close_epoch()
         self._local, self._latest_certificate = local, certificate
         self._reply_counts.clear()
+        self._recent_votes.handle_finalization(local.state.epoch)
         self._templates = {epoch: item for epoch, item in self._templates.items() if epoch > local.state.epoch}
 
     def open_epoch(self, log: VoteLog) -> None:
@@ -116,10 +131,20 @@ class ConsensusService:
         if self.instance:
             self.instance.sign_template(epoch, body_digest, self._accept_template)
 
+    def list_vote_aggregators(self, view: int) -> list[int]:
+        """Return the first receivers of this node's prepare vote in `view` of the open epoch."""
+        state, node_id = self._local.state, self._local.node_id
+        if node_id not in state.registry:
+            return []
+        topic = Topic(Kind.PREPARE, state.epoch + 1, view)
+        tree = AggregationTree(len(state.registry), self._aggregators.get_relays(view), topic)
+        aggregators = tree.list_aggregators(1, tree.get_parent_index(0, state.registry.index(node_id)))
+        return [aggregator for aggregator in aggregators if aggregator != node_id][:FIRST_COPY_COUNT]
+
     def estimate_quota(self) -> Quota:
         """Return the bytes that this node's roles need in the current epoch."""
         epoch, registry = self._local.state.epoch + 1, self._local.state.registry
-        view_count = RESERVED_VIEW_COUNT + (self.instance.view if self.instance else 0)
+        view_count = RESERVED_VIEW_COUNT + self._get_view()
         topics = [Topic(Kind.COMMIT, epoch)]
         topics += [Topic(Kind.PREPARE, epoch, view) for view in range(min(view_count, MAX_RESERVED_VIEW_COUNT))]
         trees = [AggregationTree(len(registry), self._aggregators.relays, topic) for topic in topics]
@@ -141,6 +166,7 @@ class ConsensusService:
         self._substitutes.record_message(self._local, sender, isinstance(message, Contribution))
         match message:
             case Contribution():
+                self._recent_votes.record_contribution(self._local, sender, message, self._get_view())
                 self._route_message(sender, message)
                 if message.needs_acknowledgement and message.level == 0:
                     self._answer_repeated_vote(sender, message.topic)
@@ -154,6 +180,9 @@ class ConsensusService:
                 self._send_replies(sender, self._list_missing_messages(message))
             case _:
                 self.broadcast.handle_message(sender, message)
+
+    def _get_view(self) -> int:
+        return self.instance.view if self.instance else 0
 
     def _route_message(self, sender: int, message: BroadcastMessage | Contribution) -> None:
         state, instance = self._local.state, self.instance
@@ -269,6 +298,26 @@ class ConsensusService:
                 self.broadcast.renew_subscription(attempt)
                 self._substitutes.handle_stall(self._local)
             self._schedule_status(attempt + 1)
+
+    def answer_signature_query(self, sender: int, query: SignatureQuery) -> None:
+        self._report_counts[sender] += 1
+        self._timers.schedule("reports", self._local.timing.epoch_seconds, self._report_counts.clear)
+        if self._report_counts[sender] <= MAX_SIGNATURE_REPORT_COUNT:
+            if certificate := self._find_certificate(query.epoch):  # Unlike an entry, it needs no serving budget.
+                self._outbox.send_message([sender], certificate, TrafficAccount.CONSENSUS)
+            self._outbox.send_message([sender], self._create_signature_report(sender), TrafficAccount.CONSENSUS)
+
+    def _create_signature_report(self, signer: int) -> SignatureReport:
+        votes = self._recent_votes.list_votes(signer)
+        proposals: list[Proposal | BlockTemplate] = [*itertools.chain(*self._templates.values())]
+        proposals += self.instance.list_proposals() if self.instance else ()
+        for proposal in proposals:
+            topic, digest = get_signed_content(proposal)
+            if self._local.state.get_assignment(topic.epoch).get_leader(topic.index) == signer:
+                votes.append(SignedVote(topic, digest, proposal.signature))
+        votes.sort(key=lambda vote: (vote.topic.epoch, vote.topic.index))
+        latest_votes = {(vote.topic.kind, vote.topic.group): vote for vote in votes}
+        return SignatureReport(self._get_view(), tuple(latest_votes.values()))
 
     def _answer_repeated_vote(self, sender: int, topic: Topic) -> None:
         """The sender lacks whatever ends the vote, so the broadcast does not reach it."""

@@ -62,6 +62,8 @@ from loom_mesh.network.messages import (
     PollReply,
     RetiredRunMessage,
     SlowdownRequest,
+    SignatureQuery,
+    SignatureReport,
     SyncMessage,
     TicketProof,
     decode_message,
@@ -70,6 +72,7 @@ from loom_mesh.network.messages import (
 from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
 from loom_mesh.node.effect_runner import EffectRunner
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
+from loom_mesh.node.rollback_check import RollbackCheck, RollbackCheckEnded
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.node.traffic_window import TrafficWindow
@@ -160,7 +163,10 @@ class NodeCore:
         self._reporter = StatusReporter(self.outbox, local, self.transport, settings, self.ledger, self._votes)
         for epoch in membership_log.results:
             self._reporter.record_task(epoch, None)
-        self.consensus = ConsensusService(self.outbox, local, environment.transport.list_contacts)
+        self.consensus = ConsensusService(self.outbox, local, self.transport.list_contacts, self._find_certificate)
+        self._rollback_check = RollbackCheck(
+            self.outbox, self._votes, self.ledger, self._poller, self.consensus.list_vote_aggregators
+        )
         self._window = TrafficWindow(self.outbox, environment.transport.budget, self.local.plan, self.tip.state.epoch)
         self._ignored_keys: set[bytes] = set()  # Of the accounts that have sent an invalid signature.
         self._latest_reception = self.outbox.time(), 0  # When the count of received bytes last changed, and that count.
@@ -261,6 +267,7 @@ class NodeCore:
             case EpochClaimed(transport_key, epoch):
                 self._tickets.handle_claim(Peer(transport_key), epoch, self.ledger.state)
                 self._sync.handle_claim(transport_key, epoch)
+                self._rollback_check.handle_claim(Peer(transport_key), epoch)
                 self._forks.handle_claim(Peer(transport_key), epoch, self.local.timing.epoch_seconds)
                 self._submit_catch_up_presence()
             case EntryVerified(parent, entry):
@@ -308,6 +315,9 @@ class NodeCore:
                     self.transport.send_introduction(transport_key)
             case TipConfirmed(is_paused):
                 self._handle_confirmation(is_paused)
+            case RollbackCheckEnded():
+                if self.ledger.is_caught_up:
+                    self._enable_signing()
             case PeerEstimatesReceived(epoch_seconds):
                 self._estimator.record_peer_estimates(epoch_seconds)
                 self._update_timing()
@@ -413,9 +423,13 @@ class NodeCore:
             case Poll():
                 if self._tickets.is_holder(peer.transport_key):
                     self._sync.record_applicant(peer.transport_key)
+                if sender is not None:
+                    self._rollback_check.handle_claim(peer, message.latest_epoch)
                 self._poller.handle_poll(peer, message, self._tickets.is_admitted(peer.transport_key))
             case PollReply():
                 self._poller.handle_reply(peer, message)
+            case SignatureReport():
+                self._rollback_check.handle_report(self.local, peer, message)
             case _ if is_exchange_message(message):
                 if sender is not None:
                     self.exchange.handle_message(sender, message)
@@ -439,6 +453,8 @@ class NodeCore:
                 pass
             case SlowdownRequest():
                 self._sync.backpressure.handle_slowdown_request(state, sender)
+            case SignatureQuery():
+                self.consensus.answer_signature_query(sender, message)
             case _ if isinstance(message, ConsensusMessage):
                 self.consensus.handle_message(sender, message)
 
@@ -539,12 +555,21 @@ class NodeCore:
     def _is_base_current(self, base_epoch: int) -> bool:
         return self.consensus.instance is not None and self._poller.confirm_base(base_epoch)
 
+    def _find_certificate(self, epoch: int) -> Certificate | None:
+        entry = self.archive.find_entry(epoch) if 0 < epoch <= self.ledger.stored_epoch else None
+        return entry.certificate if entry else None
+
     def _is_voter(self) -> bool:
         state = self.ledger.state
         return state.find_node_id(self.local.key.transport_key) in state.registry
 
     def _enable_signing(self) -> None:
-        self._votes.enable_signing()
+        if self.consensus.instance:
+            self._rollback_check.start(self.local, self.transport.list_contacts)
+            if not self._rollback_check.has_ended:
+                self.consensus.instance.enable_view_timer()
+        if self._rollback_check.has_ended:
+            self._votes.enable_signing()
         if (instance := self.consensus.instance) and self._votes.may_sign(instance.log.epoch):
             self.consensus.enable_signing()
 

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from loom_mesh.chain.bitmaps import has_member
-from loom_mesh.chain.records import RECOVERY_NONCE_BYTES, Join, LedgerEntry, Presence
+from loom_mesh.chain.records import RECOVERY_NONCE_BYTES, Join, Kind, LedgerEntry, Presence, Topic
 from loom_mesh.chain.state import ChainState
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node.store_writer import StoreWriter
@@ -81,10 +81,19 @@ class VoteStore:
             if any(isinstance(item, Join | Presence) and item.nonce == self._recovery_nonce for item in entry.body):
                 # A template can precede its parent's commit.
                 self.write_log(VoteLog(entry.block.epoch + 1, template_epoch=entry.block.epoch + 1))
-        elif self._log.epoch < entry.block.epoch and has_member(
+        elif self.lacks_signature(entry.certificate.topic) and has_member(
             entry.certificate.aggregate.signers, parent.registry, parent.find_node_id(self._transport_key)
         ):
             self.discard_log()
+
+    def lacks_signature(self, topic: Topic) -> bool:
+        """Return whether a signature of this node on `topic` proves that its log was rolled back."""
+        if (log := self._log) is None:
+            return False
+        if topic.kind == Kind.PROPOSE and topic.group:
+            return topic.epoch > max(log.template_epoch, log.epoch - 1)
+        views = {Kind.PROPOSE: log.proposed_view, Kind.PREPARE: log.prepared_view, Kind.COMMIT: log.lock_view}
+        return topic.kind in views and (topic.epoch, topic.index) > (log.epoch, views[topic.kind])
 
     def inspect_skip(self, state: ChainState, last_skipped_epoch: int) -> None:
         """Discard a log that may lack a vote of a skipped certificate, and a nonce that a skipped block has used."""

@@ -11,7 +11,7 @@ from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
-from loom_mesh.chain.records import Aggregate, Certificate, Equivocation, Topic
+from loom_mesh.chain.records import Aggregate, Certificate, Topic
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Acknowledgement, Contribution
@@ -147,15 +147,6 @@ class Aggregation:
         pool.signer_count += mask.bit_count() - held_mask.bit_count()
         self._pools.setdefault(parent, {})[digest] = pool
         self._handle_improvement(*parent, digest)
-
-    def find_equivocation(self, index: int) -> Equivocation | None:
-        """Return the evidence if this node holds votes on two digests by the member at `index` of the committee."""
-        pools = self._pools.get((1, self.tree.get_parent_index(0, index)), {})
-        votes = [(digest, pool.children[index][1]) for digest, pool in pools.items() if index in pool.children]
-        if len(votes) < 2:
-            return None
-        first, second = sorted(votes[:2])
-        return Equivocation(self._committee[index], self._topic, (first[0], second[0]), (first[1], second[1]))
 
     def count_votes(self) -> int:
         return max((pool.signer_count for pools in self._pools.values() for pool in pools.values()), default=0)

@@ -161,6 +161,11 @@ class Poller:
         peer_count = min(CLAIM_COUNT, len(self._ledger.state.assignments[-1].relays) // 2)
         return len(self._claims) == CLAIM_COUNT and len(self._estimates) >= peer_count
 
+    def has_running_witnesses(self) -> bool:
+        """Return whether every peer that has confirmed the ledger knows of a vote that was cast since its own start."""
+        observations = self._confirmations.values()
+        return bool(observations) and all(observation.time > -math.inf for observation in observations)
+
     def schedule_poll(self, peer: Peer) -> None:
         """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
         delay = 2 * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
@@ -297,7 +302,7 @@ class Poller:
             members = (self._local.get_peer(node_id) for node_id in state.registry if node_id != self._local.node_id)
             others = [peer for peer in members if peer not in peers and peer.transport_key not in recent_keys]
             for peer in peers + self._random.sample(others, min(1, len(others))):
-                self._send_poll(peer)
+                self.send_poll(peer)
 
     def _record_observed_epoch(self, epoch: int) -> None:
         if self._is_current(epoch - 1) and not self._was_partitioned:
@@ -423,7 +428,7 @@ class Poller:
         if self._unconfirmed_round_count > SILENT_POLL_COUNT:
             needed_count = max(1, *self._count_needed_peers())
             for peer in self._peers.select_fallback_peers(self._ledger.state, needed_count, confirmed):
-                self._send_poll(peer)
+                self.send_poll(peer)
         self._unpolled_peers = peers[:count]
         self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)
         self._round_count += 1
@@ -433,19 +438,19 @@ class Poller:
     def _continue_round(self, count: int) -> None:
         peers, self._unpolled_peers = self._unpolled_peers[:count], self._unpolled_peers[count:]
         for peer in peers:
-            self._send_poll(peer)
+            self.send_poll(peer)
 
     def _send_prompted_poll(self, peer: Peer) -> None:
         """Peers that cause their own polls must stay a minority of the claims, so random ones are asked in between."""
         if self._unprompted_reply_count < CLAIM_COUNT - 1:
             for other in self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, 1):
-                self._send_poll(other)
+                self.send_poll(other)
         else:
             self._send_times.pop(self._prompted_poll, None)
-            self._send_poll(peer)
+            self.send_poll(peer)
             self._prompted_poll = next(reversed(self._send_times))
 
-    def _send_poll(self, peer: Peer) -> None:
+    def send_poll(self, peer: Peer) -> None:
         nonce = self._random.randrange(2**16)
         if self._peers.record_poll(peer) % POLLS_PER_INTRODUCTION == 0 and self._count_idle_epochs() > OVERDUE_DELAY:
             self._outbox.emit(IntroductionDue(peer.transport_key))

@@ -1,0 +1,85 @@
+"""A snapshot of a whole disk leaves no local trace, so each start asks peers before it signs."""
+
+import pytest
+
+from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.consensus.service import ConsensusService
+from loom_mesh.network.messages import SignatureReport, SignedVote
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def take_snapshots(hosts):
+    for host in hosts:
+        host.backup = host.disk.copy()
+
+
+def list_forks(simulation):
+    violations = simulation.monitor.records.violations
+    return [violation for violation in violations if violation.invariant in ("fork", "double_vote")]
+
+
+@pytest.mark.parametrize("outbound_only_fraction", [0, 0.5])
+@pytest.mark.parametrize(("node_count", "restored_count"), [(4, 3), (13, 12), (22, 19)])
+def test_restored_quorum_does_not_fork_while_another_member_runs(node_count, restored_count, outbound_only_fraction):
+    simulation = Simulation(create_small_config(node_count=node_count, outbound_only_fraction=outbound_only_fraction))
+    hosts = sorted(simulation.hosts, key=lambda host: host.link.is_outbound_only)[:restored_count]
+    assert simulation.run_to_epoch(4)
+    take_snapshots(hosts)
+    assert simulation.run_to_epoch(9)
+    for host in hosts:
+        simulation.stop_process(host)
+    simulation.advance_time(40)  # The others spend the budget with which they could serve entries.
+    for host in hosts:
+        simulation.restart_process(host, "old")
+    assert not simulation.run_until(lambda: list_forks(simulation), 120)
+    assert max(host.process.core.ledger.certified_epoch for host in hosts) > 4
+
+
+def test_restored_quorum_does_not_fork_while_all_other_members_are_down(request):
+    simulation = Simulation(create_small_config(node_count=4))
+    other_host, *hosts = simulation.hosts
+    assert simulation.run_to_epoch(4)
+    take_snapshots(hosts)
+    assert simulation.run_to_epoch(12)
+    simulation.stop_process(other_host)
+    for host in hosts:
+        simulation.restart_process(host, "old")
+    reason = "a restored quorum that reaches nobody else is indistinguishable from a restarted one"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert not simulation.run_until(lambda: list_forks(simulation), 300)
+
+
+def pause_after_snapshot(seed):
+    """Return a mesh without a quorum, and a host that has voted in the open epoch since its snapshot."""
+    simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    consensus = simulation.hosts[0].process.core.consensus
+    host, *others = (host for host in simulation.hosts if host.index not in consensus.list_vote_aggregators(0))
+    take_snapshots([host])
+    assert host.process.core.consensus.instance.log.prepared_view == -1
+    for other in others[:3]:
+        other.process.core.consensus.instance._cast_votes = lambda: None
+    simulation.advance_time(60)
+    assert host.process.core.consensus.instance.log.prepared_view >= 0 and simulation.monitor.latest_state.epoch == 4
+    return simulation, host
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("disk", ["old", "intact"])
+def test_node_signs_only_if_its_log_covers_the_votes_that_aggregators_hold(disk, seed):
+    simulation, host = pause_after_snapshot(seed)
+    simulation.restart_process(host, disk)
+    core = host.process.core
+    may_sign = simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.may_sign, 60)
+    assert core.ledger.is_caught_up and may_sign == core._votes.has_log() == (disk == "intact")
+
+
+def test_forged_report_does_not_discard_a_vote_log(monkeypatch):
+    simulation, host = pause_after_snapshot(0)
+    topic, other_host = Topic(Kind.PREPARE, 9), simulation.hosts[host.index - 1]
+    vote = SignedVote(topic, bytes(32), other_host.process.core.local.sign_vote(topic, bytes(32)))
+    monkeypatch.setattr(ConsensusService, "_create_signature_report", lambda *_: SignatureReport(2**30, (vote,)))
+    simulation.restart_process(host, "intact")
+    core = host.process.core
+    assert simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.may_sign, 60)
