@@ -42,6 +42,20 @@ def test_tip_stays_current_while_the_other_nodes_cannot_form_a_quorum(node_count
         assert all(map(is_caught_up, simulation.hosts[stopped_count:]))
 
 
+def test_member_without_a_vote_log_does_not_confirm_an_outdated_tip():
+    simulation = Simulation(create_small_config(node_count=4))
+    outdated_host, restored_host = simulation.hosts[:2]
+    assert simulation.run_to_epoch(4)
+    simulation.stop_process(outdated_host)
+    assert simulation.run_to_epoch(10)
+    for host in simulation.hosts:
+        simulation.stop_process(host)
+    simulation.start_process(outdated_host)
+    simulation.restart_process(restored_host, "empty")
+    assert not simulation.run_until(lambda: is_caught_up(outdated_host), 300)
+    assert restored_host.process.core.ledger.state.epoch == outdated_host.process.core.ledger.state.epoch
+
+
 def test_unverified_claim_does_not_stop_a_node_from_answering_polls():
     simulation = Simulation(create_small_config(node_count=7))
     assert simulation.run_to_epoch(4)

@@ -112,6 +112,10 @@ class PollReply(Record, frozen=True, tag=10):
     epoch_milliseconds: Index = 0  # The usual interval between two finalizations, or a longer task.
 
 
+class UnloggedPollReply(PollReply, frozen=True, tag=82):
+    """From a member without a vote log, which may have signed later epochs than `latest_epoch`."""
+
+
 class ChainComparison(Record, frozen=True, tag=41):
     """A commit certificate of the sender, and what it knows about the two chains. 0 means that it knows no epoch."""
 
@@ -248,6 +252,7 @@ Message: TypeAlias = (
     | SlowdownRequest
     | InvitationQuery
     | InvitationReport
+    | UnloggedPollReply
     | ChainComparison
     | SignatureQuery
     | SignatureReport

@@ -226,7 +226,7 @@ class NodeCore:
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
         idle_seconds = self.outbox.time() - self._finalization_time
-        is_current = self._poller.is_tip_current()
+        is_current = self._poller.is_tip_current() and not self._rollback_check.is_running
         data_error = self._runner.get_data_error()
         status = self._reporter.build_status(
             self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes, is_current, data_error

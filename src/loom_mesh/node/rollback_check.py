@@ -59,6 +59,10 @@ class RollbackCheck:
         self._has_unpolled_members = False
         self._is_started = self.has_ended = not votes.has_votes()
 
+    @property
+    def is_running(self) -> bool:
+        return self._is_started and not self.has_ended
+
     def start(self, local: LocalState, list_contacts: Callable[[], list[bytes]]) -> None:
         """Peers have confirmed `local.state`, and its next epoch is open. Only the first call counts."""
         if self._is_started:

@@ -16,7 +16,7 @@ from loom_mesh.chain.records import Certificate, Topic
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Poll, PollReply
+from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
@@ -189,7 +189,9 @@ class Poller:
             self.schedule_poll(peer)
         age = 1000 * max(0, self._outbox.time() - self._recency.get_reported_time(state.epoch))
         epoch_milliseconds = int(min(1000 * max(timing.epoch_seconds, timing.task_seconds), 2**30))
-        reply = PollReply(poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds)
+        has_lost_log = self._get_log_epoch() is None and state.find_node_id(self._local.key.transport_key) is not None
+        reply_type = UnloggedPollReply if has_lost_log else PollReply
+        reply = reply_type(poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds)
         self._outbox.send_to_peer(peer, reply, TrafficAccount.POLLING)
 
     def handle_reply(self, peer: Peer, reply: PollReply) -> None:
@@ -207,7 +209,8 @@ class Poller:
         self._confirmations.pop(key, None)
         is_member = ledger.state.find_node_id(key) in ledger.state.registry
         is_confirming = ledger.state.epoch - 1 <= reply.latest_epoch <= ledger.certified_epoch
-        self._witnesses.record_reply(key, send_time, is_member and is_confirming)
+        is_witness = is_member and is_confirming and not isinstance(reply, UnloggedPollReply)
+        self._witnesses.record_reply(key, send_time, is_witness)
         if is_confirming:
             self._peers.record_confirmation(peer)
         if reply.latest_epoch > ledger.certified_epoch + 1 and self._confirmations and not is_unproven_repeat:
