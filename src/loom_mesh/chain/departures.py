@@ -8,10 +8,11 @@ from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
 
 MIN_REGISTRY_SIZE = 4  # The smallest registry that tolerates a fault. One that has reached this size keeps it.
+HOSTILE_DIVISOR = 10  # Departures keep this fraction of the earlier registry within a third of the current one.
 
 
 class DepartureResult(NamedTuple):
-    """A leaver in neither list keeps voting, and repeats its departure until the absent nodes are back or evicted."""
+    """A leaver in neither list keeps voting, and repeats its departure until a later block can apply it."""
 
     removed: list[int]
     retained: list[int]  # They may stop, but stay registered, so that their return needs no block.
@@ -26,9 +27,12 @@ def select_public_nodes(accounts: Sequence[Account], node_ids: Set[int]) -> set[
 
 
 def select_departures(
-    accounts: Sequence[Account], registry: Set[int], leavers: Set[int], absent: Set[int]
+    accounts: Sequence[Account], registry: Set[int], leavers: Set[int], absent: Set[int], earlier_size: int
 ) -> DepartureResult:
-    """`absent` holds the nodes whose votes cannot be expected: those that are banned or missed the latest heartbeat."""
+    """`absent` holds the nodes whose votes cannot be expected: those that are banned or missed the latest heartbeat.
+
+    `earlier_size` is that of the registry `assignment.LAG_EPOCHS` blocks ago.
+    """
     staying, absent = registry - leavers, absent & registry
     can_shrink = len(registry) < MIN_REGISTRY_SIZE and not any(accounts[node].profile.lacks_history for node in staying)
     min_size = 1 if can_shrink else MIN_REGISTRY_SIZE
@@ -42,13 +46,14 @@ def select_departures(
     node_count, absent_count = len(registry), len(absent)
     candidates = sorted(leavers - set(result.retained), key=lambda node_id: (node_id not in absent, node_id))
     max_count = min(len(candidates), max(0, node_count - min_size))
+    allowed_count = min(max_count, max(0, node_count - 3 * (earlier_size // HOSTILE_DIVISOR)))
     absent_leaver_count = len(absent & set(candidates))
     counts = (
         count
-        for count in range(max_count, 0, -1)
+        for count in range(allowed_count, 0, -1)
         if has_live_quorum(node_count - count, absent_count - min(count, absent_leaver_count))
     )
-    result.removed.extend(candidates[: next(counts, min(max_count, absent_leaver_count))])
+    result.removed.extend(candidates[: next(counts, min(allowed_count, absent_leaver_count))])
     if len(result.removed) == max_count:
         result.retained.extend(candidates[max_count:])
     return result

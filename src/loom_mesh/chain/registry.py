@@ -26,7 +26,7 @@ from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Assignment, Ban, 
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.signatures import SignatureScheme
 
-# A block adds, and evicts, about these fractions of the registry at most. Departures have no limit.
+# A block adds, and evicts, about these fractions of the registry at most. `chain.departures` limits departures.
 GROWTH_DIVISOR = 8
 EVICTION_DIVISOR = 16
 MAX_REGISTRY_SIZE = 2**15
@@ -166,7 +166,9 @@ class RegistryEditor:
             registry = {node_id for node_id in registry if self._accounts[node_id].profile.protocol_version >= version}
         if self._state.has_protocol_2:
             unavailable = {*self.banned, *self.absences.list_nodes_with_misses()}
-            removed, leavers = select_departures(self._accounts, registry, registry.intersection(leavers), unavailable)
+            removed, leavers = select_departures(
+                self._accounts, registry, registry.intersection(leavers), unavailable, len(self._state.candidates.nodes)
+            )
             registry.difference_update(removed)
         # If too few nodes stay to finalize, the whole mesh is stopping. Any quorum of it can then resume the run.
         elif len(registry.difference(leavers)) >= compute_quorum(MIN_REGISTRY_SIZE):

@@ -264,6 +264,10 @@ class Membership:
     def explain_departure_wait(self) -> str | None:
         if not (self._is_leaving and self._is_needed_for_quorum()):
             return None
+        if not (
+            self._local.state.missed_heartbeats or set(self._local.state.registry) & self._local.state.banned.keys()
+        ):
+            return "most nodes have just left, so the chain defers further departures"
         return "the quorum needs its vote until the absent nodes have returned or are evicted"
 
     def handle_message(self, sender_key: bytes, message: MembershipMessage) -> None:
@@ -338,7 +342,11 @@ class Membership:
         state = self._local.state
         leavers = {node_id for node_id in state.registry if node_id == self._local.node_id}
         return select_departures(
-            state.accounts, set(state.registry), leavers, {*state.banned, *state.missed_heartbeats}
+            state.accounts,
+            set(state.registry),
+            leavers,
+            {*state.banned, *state.missed_heartbeats},
+            len(state.candidates.nodes),
         )
 
     def _is_needed_for_quorum(self) -> bool:
