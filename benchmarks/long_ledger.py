@@ -35,7 +35,7 @@ from loom_mesh.chain.records import (
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.signing import build_operation_message, build_vote_message, prove_transport_key
 from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
@@ -75,7 +75,8 @@ class SyntheticChain:
             key = self.keys[node_id] = NodeKey(hash_values("node", node_id))
             identity = Identity(key.public_key, key.transport_key, f"node{node_id}")
             admission = self.admission_key.sign_message(build_admission_message(self.genesis.run_id, identity))
-            yield self.sign_operation(Join(identity, admission, b"", epoch=epoch), key.sign_message)
+            join = prove_transport_key(Join(identity, admission, b"", epoch=epoch), key)
+            yield self.sign_operation(join, key.sign_message)
         for node_id in self.random.sample(state.registry, presence_count):
             yield self.sign_operation(Presence(node_id, epoch, b""), self.keys[node_id].sign_message)
         for period in (period for period in state.credit_periods if period.claim_epoch == epoch):

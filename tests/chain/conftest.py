@@ -26,7 +26,7 @@ from loom_mesh.chain.records import (
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.signing import build_operation_message, build_vote_message, prove_transport_key
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
@@ -52,6 +52,8 @@ class ChainBuilder:
 
     def sign_operation(self, operation, key=None):
         key = key or self.keys[operation.node_id]
+        if type(operation) is Join and self.state.has_protocol_2:
+            operation = prove_transport_key(operation, key)
         return replace(operation, signature=key.sign_message(build_operation_message(self.genesis.run_id, operation)))
 
     def create_certificate(self, topic, digest, committee, signers, task_id=b""):

@@ -5,9 +5,10 @@ from loom_mesh.chain.absence import EVICTION_LEADER_COUNT, EVICTION_MISS_COUNT, 
 from loom_mesh.chain.admission import create_invitation
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.operations import MAX_OPERATION_COUNTS
-from loom_mesh.chain.records import Absence, Attendance, hash_public_key
+from loom_mesh.chain.records import Absence, Attendance, build_possession_message, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS, MIN_REGISTRY_SIZE
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Ban
+from loom_mesh.crypto.xeddsa import sign_with_transport_key
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
 
 
@@ -53,6 +54,9 @@ def test_join_with_a_known_key_is_skipped_in_the_same_block_and_in_later_ones(cr
         invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes([index]) * 32, 9)
         proof = invitation.sign_identity(chain.genesis.run_id, identity)
         duplicate = replace(original, identity=identity, admission=invitation.admission, invitation=proof)
+        secret = chain.create_key(donor.identity.name).transport_secret
+        signature = sign_with_transport_key(secret, build_possession_message(identity))
+        duplicate = replace(duplicate, transport_signature=signature)
         duplicates.append(chain.sign_operation(duplicate, chain.create_key(identity.name)))
     assert all(map(chain.is_accepted, duplicates))
     state, transport_key = chain.append_block(join, *duplicates), join.identity.transport_key

@@ -2,9 +2,10 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.records import Join, ProvenJoin, Upgrade
+from loom_mesh.crypto.xeddsa import FIELD_PRIME, sign_with_transport_key, verify_transport_signature
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Join does not prove possession of its transport key")
 def test_join_with_the_transport_key_of_a_newcomer_does_not_block_that_newcomer(chain):
     run_id, honest, hostile = chain.genesis.run_id, chain.create_join("honest"), chain.create_join("hostile")
     invitation = create_invitation(run_id, chain.admission_key, bytes(32), expiry_epoch=9)
@@ -14,3 +15,26 @@ def test_join_with_the_transport_key_of_a_newcomer_does_not_block_that_newcomer(
     chain.keys.append(chain.create_key("hostile"))
     chain.append_block(chain.sign_operation(hostile, chain.keys[-1]))
     assert chain.is_accepted(chain.create_join("honest"))
+
+
+def test_each_protocol_accepts_only_its_own_join(chain):
+    states, joins = (replace(chain.state, upgrade=Upgrade(1, "0")), chain.state), []
+    for chain.state in states:
+        joins.append(chain.create_join("newcomer"))
+    assert list(map(type, joins)) == [Join, ProvenJoin]
+    for chain.state, expected in zip(states, ([True, False], [False, True]), strict=True):
+        assert list(map(chain.is_accepted, joins)) == expected
+
+
+def test_transport_signature_is_bound_to_its_key_and_message(chain):
+    for key, other_key in zip(chain.keys, chain.keys[1:], strict=False):
+        signature = sign_with_transport_key(key.transport_secret, b"message")
+        assert verify_transport_signature(key.transport_key, b"message", signature)
+        assert not verify_transport_signature(key.transport_key, b"other message", signature)
+        assert not verify_transport_signature(other_key.transport_key, b"message", signature)
+
+
+@pytest.mark.parametrize("coordinate", [0, 1, 2, FIELD_PRIME - 1, FIELD_PRIME, 2**256 - 1])
+@pytest.mark.parametrize("signature", [b"", bytes(range(64))])
+def test_malformed_transport_key_or_signature_is_refused(coordinate, signature):
+    assert not verify_transport_signature(coordinate.to_bytes(32, "little"), b"message", signature)

@@ -30,6 +30,7 @@ from loom_mesh.chain.records import (
     Operation,
     PaceDeclaration,
     Presence,
+    ProvenJoin,
     Receipt,
     RemoveKey,
     ResultProof,
@@ -57,6 +58,7 @@ from loom_mesh.crypto.signatures import SignatureScheme
 # A block's further operations of a kind are skipped unverified, which bounds the time to apply it.
 MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Join: 128,  # 4,000 nodes with four-minute epochs lose 80 in each.
+    ProvenJoin: 128,
     Presence: 256,
     Departure: 4,
     Attendance: 3,

@@ -145,6 +145,12 @@ class Join(Record, frozen=True, tag=0):
     invitation: InvitationProof | None = None
 
 
+class ProvenJoin(Join, frozen=True, tag=83):
+    """The Join of protocol 2. Without `transport_signature`, a joiner could take another's transport key."""
+
+    transport_signature: Ed25519Signature = b""  # Under the transport key, over the identity.
+
+
 class Presence(Record, frozen=True, tag=1):
     """A known node registers again, changes its profile, or cancels its eviction or departure."""
 
@@ -319,6 +325,7 @@ QuorumOperation: TypeAlias = Presence | Departure | Attendance | Absence  # They
 Operation: TypeAlias = (
     QuorumOperation
     | Join
+    | ProvenJoin
     | Receipt
     | ResultProof
     | Equivocation

@@ -21,7 +21,7 @@ from loom_mesh.chain.records import (
     Topic,
     hash_public_key,
 )
-from loom_mesh.chain.signing import Verifier, build_operation_message, hash_join
+from loom_mesh.chain.signing import Verifier, build_operation_message, has_proven_transport_key, hash_join
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Assignment, Ban, ChainState, Offence
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.signatures import SignatureScheme
@@ -85,6 +85,7 @@ class RegistryEditor:
             and not state.has_public_key(identity.public_key)
             and state.find_node_id(identity.transport_key) is None
             and keys.isdisjoint(self._joined_keys)
+            and (has_proven_transport_key(join) if state.has_protocol_2 else type(join) is Join)
             and (not expired.is_banned if expired else self._is_admitted(join))
             and scheme.verify_signature(
                 [identity.public_key], build_operation_message(self._genesis.run_id, join), join.signature

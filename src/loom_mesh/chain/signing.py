@@ -6,16 +6,39 @@ from dataclasses import dataclass
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.records import Absence, Certificate, Join, Kind, Presence, Topic, Verdict, build_possession_message
+from loom_mesh.chain.records import (
+    Absence,
+    Certificate,
+    Join,
+    Kind,
+    Presence,
+    ProvenJoin,
+    Topic,
+    Verdict,
+    build_possession_message,
+)
 from loom_mesh.chain.state import Account, Assignment
 from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import SignatureScheme
+from loom_mesh.crypto.xeddsa import sign_with_transport_key, verify_transport_signature
 
 JOIN_DIGEST_BYTES = 16  # The signer fixes the Join, so only second preimages matter.
 
 
 def build_vote_message(run_id: bytes, topic: Topic, digest: bytes) -> bytes:
     return hash_values("vote", run_id, topic, digest)
+
+
+def prove_transport_key(join: Join, key: NodeKey) -> ProvenJoin:
+    signature = sign_with_transport_key(key.transport_secret, build_possession_message(join.identity))
+    return ProvenJoin(**msgspec.structs.asdict(join), transport_signature=signature)
+
+
+def has_proven_transport_key(join: Join) -> bool:
+    return isinstance(join, ProvenJoin) and verify_transport_signature(
+        join.identity.transport_key, build_possession_message(join.identity), join.transport_signature
+    )
 
 
 def hash_join(run_id: bytes, join: Join) -> bytes:

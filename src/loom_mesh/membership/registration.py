@@ -20,6 +20,7 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
+from loom_mesh.chain.signing import prove_transport_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.membership.witnesses import expects_reports
 from loom_mesh.overlay.local_state import LocalState
@@ -56,6 +57,8 @@ def create_registration(
         identity = Identity(key.public_key, key.transport_key, name)
         admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
         join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation)
+        if state.has_protocol_2:
+            join = prove_transport_key(join, key)
         return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
     account, miss_limit = state.accounts[node_id], SUSPECT_MISS_COUNT - expects_reports(local)
     profile = replace(profile, tokens_per_second=profile.tokens_per_second or account.profile.tokens_per_second)
