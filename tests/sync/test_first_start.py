@@ -3,6 +3,7 @@ import pytest
 from loom_mesh.node.vote_store import LOG_KEY, VoteStore, create_initial_log
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.sync.poller import MAX_CONFIRMATION_COUNT
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -64,9 +65,10 @@ def test_late_first_start_signs_only_with_the_initial_log():
     assert may_sign_after_start()
 
 
-def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(request):
-    nodes = tuple(range(6))
-    simulation = Simulation(create_small_config(node_count=19, faults=(Fault(0, "partition", nodes),)))
+@pytest.mark.parametrize("node_count", [19, 37, 76])
+def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(node_count, request):
+    nodes = tuple(range(node_count // 3))
+    simulation = Simulation(create_small_config(node_count=node_count, faults=(Fault(0, "partition", nodes),)))
     for index in nodes:
         simulation.stop_process(simulation.hosts[index])
     assert simulation.run_to_epoch(4)
@@ -75,5 +77,6 @@ def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero
     simulation.advance_time(200)
     violations = simulation.monitor.records.violations
     assert {violation.invariant for violation in violations} <= {"stale_base"}
-    request.applymarker(pytest.mark.xfail(strict=True, reason="P4: five late founders confirm checkpoint 0"))
+    if len(nodes) > MAX_CONFIRMATION_COUNT:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="P4: twelve late founders confirm checkpoint 0"))
     assert violations == []

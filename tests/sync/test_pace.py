@@ -23,7 +23,7 @@ def scale_estimate(host, factor):
     [
         (16, 10, 1),
         (16, 1, 0.01),
-        pytest.param(3, 10, 1, marks=pytest.mark.xfail(strict=True, reason="P4: the first epochs have no pace")),
+        *((epoch, 10, 1) for epoch in range(2, 6)),
     ],
 )
 def test_cut_off_node_confirms_no_base_that_is_three_epochs_behind(epoch, own_factor, other_factor):

@@ -10,7 +10,7 @@ from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, PaceDeclaration
 from loom_mesh.chain.state import ChainState
 
 DECLARATION_COUNT = 7
-MIN_DECLARATION_COUNT = 3
+MIN_DECLARATION_COUNT = 3  # Fewer do not limit the next one, since one leader may have chosen their median.
 MAX_PACE_RATIO = 2  # Of a stored declaration to the pace before it, or the inverse.
 MAX_UNDECLARED_DEVIATION = 0.1
 
@@ -18,12 +18,13 @@ MAX_UNDECLARED_DEVIATION = 0.1
 def get_pace_seconds(state: ChainState) -> float:
     """Return 0 while the chain has no pace."""
     declarations = state.pace_declarations
-    return statistics.median_low(declarations) / 1000 if len(declarations) >= MIN_DECLARATION_COUNT else 0.0
+    return statistics.median_low(declarations) / 1000 if declarations else 0.0
 
 
 def append_declaration(state: ChainState, declaration: PaceDeclaration) -> tuple[int, ...]:
     milliseconds = declaration.milliseconds
-    if pace := round(1000 * get_pace_seconds(state)):
+    if len(state.pace_declarations) >= MIN_DECLARATION_COUNT:
+        pace = round(1000 * get_pace_seconds(state))
         milliseconds = min(max(milliseconds, pace // MAX_PACE_RATIO), pace * MAX_PACE_RATIO)
     return (*state.pace_declarations, milliseconds)[-DECLARATION_COUNT:]
 

@@ -18,8 +18,8 @@ from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures
 from loom_mesh.chain.operations import StateEditor
-from loom_mesh.chain.pace import create_declarations
 from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.pace import MIN_DECLARATION_COUNT, create_declarations
 from loom_mesh.chain.records import (
     Body,
     Departure,
@@ -174,7 +174,11 @@ class Membership:
         local = self._local
         bodies = [body for body_epoch, body in sorted(self._bodies.items()) if body_epoch < epoch]
         self._pool.shuffle_senders(self._random)
-        declarations = create_declarations(local.state, local.timing.min_epoch_seconds * local.timing.is_measured)
+        timing = local.timing
+        pace_seconds = timing.min_epoch_seconds * timing.is_measured
+        if timing.task_seconds and len(local.state.pace_declarations) < MIN_DECLARATION_COUNT:
+            pace_seconds = pace_seconds or max(timing.min_epoch_seconds, timing.task_seconds)
+        declarations = create_declarations(local.state, pace_seconds)
         return self._pool.select_body(local.rules, local.rules.apply_bodies(local.state, bodies), declarations)
 
     def submit_operations(self, operations: Iterable[Operation]) -> None:

@@ -20,7 +20,7 @@ from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
-from loom_mesh.overlay.timing import MIN_EPOCH_SHARE
+from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, TimingEstimator
 from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.peers import SILENT_POLL_COUNT, PeerSelector, insert_bounded
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
@@ -102,6 +102,7 @@ class Poller:
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
         self._finalization_time = outbox.time()
+        self._planned_seconds = TimingEstimator(local.plan).estimate_timing().min_epoch_seconds
 
     def start(self, is_first_start: bool, get_log_epoch: Callable[[], int | None]) -> None:
         """`is_first_start`: the store records no vote. `get_log_epoch` returns None while the node has no vote log."""
@@ -112,6 +113,8 @@ class Poller:
     def update_local_state(self, local: LocalState) -> None:
         self._local = local
         self._recency.record_state(local.state)
+        if local.state.has_protocol_2:  # Every node starts with the planned value, and one fast peer keeps it low.
+            self._recency.max_unpaced_seconds = max(self._planned_seconds, min(self._estimates.values(), default=0))
         self._recency.update_timing(local.timing)
 
     def handle_finalization(self, local: LocalState) -> None:
@@ -220,7 +223,9 @@ class Poller:
             age_seconds = math.inf if reply.age_milliseconds is None else reply.age_milliseconds / 1000
             if self._is_first_start and not ledger.certified_epoch:
                 # Checkpoint 0 has no age, since nodes start at different times. Epoch 1 may end at any moment.
-                age_seconds = MIN_EPOCH_SHARE * self._local.timing.min_epoch_seconds
+                age_seconds = MIN_EPOCH_SHARE * min(
+                    self._local.timing.min_epoch_seconds, self._recency.max_unpaced_seconds
+                )
             self._confirmations[key] = Observation(reply.latest_epoch, send_time - age_seconds)
             self._count_confirmations()
             if not ledger.is_caught_up or self._needs_observation():
@@ -358,6 +363,9 @@ class Poller:
         needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
         if self._get_log_epoch() is None:  # The mesh may have advanced with this node's lost votes.
             needed = max(needed, 1)
+        if not state.epoch and state.assignments[0].has_task:  # The founders that it has not heard could be a quorum.
+            count = min(MAX_CONFIRMATION_COUNT, len(state.registry) - compute_quorum(len(state.registry)))
+            return needed, max(needed, min(count, len(state.assignments[-1].relays) // 2))
         # One of two relays must suffice to vote, since the other may be down. To train, it could be the hostile one.
         return needed, max(needed, min(max(peer_count, 1), 2) if state.epoch and len(state.registry) > 3 else 0)
 

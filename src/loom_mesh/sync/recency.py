@@ -31,6 +31,7 @@ class Recency:
         self._timing = timing
         self._observation = self._own_observation = Observation(0, -math.inf)
         self._streak_start_time = 0.0
+        self.max_unpaced_seconds = math.inf  # Bounds this node's own estimate until the chain has a pace.
         self._paces: dict[int, float] = {}  # By epoch, the pace of its parent.
 
     def record_state(self, state: ChainState) -> None:
@@ -50,7 +51,9 @@ class Recency:
         if epoch < known_epoch:  # A peer that receives this time adds no more than is subtracted here.
             return time - (known_epoch - epoch) * MIN_EPOCH_SHARE * (tip_pace or own_seconds)
         paces = [self._paces.get(item, tip_pace) for item in range(known_epoch + 1, epoch + 1)[:MAX_PACED_EPOCHS]]
-        unpaced_seconds = min(paces.count(0.0), MAX_UNPACED_EPOCHS) * min(own_seconds, tip_pace or math.inf)
+        unpaced_seconds = min(paces.count(0.0), MAX_UNPACED_EPOCHS) * min(
+            own_seconds, tip_pace or self.max_unpaced_seconds
+        )
         return time + MIN_EPOCH_SHARE * (unpaced_seconds + sum(min(own_seconds, pace) for pace in paces))
 
     def get_expiry_time(self, base_epoch: int, observation: Observation | None = None) -> float:
