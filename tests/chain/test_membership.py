@@ -4,8 +4,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import EVICTION_LEADER_COUNT, EVICTION_MISS_COUNT, list_witnesses
 from loom_mesh.chain.admission import create_invitation
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.operations import MAX_OPERATION_COUNTS
-from loom_mesh.chain.records import Absence, Attendance, build_possession_message, hash_public_key
+from loom_mesh.chain.records import Absence, build_possession_message, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS, MIN_REGISTRY_SIZE
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Ban
 from loom_mesh.crypto.xeddsa import sign_with_transport_key
@@ -256,7 +255,7 @@ def test_block_of_invalid_attendances_costs_few_verifications(chain, verified_me
     entry = chain.create_entry((replace(chain.create_attendance([]), epoch=2),) * 1000)
     verified_messages.clear()
     assert chain.rules.apply_entry(chain.state, entry).attendance_epoch == 0
-    assert len(verified_messages) == MAX_OPERATION_COUNTS[Attendance]
+    assert len(verified_messages) == 1
 
 
 def test_pool_ignores_a_sender_after_one_invalid_signature(chain, verified_messages):

@@ -53,7 +53,7 @@ from loom_mesh.chain.result_proofs import (
 from loom_mesh.chain.signing import bind_task, build_operation_message
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
-from loom_mesh.crypto.signatures import SignatureScheme
+from loom_mesh.crypto.signatures import FailureCounter, SignatureScheme
 
 # A block's further operations of a kind are skipped unverified, which bounds the time to apply it.
 MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
@@ -78,18 +78,23 @@ class StateEditor:
     """A mutable copy of the parts of a state that operations change."""
 
     def __init__(self, genesis: Genesis, scheme: SignatureScheme, state: ChainState) -> None:
-        self._state = state
-        self._registry = RegistryEditor(genesis, scheme, state)
+        self._state, self._scheme = state, FailureCounter(scheme)
+        self._registry = RegistryEditor(genesis, self._scheme, state)
         self._verifier = self._registry.verifier
         self._periods = {(period.group, period.last_epoch): period for period in state.credit_periods}
         self._audits = state.audits
         self._operation_counts: Counter[type[Operation]] = Counter()
 
     def apply_body(self, operations: Iterable[Operation]) -> None:
-        """Invalid operations count towards the limit of their kind too."""
+        """Invalid operations count towards the limit of their kind too.
+
+        No honest leader selects an invalid signature, so under protocol 2 the first one exhausts that limit.
+        """
         for operation in operations:
+            kind, failure_count = type(operation), self._scheme.failure_count
             if not self.apply_operation(operation):
-                self._operation_counts[type(operation)] += 1
+                is_forged = self._state.has_protocol_2 and self._scheme.failure_count > failure_count
+                self._operation_counts[kind] += MAX_OPERATION_COUNTS[kind] if is_forged else 1
 
     def apply_operation(self, operation: Operation) -> bool:
         """Return whether `operation` is within the limit of its kind, is valid, and changed the state."""

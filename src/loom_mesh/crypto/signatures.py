@@ -73,3 +73,17 @@ class BlsScheme:
 
 
 BLS = BlsScheme()
+
+
+class FailureCounter:
+    """A signature scheme that tells an invalid operation from one that merely no longer applies."""
+
+    def __init__(self, scheme: SignatureScheme) -> None:
+        self._scheme, self.failure_count = scheme, 0
+        self.derive_public_key, self.sign_message = scheme.derive_public_key, scheme.sign_message
+        self.combine_signatures = scheme.combine_signatures
+
+    def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        is_valid = self._scheme.verify_signature(public_keys, message, signature)
+        self.failure_count += not is_valid
+        return is_valid

@@ -32,6 +32,7 @@ from loom_mesh.chain.result_proofs import list_proved_epochs
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.signatures import FailureCounter
 
 MAX_OPERATIONS_PER_SENDER = 12
 MAX_SENDER_COUNT = 1024
@@ -135,20 +136,6 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
     return sorted(ranks, key=ranks.__getitem__)
 
 
-class _FailureCounter:
-    """A signature scheme that tells an invalid operation from one that merely no longer applies."""
-
-    def __init__(self, rules: ChainRules) -> None:
-        self._scheme, self.failure_count = rules.scheme, 0
-        self.derive_public_key, self.sign_message = rules.scheme.derive_public_key, rules.scheme.sign_message
-        self.combine_signatures = rules.scheme.combine_signatures
-
-    def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
-        is_valid = self._scheme.verify_signature(public_keys, message, signature)
-        self.failure_count += not is_valid
-        return is_valid
-
-
 class OperationPool:
     def __init__(self) -> None:
         self._operations: dict[bytes, dict[object, Operation]] = {}  # By sender and subject.
@@ -182,7 +169,7 @@ class OperationPool:
         for sender_key, operations in self._operations.items():
             for operation in operations.values():
                 senders.setdefault(operation, set()).add(sender_key)
-        scheme, free_bytes = _FailureCounter(rules), rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
+        scheme, free_bytes = FailureCounter(rules.scheme), rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
         editor = StateEditor(rules.genesis, scheme, state)
         body: dict[object, Operation] = {}
         ignored_senders: set[bytes] = set()
