@@ -51,12 +51,12 @@ def forge_block(chain, signing_keys, new_public_keys, trusted_ids):
     return parent, CertifiedBlock(block, certificate)
 
 
-@pytest.mark.parametrize("trusted_count", [1, 2])
-def test_skip_needs_over_a_third_of_the_trusted_registry(chain, trusted_count):
+@pytest.mark.parametrize("trusted_count", [1, 2, 3])
+def test_skip_needs_over_half_of_the_trusted_registry(chain, trusted_count):
     new_keys = [NodeKey(bytes([index]) * 32) for index in range(3)]
     keys = new_keys + chain.keys[:trusted_count]
     forged = forge_block(chain, keys, [key.public_key for key in new_keys], range(trusted_count))
-    assert can_skip_to_block(chain.archive.rules, chain.tips[0].state, *forged) == (trusted_count == 2)
+    assert can_skip_to_block(chain.archive.rules, chain.tips[0].state, *forged) == (trusted_count == 3)
 
 
 def test_key_that_cancels_the_trusted_keys_cannot_forge_their_signatures(chain):

@@ -28,9 +28,10 @@ def test_deferred_departures_apply_once_the_earlier_registry_is_small_too(create
     assert sizes == [12] * (LAG_EPOCHS + 1) + [11]
 
 
-def test_new_client_refuses_a_history_that_only_departed_keys_signed(create_chain, request):
+@pytest.mark.parametrize("departed_count", [6, 8, 9])
+def test_new_client_refuses_a_history_that_only_departed_keys_signed(create_chain, departed_count, request):
     chain, fork = (create_chain(node_count=16, snapshot_interval_epochs=1) for _ in range(2))
-    departed_ids, remaining_ids, epoch = tuple(range(6)), tuple(range(6, 16)), 20
+    departed_ids, remaining_ids, epoch = tuple(range(departed_count)), tuple(range(departed_count, 16)), 20
     chain.append_block(chain.create_departure(*departed_ids))
     # The source serves none of the fork's earlier blocks. They only construct a state with the forged registry.
     fork.append_block(fork.create_departure(*remaining_ids))
@@ -47,7 +48,8 @@ def test_new_client_refuses_a_history_that_only_departed_keys_signed(create_chai
         read_entry=lambda epoch: forged_entry,
         read_parent_state=lambda block: fork.state,
     )
-    reason = "a client trusts the keys of its latest known registry without a time limit"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    if departed_count > 8:
+        reason = "over half of the keys of a client's trusted registry can sign any later history"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     with contextlib.suppress(ChainError):
         assert LightClient(source).read_state(epoch).registry == remaining_ids

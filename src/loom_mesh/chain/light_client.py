@@ -28,9 +28,9 @@ def decode_parent_state(block: Block, data: bytes) -> ChainState:
 
 
 def can_skip_to_block(rules: ChainRules, trusted: ChainState, parent: ChainState, target: CertifiedBlock) -> bool:
-    """Return whether a quorum of `parent.registry` and over a third of `trusted.registry` committed the block.
+    """Return whether a quorum of `parent.registry` and over half of `trusted.registry` committed the block.
 
-    One of those signers is honest as long as at most a third of the trusted keys are hostile or have leaked.
+    One of those signers is honest as long as at most half of the trusted keys are hostile or have leaked.
     """
     block, certificate = target.block, target.certificate
     topic, quorum = Topic(Kind.COMMIT, block.epoch, certificate.topic.index), compute_quorum(len(parent.registry))
@@ -45,7 +45,7 @@ def can_skip_to_block(rules: ChainRules, trusted: ChainState, parent: ChainState
     new_keys = accounts.keys() - trusted_keys - {member.identity.public_key for member in rules.genesis.members}
     verifier = Verifier(rules.genesis.run_id, rules.scheme, parent.accounts)
     return (
-        3 * len(trusted_keys & accounts.keys()) > len(trusted_keys)
+        2 * len(trusted_keys & accounts.keys()) > len(trusted_keys)
         and verifier.verify_certificate(certificate, parent.registry, quorum)
         and all(_has_possession_proof(rules, accounts[key]) for key in new_keys)
     )

@@ -18,8 +18,8 @@ from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures
 from loom_mesh.chain.operations import StateEditor
-from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.pace import MIN_DECLARATION_COUNT, create_declarations
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import (
     Body,
     Departure,

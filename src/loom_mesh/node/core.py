@@ -61,9 +61,9 @@ from loom_mesh.network.messages import (
     Poll,
     PollReply,
     RetiredRunMessage,
-    SlowdownRequest,
     SignatureQuery,
     SignatureReport,
+    SlowdownRequest,
     SyncMessage,
     TicketProof,
     decode_message,
@@ -99,6 +99,8 @@ from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS
 from loom_mesh.sync.poller import EpochClaimed, IntroductionDue, PeerEstimatesReceived, Poller, TipConfirmed
 from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS
 from loom_mesh.sync.service import SyncService
+from loom_mesh.sync.skip_comparison import SkipComparison
+from loom_mesh.sync.state_sync import CompareCertificate
 from loom_mesh.sync.weights import SnapshotLoaded
 
 MAX_TICK_SECONDS = 20
@@ -148,6 +150,7 @@ class NodeCore:
         self.ledger, self._fetcher = self._sync.ledger, self._sync.fetcher
         contacts = environment.transport.list_contacts()[:MAX_RESPONSIVE_PEERS]
         self._forks = ForkDetector(self.outbox, self.archive, self.ledger)
+        self._skip_comparison = SkipComparison(self.outbox)
         self._poller = Poller(self.outbox, local, self.ledger, list(map(Peer, contacts)))
         profile = Profile(PUBLIC if settings.advertised_address else OUTBOUND_ONLY)
         if self.local.node_id is not None:
@@ -266,12 +269,15 @@ class NodeCore:
                 self._writer.write_values(values, blobs, on_synced)
             case EpochClaimed(transport_key, epoch):
                 self._tickets.handle_claim(Peer(transport_key), epoch, self.ledger.state)
+                self._skip_comparison.record_response(transport_key)
                 self._sync.handle_claim(transport_key, epoch)
                 self._rollback_check.handle_claim(Peer(transport_key), epoch)
                 self._forks.handle_claim(Peer(transport_key), epoch, self.local.timing.epoch_seconds)
                 self._submit_catch_up_presence()
             case EntryVerified(parent, entry):
                 self._votes.inspect_entry(parent, entry)
+            case CompareCertificate():
+                self._skip_comparison.start(self.local, self.ledger.state, self.transport.list_contacts(), effect)
             case EntriesSkipped():
                 self._votes.inspect_skip(self.ledger.state, self.ledger.first_epoch)
             case HandoverChanged():
@@ -418,6 +424,7 @@ class NodeCore:
             case None:
                 pass
             case ChainComparison():
+                self._skip_comparison.handle_reply(peer, message.certificate)
                 if self._tickets.is_admitted(peer.transport_key) or self._forks.is_comparing_with(peer):
                     self._forks.handle_comparison(peer, message, self.local.timing.epoch_seconds)
             case Poll():

@@ -6,20 +6,30 @@ a forged tree could name any blob, and its deletion would then destroy that.
 
 import functools
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
-from loom_mesh.chain.records import MAX_BITMAP_BYTES, Block, hash_block
+from loom_mesh.chain.records import MAX_BITMAP_BYTES, Block, Certificate, hash_block
 from loom_mesh.chain.state import STATE_CHUNK_BYTES, ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import parse_index_blob
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.overlay.effects import JobQueue, Outbox
+from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.storage.archive import Archive, decode_value
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
 
 MAX_TRUSTED_STATE_BYTES = 1 << 30
 MAX_TREE_HEIGHT = 4
 MAX_BLOCK_BYTES = 1024  # With its certificate, but without the signer bitmap.
+
+
+@dataclass(frozen=True)
+class CompareCertificate(Effect):
+    """Asks other peers whether their chains hold the block, since departed keys could have signed it."""
+
+    certificate: Certificate
+    source: bytes
+    on_compared: Callable[[bool], None]  # Receives False if they dispute it.
 
 
 class StateSync:
@@ -44,7 +54,8 @@ class StateSync:
         self._max_bytes = MAX_TRUSTED_STATE_BYTES
         self._is_final: Callable[[ChainState], bool] = lambda state: True
         self._unverified_source: bytes | None = None
-        self._is_closed = False
+        self._verified_state: ChainState | None = None  # While peers compare its block.
+        self._is_closed = self._is_comparing = False
 
     def start_from_descendant(self, epoch: int, block_hash: bytes) -> None:
         """Follow the parent hashes from a later block that is trusted."""
@@ -71,6 +82,8 @@ class StateSync:
                 return False
             self._unverified_source, self._max_bytes = source, max_bytes
             self._is_final = lambda state: can_skip_to_block(self._rules, trusted, state, target)
+            self._is_comparing = True
+            self._outbox.emit(CompareCertificate(target.certificate, source, self._end_comparison))
             self.start_from_block(target.block)
             return True
 
@@ -136,8 +149,15 @@ class StateSync:
             return None
         return state if self._is_final(state) else None
 
+    def _end_comparison(self, is_accepted: bool) -> None:
+        self._is_comparing = False
+        if self._verified_state or not is_accepted:
+            self._finish(self._verified_state if is_accepted else None)
+
     def _finish(self, state: ChainState | None) -> None:
-        if not self._is_closed:
+        if state and self._is_comparing:
+            self._verified_state = state
+        elif not self._is_closed:
             self._unverified_source = None if state else self._unverified_source
             self.cancel()
             self._on_done(state)
