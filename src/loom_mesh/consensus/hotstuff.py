@@ -111,6 +111,7 @@ class Consensus:
         self.may_sign = self.has_timed_out = self._has_view_timer = False
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
+        self.timeout_view = -1  # The latest for which this process has signed a timeout.
         self.is_late = False  # Others may have begun this round long ago, so a proposal opens its view at once.
         # Timeouts that are too short for any leader would otherwise finalize only default blocks.
         self._timeout_exponent = aggregators.failed_round_count // 2
@@ -378,9 +379,14 @@ class Consensus:
         if self.view < self.log.last_view:
             self._open_view(self.view + 1)
             self._handle_new_block(self.view)
-        elif self.may_sign:  # A timeout cannot conflict with another vote, so it needs no log entry.
-            self.has_timed_out = True
-            self._get_aggregation(Kind.TIMEOUT, self.view).cast_vote(b"")
+        else:
+            self.sign_timeout()
+
+    def sign_timeout(self) -> None:
+        """A timeout cannot conflict with another vote, so it needs no log entry."""
+        if self.may_sign:
+            self.has_timed_out, self.timeout_view = True, self.log.last_view
+            self._get_aggregation(Kind.TIMEOUT, self.log.last_view).cast_vote(b"")
 
     # Proposals and votes
 

@@ -305,9 +305,11 @@ class ConsensusService:
         if self._report_counts[sender] <= MAX_SIGNATURE_REPORT_COUNT:
             if certificate := self._find_certificate(query.epoch):  # Unlike an entry, it needs no serving budget.
                 self._outbox.send_message([sender], certificate, TrafficAccount.CONSENSUS)
-            self._outbox.send_message([sender], self._create_signature_report(sender), TrafficAccount.CONSENSUS)
+            self._outbox.send_message(
+                [sender], self._create_signature_report(sender, query.epoch), TrafficAccount.CONSENSUS
+            )
 
-    def _create_signature_report(self, signer: int) -> SignatureReport:
+    def _create_signature_report(self, signer: int, epoch: int) -> SignatureReport:
         votes = self._recent_votes.list_votes(signer)
         proposals: list[Proposal | BlockTemplate] = [*itertools.chain(*self._templates.values())]
         proposals += self.instance.list_proposals() if self.instance else ()
@@ -317,7 +319,10 @@ class ConsensusService:
                 votes.append(SignedVote(topic, digest, proposal.signature))
         votes.sort(key=lambda vote: (vote.topic.epoch, vote.topic.index))
         latest_votes = {(vote.topic.kind, vote.topic.group): vote for vote in votes}
-        return SignatureReport(self._get_view(), tuple(latest_votes.values()))
+        view = 0
+        if (instance := self.instance) and instance.log.epoch == epoch:
+            view = instance.log.last_view + 1 if instance.timeout_view == instance.log.last_view else instance.view
+        return SignatureReport(view, tuple(latest_votes.values()))
 
     def _answer_repeated_vote(self, sender: int, topic: Topic) -> None:
         """The sender lacks whatever ends the vote, so the broadcast does not reach it."""

@@ -207,7 +207,7 @@ class SignatureQuery(Record, frozen=True, tag=80):
 
 
 class SignatureReport(Record, frozen=True, tag=81):
-    view: Index  # Of the sender, in its open epoch.
+    view: Index  # Of the sender in the queried epoch, or the first of the next round once it has signed a timeout.
     # The receiver's latest template, proposal, prepare vote and commit vote.
     votes: Annotated[tuple[SignedVote, ...], Meta(max_length=MAX_REPORTED_VOTE_COUNT)]
 

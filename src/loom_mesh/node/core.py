@@ -321,9 +321,11 @@ class NodeCore:
                     self.transport.send_introduction(transport_key)
             case TipConfirmed(is_paused):
                 self._handle_confirmation(is_paused)
-            case RollbackCheckEnded():
+            case RollbackCheckEnded(reported_view):
                 if self.ledger.is_caught_up:
                     self._enable_signing()
+                if (instance := self.consensus.instance) and reported_view == instance.log.last_view + 1:
+                    instance.sign_timeout()  # Frequent restarts would otherwise keep resetting the timers of the round.
             case PeerEstimatesReceived(epoch_seconds):
                 self._estimator.record_peer_estimates(epoch_seconds)
                 self._update_timing()

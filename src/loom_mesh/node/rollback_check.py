@@ -29,8 +29,11 @@ MAX_POLLED_MEMBER_COUNT = 12
 MAX_POLLED_CONTACT_COUNT = 3
 
 
+@dataclass(frozen=True)
 class RollbackCheckEnded(Effect):
     """The node may sign, if it still has a vote log."""
+
+    reported_view: int  # The latest of its aggregators in the open epoch.
 
 
 @dataclass
@@ -56,6 +59,7 @@ class RollbackCheck:
         self._queried_peers: set[Peer] = set()
         self._pending_queries: dict[Peer, int] = {}  # With the view whose votes the peer aggregates.
         self._pending_polls: dict[Peer, _PendingPoll] = {}
+        self._reported_views: dict[int, int] = {}  # By the ledger's epoch.
         self._has_unpolled_members = False
         self._is_started = self.has_ended = not votes.has_votes()
 
@@ -90,6 +94,7 @@ class RollbackCheck:
                 [local.node_id], vote.topic, vote.digest, vote.signature
             ):
                 self._votes.discard_log()
+        self._reported_views[local.state.epoch] = max(report.view, self._reported_views.get(local.state.epoch, 0))
         if view == 0:
             self._query_aggregators(local, range(max(1, report.view - VIEWS_PER_ROUND), report.view + 1))
         self._end_if_complete()
@@ -150,7 +155,7 @@ class RollbackCheck:
         if self._is_started and not (self.has_ended or self._pending_queries or self._pending_polls or awaits_claims):
             self.has_ended = True
             self._timers.close()
-            self._outbox.emit(RollbackCheckEnded())
+            self._outbox.emit(RollbackCheckEnded(self._reported_views.get(self._ledger.state.epoch, 0)))
 
 
 def _select_polled_peers(local: LocalState, contacts: Iterable[bytes]) -> list[Peer]:
