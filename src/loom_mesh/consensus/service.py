@@ -293,6 +293,7 @@ class ConsensusService:
             receivers = [
                 self._aggregators.relays[(node_id + offset) % len(self._aggregators.relays)] for offset in offsets
             ]
+            receivers += self._substitutes.relays
             self._outbox.send_message(receivers, self.instance.create_status(), TrafficAccount.CONSENSUS)
             if attempt:
                 self.broadcast.renew_subscription(attempt)
