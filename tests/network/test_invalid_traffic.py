@@ -234,10 +234,7 @@ def test_restarted_receiver_drops_replays_of_a_stopped_sender(network, clock_off
     assert (server.payloads, server.endpoint.is_connected(client.key)) == ([], False)
 
 
-@pytest.mark.parametrize(
-    "is_registered",
-    [pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="unregistered keys get no challenge")), True],
-)
+@pytest.mark.parametrize("is_registered", [False, True])
 def test_restarted_receiver_delivers_current_messages_and_no_replay_before_or_after_them(network, is_registered):
     client, server = network.add_host(is_registered), network.add_host()
     datagrams = capture_messages(network, client, server, 6)
@@ -299,7 +296,7 @@ def test_nacks_to_an_unvalidated_address_are_bounded(network):
         (False, 1),
         (False, 30),
         (True, 2),
-        pytest.param(True, 30, marks=pytest.mark.xfail(strict=True, reason="many members can spend the account")),
+        (True, 30),
     ],
 )
 def test_path_requests_leave_transport_bytes_for_other_peers(network, is_registered, sender_count):

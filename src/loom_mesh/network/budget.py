@@ -156,9 +156,9 @@ class TrafficBudget:
         free_bytes = min(free_bytes - self._get_margin_bytes(account), self._get_share_bytes(account, free_bytes))
         return max(0, free_bytes, self._upkeep_bytes[account])
 
-    def is_half_spent(self, account: TrafficAccount) -> bool:
+    def get_spent_share(self, account: TrafficAccount) -> float:
         """`account` must have a ceiling."""
-        return 2 * self._spent_bytes[account] > _MAX_SHARES[account] * self.get_limit_bytes()
+        return self._spent_bytes[account] / (_MAX_SHARES[account] * self.get_limit_bytes())
 
     def get_limit_bytes(self) -> int:
         return int(self._scale * self._limit_bytes)

@@ -242,7 +242,10 @@ class Endpoint:
             self._receive_plaintext(session, is_registered, data, address, plaintext)
             return
         is_public = self.address_book.is_public_address(session.transport_key, address)
-        is_fresh = self._sessions.is_fresh(session, is_registered, wire.decode_sequence(plaintext), address, is_public)
+        is_fresh = self._sessions.is_fresh(session, wire.decode_sequence(plaintext), address, is_public)
+        if not (is_fresh or is_registered or (data, address) in session.held_datagrams):
+            # Such keys cost nothing. Once a flood has spent their quota, a challenge could keep a newcomer out.
+            is_fresh = not self._meter.try_spend_unregistered_quota(byte_count)
         if is_fresh:
             self._sessions.restore_replay_window(session)
         elif self._replay_guard.try_hold_datagram(session, data, address, plaintext):
@@ -388,7 +391,7 @@ class Endpoint:
             byte_count = (2 + len(request.addresses)) * _DIAL_BYTES
             if not self._meter.try_spend_unregistered_quota(byte_count):
                 return False
-        return self._meter.try_count_path_request(session)
+        return self._meter.try_count_path_request(session, request)
 
     # PathSender
 

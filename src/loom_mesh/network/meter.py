@@ -6,10 +6,13 @@ from enum import Enum, auto
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Clock
 from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.path_messages import DialRequest, Lookup, PathMessage
 from loom_mesh.network.sessions import Session
 
 _MAX_GRANTS_PER_PEER = 1024
 _MAX_PATH_REQUESTS = 16  # Of one peer in one window, once half of the TRANSPORT account is spent.
+# This last share of that account pays for no dial-back, and only for lookups among a peer's first requests.
+_RESERVED_SHARE, _MAX_RESERVED_REQUESTS = 0.25, 6
 _MAX_REPLAY_REPLIES = 8  # In one window, to all peers together.
 _MIN_KEEPALIVE_COUNT, _KEEPALIVE_INTERVAL_SECONDS = 3, 10.0  # Their sum bounds an honest peer's keepalives in a window.
 
@@ -72,12 +75,14 @@ class Meter:
         if session.keepalive_count > _MIN_KEEPALIVE_COUNT + self._limits.window_seconds / _KEEPALIVE_INTERVAL_SECONDS:
             self._budget.exclude_dropped(byte_count)
 
-    def try_count_path_request(self, session: Session) -> bool:
+    def try_count_path_request(self, session: Session, request: PathMessage) -> bool:
         """Replies are larger than requests, so one peer's quota could otherwise spend the whole TRANSPORT account."""
         self._renew_peer_quota(session)
         session.path_request_count += 1
-        is_scarce = self._budget.is_half_spent(TrafficAccount.TRANSPORT)
-        return session.path_request_count <= _MAX_PATH_REQUESTS or not is_scarce
+        spent_share = self._budget.get_spent_share(TrafficAccount.TRANSPORT)
+        if spent_share > 1 - _RESERVED_SHARE and isinstance(request, DialRequest | Lookup):
+            return isinstance(request, Lookup) and session.path_request_count <= _MAX_RESERVED_REQUESTS
+        return session.path_request_count <= _MAX_PATH_REQUESTS or spent_share <= 0.5
 
     def try_count_replay_reply(self, session: Session, sequence: int) -> bool:
         """Return whether a possible replay may get a reply. The numbers of a live sender rise, so it needs no quota."""

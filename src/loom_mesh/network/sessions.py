@@ -177,10 +177,8 @@ class SessionTable:
     def is_registered(self, transport_key: bytes) -> bool:
         return transport_key in self._find_transport_keys(transport_key[:KEY_PREFIX_BYTES])
 
-    def is_fresh(self, session: Session, is_registered: bool, sequence: int, source: Address, is_public: bool) -> bool:
+    def is_fresh(self, session: Session, sequence: int, source: Address, is_public: bool) -> bool:
         """Return whether a session's first `sequence` needs no challenge. `is_public`: the peer lists `source`."""
-        if not is_registered:  # Such keys cost nothing, so their challenges could spend the TRANSPORT account.
-            return True
         if self.stored_sequences and (stored := self.stored_sequences.get(session.transport_key)):
             return _subtract_sequences(sequence, stored.sequence) > 0 and (is_public or source == stored.source)
         if self.stored_sequences is not None and is_public:
