@@ -29,7 +29,7 @@ and 797 s. Every run merged all 80 updates.
 Shorter evidence causes more polls. In a fault-free test, one reply made a voter download an entry 0.2 s before its certificate arrived.
 A voter now ignores a single claim of that epoch until the certificate is overdue.
 
-**Open.** The first epochs of a run, and a run on protocol 1, have no pace. Evidence from peers still needs one honest peer among those
+**Open.** A run on protocol 1 has no pace; [the first epochs](first-epochs-stale-bases.md) got one later. Evidence from peers still needs one honest peer among those
 asked; asking over a third of 4,000 nodes would exceed the cap.
 
 **Test.** `tests/sync/test_pace.py`.

@@ -20,6 +20,6 @@ See also [restores in place](in-place-restore.md) and [stale markers](stale-stor
 **Cost.** Moving over `f` whole directories at once, which is any node of a mesh of three, needs the command.
 
 **Open.** A snapshot of a disk or virtual machine keeps the markers, and a store that only 0.2.0 has run has none. No local check
-can reveal either. For an initial log of 0.2.0, only file times are compared, which a copy without preserved times can pass.
+can reveal either, so [each start asks peers](disk-snapshots.md). For an initial log of 0.2.0, only file times are compared, which a copy without preserved times can pass.
 
 **Test.** `tests/cli/test_restored_keys.py`.

@@ -11,9 +11,10 @@
 | Crash | A vote leaves only after both copies of the log are synced |
 | Lost log | The node signs only after a block holds its new nonce, and [never creates a log](restored-founder-fork.md) |
 | Restored files | [The copy's log is set aside](copied-store.md) |
-| Disk snapshot, restored store of 0.2.0, key on two machines | None, unless a certificate reveals it. These count as faulty |
+| Disk snapshot, restored store of 0.2.0 | [Peers return its signatures](disk-snapshots.md) |
+| Key on two machines | None, unless a certificate reveals it. It counts as faulty |
 
-**Open.** A second vote that arrives after the certificate, or at another aggregator only, is not compared. It counts towards no
-certificate of that aggregator.
+A second vote that arrived after the certificate was at first not compared. Aggregators now retain the votes of 16 epochs, and verify
+a late one only if it conflicts. Two votes that reach no common aggregator stay unnoticed, and count towards different certificates.
 
 **Test.** `tests/consensus/test_double_votes.py`, which also records every signature during 900 restarts beside a hostile node.

@@ -14,13 +14,8 @@ count against their shared quota.
 
 **Test.** `test_path_requests_leave_transport_bytes_for_other_peers` in `tests/network/test_invalid_traffic.py`.
 
-## Open, with a test that is expected to fail
-
-- Thirty members can still spend the account. Under a fixed cap, enough hostile members with an honest member's demand
-  are indistinguishable from load. Replies to challenges could get their own share; that was not tried.
-- A Join can name a waiting newcomer's transport key, and the newcomer then needs a new key
-  (`tests/chain/test_transport_key_possession.py`). It costs an invitation or an expired account. A fix needs a signature
-  by an X25519 key, such as XEdDSA, in every Join. It was not tried.
+Thirty members could still spend the account. Its last quarter now pays for no dial-back, and for a lookup only among a peer's first
+six requests. Under a fixed cap, enough hostile members with an honest member's demand remain indistinguishable from load.
 
 ## No fix within the design (by reasoning, not measured)
 

@@ -23,9 +23,10 @@ answered while held, or two restarted nodes would wait for each other.
 | The same, with a challenge ahead of the first message | 127 (37 to 218) |
 | Stored numbers, and challenges only for the rest (chosen) | 163 (98 to 220) |
 
-Challenging unregistered keys too let a flood of new keys block a newcomer, so they get no challenge.
+Challenging unregistered keys too let a flood of new keys block a newcomer, so they get challenges only while their shared
+quota lasts.
 
-**Remaining.** A restarted node accepts replays of a key without an account, which a test shows as an expected failure.
+**Remaining.** During such a flood, a restarted node accepts replays of a key without an account.
 A replay that forges the peer's address is delivered once if it is from the last 15 s before a crash, or
 from after a restored backup. So is one of a live peer's last 256 messages that arrives before its first response. After a
 lost disk, a peer whose clock is ahead is trusted from any address.
