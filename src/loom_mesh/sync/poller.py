@@ -11,6 +11,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Topic
 from loom_mesh.chain.thresholds import compute_quorum
@@ -359,7 +360,10 @@ class Poller:
     def _count_needed_peers(self) -> tuple[int, int]:
         """Return how many peers must confirm the tip before this node votes, and before it trains."""
         state, count = self._ledger.state, self._get_confirmation_count()
-        peer_count = len(set(state.assignments[-1].relays[: 2 * count]) - {self._local.node_id})
+        relays = set(state.assignments[-1].relays[: 2 * count]) - {self._local.node_id}
+        # The smallest registry cannot evict a relay that has stopped.
+        live_count = sum(state.missed_heartbeats.get(node_id, 0) < EVICTION_MISS_COUNT for node_id in relays)
+        peer_count = max(live_count, min(1, len(relays)))
         needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
         if self._get_log_epoch() is None:  # The mesh may have advanced with this node's lost votes.
             needed = max(needed, 1)
