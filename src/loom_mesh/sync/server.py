@@ -201,11 +201,13 @@ class SyncServer:
         return node_id in self._state.registry and node_id not in self._state.missed_heartbeats
 
     def _reaches_only_public_nodes(self, peer: bytes) -> bool:
-        """A newcomer has no profile yet. Where few nodes are public, it asks them only if the others fail."""
-        state = self._state
+        """A newcomer has no profile, and a lagging node's may be old. They ask scarce public nodes only if needed."""
+        state, public_count = self._state, len(self._state.roster.public_nodes)
+        is_public_server = is_public(self._transport.get_reachability() or OUTBOUND_ONLY)
         if (node_id := state.find_node_id(peer)) is None:
-            is_scarce = MAX_SCARCE_PUBLIC_SHARE * len(state.registry) > len(state.roster.public_nodes)
-            return is_scarce and is_public(self._transport.get_reachability() or OUTBOUND_ONLY)
+            return is_public_server and public_count < MAX_SCARCE_PUBLIC_SHARE * len(state.registry)
+        if is_public_server and public_count < MIN_LIMITED_SERVER_COUNT and not self._is_voting(peer):
+            return True
         reachability = state.accounts[node_id].profile.reachability
         return not can_connect(reachability, reachability)
 
