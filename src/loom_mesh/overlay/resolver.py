@@ -33,6 +33,7 @@ QUERIES_PER_ROUND = 3
 QUERY_TIMEOUT_HOPS = 4
 MAX_BACKOFF_EXPONENT = 6
 MAX_REQUESTS_PER_SOURCE = 2  # The second hides the round trip.
+MAX_SCARCE_SOURCE_COUNT = 2  # A catch-up from so few sources needs twice as many requests to outrun the chain.
 MAX_TIMEOUT_EXTENSIONS = 3  # For a request whose fragments keep arriving.
 FAILURE_PENALTY = 8  # A corrupt chunk or a timeout counts as this many unanswered queries.
 MAX_PENALIZED_PEER_COUNT = 1024
@@ -199,7 +200,8 @@ class Resolver(Generic[PeerId]):
             if fetch.requested_source == sender:
                 fetch.requested_source = None
                 self._timers.cancel(key)
-                stream.ready_sources[sender] = MAX_REQUESTS_PER_SOURCE
+                is_scarce = self.account is TrafficAccount.RESYNC and len(fetch.sources) <= MAX_SCARCE_SOURCE_COUNT
+                stream.ready_sources[sender] = MAX_REQUESTS_PER_SOURCE * (1 + is_scarce)
             if isinstance(message, ChunkStatus):
                 stream.ready_sources.pop(sender, None)
             elif fetch.try_accept(sender, message.data):
