@@ -15,6 +15,11 @@ its own quota of 6.9 kB and little more, while a delta and its entry took 14 kB.
 **Fix.** The public nodes together guarantee such peers the chain's growth for each of them, and once more. A throttle ends when
 the requester learns of a later block.
 
+**What failed.** That passed in the simulator, but real processes still fell behind. The node had been suspended before it had
+classified its NAT, so the chain listed it as punchable. One or two public nodes now count every lagging peer as dependent. The
+two open requests per source were the next limit; a catch-up from one or two sources now has four. The node then caught up in
+about 30 epochs.
+
 **Cost.** While such a peer lags, a public node has less room for repairs and failed views.
 
-**Test.** `tests/sync/test_sole_server.py` and `tests/network/test_flow_control.py`.
+**Test.** `tests/sync/test_sole_server.py`, `tests/overlay/test_resolver.py` and `tests/network/test_flow_control.py`.

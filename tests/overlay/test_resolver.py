@@ -233,3 +233,13 @@ def test_chunk_without_a_digest_is_taken_only_from_a_source_that_was_asked(sched
     node.resolver.handle_message(stranger.key, Chunk(ChunkKey(0, 0), b"forged"))
     scheduler.advance_time(10)
     assert senders == [source.key]
+
+
+def test_catch_up_from_a_sole_fast_source_gets_four_chunks_per_round_trip():
+    scheduler, nodes, chunks = Scheduler(), {}, []
+    client, server = (Node(scheduler, nodes, uplink=10**7, chunk_count=count) for count in (0, 40))
+    client.resolver.account, server.server.min_queue_bytes = TrafficAccount.RESYNC, 8 * CHUNK_BYTES
+    for key in server.chunks:
+        client.resolver.fetch_chunk(key, CHUNK_BYTES, [server.key], lambda _, data: not chunks.append(data))
+    scheduler.advance_time(14 * 2 * LATENCY_SECONDS)
+    assert len(chunks) == 40

@@ -1,6 +1,8 @@
+import pytest
+
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import Plan
-from loom_mesh.chain.reachability import OUTBOUND_ONLY
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUNCHABLE
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -23,18 +25,25 @@ def test_node_behind_a_symmetric_nat_catches_up_from_the_only_public_node(monkey
     assert host.process.core.tip.state.epoch >= 52
 
 
-def test_only_public_node_serves_more_than_the_chain_grows_with_the_payload_of_genesis_3():
+@pytest.mark.parametrize("has_stale_profile", [False, True])
+def test_only_public_node_serves_more_than_the_chain_grows_with_the_payload_of_genesis_3(has_stale_profile):
     run = RunConfig(mesh=MeshConfig(payload_bytes=11_900, uplink_bits_per_second=1e6))
     links = {"outbound_only_fraction": 0.8, "symmetric_nat_fraction": 0.25, "latency_seconds": 0.01}
     simulation = Simulation(
         SimulationConfig(node_count=5, run=run, checkpoint_bytes=3_000_000, training_seconds=0.4, **links)
     )
+    (host,) = (host for host in simulation.hosts if host.profile.link.addressing.is_symmetric)
+    if has_stale_profile:
+        host.process.core.membership.update_profile(reachability=PUNCHABLE)
+        host.process.core.membership.update_profile = lambda **fields: None
     assert simulation.run_to_epoch(25)
     state = simulation.monitor.latest_state
     assert state.assignments[-1].era.exchange.payload_bytes == 11_900
-    (host,) = (host for host in simulation.hosts if state.accounts[host.index].profile.reachability == OUTBOUND_ONLY)
+    assert state.accounts[host.index].profile.reachability == (PUNCHABLE if has_stale_profile else OUTBOUND_ONLY)
     simulation.set_paused(host, True)
     assert simulation.run_to_epoch(45)
     simulation.set_paused(host, False)
-    assert simulation.run_to_epoch(100)
-    assert simulation.list_lagging_hosts(98) == []
+    assert simulation.run_until(
+        lambda: not simulation.list_lagging_hosts(simulation.monitor.latest_state.epoch - 2), 60
+    )
+    assert simulation.monitor.latest_state.epoch <= 100
