@@ -173,3 +173,22 @@ def test_public_newcomer_resumes_a_mesh_whose_public_node_is_lost():
     assert simulation.run_until(lambda: is_registered(simulation, newcomer))
     run_epochs(simulation, LAG_EPOCHS + 6)
     assert count_merging_blocks(simulation, 8) >= 6
+
+
+def test_members_look_up_the_only_public_node_at_an_unregistered_one():
+    simulation = start_mesh(6, public_count=1)
+    (founder,) = list_public_hosts(simulation)
+    successor = register_public_host(simulation)
+    run_epochs(simulation, 6)
+    leave_mesh(simulation, founder)
+    simulation.start_process(founder)
+    founder.process.core.membership.submit_registration = lambda state, nonce: None
+    books = []
+    for host in simulation.hosts:
+        if host.link.is_outbound_only:  # It had stopped before it stored the successor's address.
+            simulation.restart_process(host, "intact")
+            books.append(host.process.endpoint.address_book)
+            books[-1].records.clear()
+    key = successor.settings.key.transport_key
+    assert simulation.run_until(lambda: all(book.list_public_addresses(key) for book in books), 300)
+    run_epochs(simulation, 4)

@@ -37,7 +37,7 @@ class AddressBook:
         self.records: OrderedDict[bytes, AddressRecord] = OrderedDict()  # By transport key, oldest first.
         self.own_record: AddressRecord | None = None  # None until peers have tested this node's reachability.
         self.stored_own_record: AddressRecord | None = None  # Of the previous process, if that was public.
-        self.lacks_public_nodes = False  # None that the chain lists answers, so the hinted peers hold the records.
+        self.lacks_public_nodes = False  # None that the chain lists answers, so other contacts hold the records.
         self._founder_addresses = founder_addresses
 
     def set_hints(self, peers: Iterable[Contact]) -> None:
@@ -127,7 +127,7 @@ class AddressBook:
         yield from (key for key in self.list_substitute_directory_keys() if key != transport_key)
 
     def list_substitute_directory_keys(self) -> list[bytes]:
-        keys = self.hints if self.lacks_public_nodes else ()
+        keys = self.list_contacts() if self.lacks_public_nodes else ()
         return [key for key in keys if not self.get_peer_table().is_public_node(key)]
 
     def _hash_record(self, record: AddressRecord) -> bytes:

@@ -18,7 +18,7 @@ from loom_mesh.network.path_messages import (
     RecordStored,
     Response,
 )
-from loom_mesh.network.paths import PathManager
+from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, PathManager
 from loom_mesh.network.reachability_tester import ReachabilityTester
 from loom_mesh.network.sessions import Session
 
@@ -45,8 +45,9 @@ class Connectivity:
 
     def _check_public_nodes(self) -> None:
         paths, book = self._paths, self._paths.book
-        if paths.is_stalled or book.lacks_public_nodes:
-            keys = book.get_peer_table().public_node_keys
+        keys = book.get_peer_table().public_node_keys
+        lacks_addresses = len(keys) <= DIRECTORY_NODE_COUNT and not any(map(book.list_public_addresses, keys))
+        if paths.is_stalled or book.lacks_public_nodes or lacks_addresses:
             sessions = filter(None, map(paths.sessions.get_session, keys))
             book.lacks_public_nodes = book.key.transport_key not in keys and not any(map(paths.is_active, sessions))
 
