@@ -15,7 +15,7 @@ for that epoch, it halves the distance, and at last follows entries, each of whi
 | Stopping at a dispute | A newcomer cannot verify the other certificate, so any two peers could stop it |
 
 **Cost.** A skip spans the turnover of a quarter of the registry instead of half, so about 2.4 times as many are needed (calculated). Each
-waits eight message delays beside its download. False disputes make a newcomer read more entries.
+waits up to eight message delays beside its download. False disputes make a newcomer read more entries.
 
 **No fix is possible** for a reader that hears only the holder of enough old keys: the forged chain is one that those members could
 have produced honestly. Only a recent checkpoint excludes it.

@@ -1,4 +1,4 @@
-"""Shows the target of a skip to other peers than its source. Only those with another block for that epoch reply.
+"""Shows the target of a skip to other peers than its source. Their fork detectors reply.
 
 A disputed skip fails, so the ledger tries a shorter one, and at last follows entries, each of which needs a quorum.
 A false dispute thus costs only time.
@@ -32,7 +32,7 @@ class SkipComparison:
         self._responsive_keys: dict[bytes, None] = {}
         self._request: CompareCertificate | None = None
         self._peers: Sequence[Peer] = ()
-        self._disputing_peers: set[Peer] = set()
+        self._agreements: dict[Peer, bool] = {}
 
     def record_response(self, transport_key: bytes) -> None:
         insert_bounded(self._responsive_keys, transport_key, None, MAX_RESPONSIVE_PEERS)
@@ -43,7 +43,7 @@ class SkipComparison:
         groups = list(self._responsive_keys), contacts[:PEER_COUNT], list(trusted.peer_table.public_node_keys)
         keys = dict.fromkeys(key for group in groups for key in generator.sample(group, len(group)))
         self._peers = [Peer(key) for key in keys if key not in (request.source, local.key.transport_key)][:PEER_COUNT]
-        self._request, self._disputing_peers = request, set()
+        self._request, self._agreements = request, {}
         self._timers.cancel("retry")
         retry_seconds = max(MIN_RETRY_SECONDS, RETRY_HOPS * local.timing.hop_seconds)
         self._send_certificate(request.certificate, retry_seconds, ATTEMPT_COUNT if self._peers else 0)
@@ -51,9 +51,12 @@ class SkipComparison:
     def handle_reply(self, peer: Peer, certificate: Certificate) -> None:
         if self._request and peer in self._peers:
             own = self._request.certificate
-            if certificate.topic.epoch == own.topic.epoch and certificate.digest != own.digest:
-                self._disputing_peers.add(peer)
-            if PEERS_PER_DISPUTE * len(self._disputing_peers) >= len(self._peers):
+            if certificate.topic.epoch in (own.topic.epoch, own.topic.epoch + 1) and certificate.digest != own.digest:
+                self._agreements[peer] = certificate.topic.epoch > own.topic.epoch
+            agreement_count = sum(self._agreements.values())
+            if PEERS_PER_DISPUTE * (len(self._peers) - agreement_count) < len(self._peers):
+                self._finish(is_accepted=True)
+            elif PEERS_PER_DISPUTE * (len(self._agreements) - agreement_count) >= len(self._peers):
                 self._outbox.record_event("skip_disputed", epoch=own.topic.epoch, hash=own.digest.hex())
                 self._finish(is_accepted=False)
 
@@ -61,8 +64,9 @@ class SkipComparison:
         if not remaining_count:
             self._finish(is_accepted=True)
             return
-        message = ChainComparison(certificate, max(0, certificate.topic.epoch - 1))
-        for peer in self._peers:
+        # A peer that agrees continues this bisection with the next epoch's certificate, and any other returns its own.
+        message = ChainComparison(certificate, certificate.topic.epoch - 1, certificate.topic.epoch + 1)
+        for peer in (peer for peer in self._peers if peer not in self._agreements):
             self._outbox.send_to_peer(peer, message, TrafficAccount.POLLING)
         retry = functools.partial(self._send_certificate, certificate, retry_seconds, remaining_count - 1)
         self._timers.schedule("retry", retry_seconds, retry)

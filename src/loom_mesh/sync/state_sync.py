@@ -78,7 +78,7 @@ class StateSync:
 
         def accept_block(source: bytes, data: bytes) -> bool:
             target = decode_value(data, CertifiedBlock)
-            if target is None or target.block.epoch != self.epoch + 1:
+            if target is None or not target.block.epoch == target.certificate.topic.epoch == self.epoch + 1:
                 return False
             self._unverified_source, self._max_bytes = source, max_bytes
             self._is_final = lambda state: can_skip_to_block(self._rules, trusted, state, target)
