@@ -20,10 +20,14 @@ running.
 3. The upkeep floor applies beyond the ceilings, and in any overdue epoch.
 4. Renewals also start one usual epoch, and at least three nominal ones, after a timeout. A renewal ends all throttles.
 5. After a failed round, the third leader proposes a block without a delta.
+6. Where most nodes are behind NAT, an epoch that outlasts both that time and 1.5 usual epochs restarts its window.
 
-**What failed.** Fixes 2 to 4 alone moved the stall to epoch 25.
+**What failed.** Fixes 2 to 4 alone moved the stall to epoch 25. Fixes 1 to 5 passed, but stalled again with other block hashes. The
+estimate of the task time had absorbed the waits, and grown from 235 to 826 s; it now has a bound. Votes had also exceeded the limit
+by more than a renewal added, so a renewal now doubles to pay for them. The bound alone still stalled, which led to fix 6.
 
-**Cost.** With a small cap, a group that is over 1.5 times slower than the others loses its update sooner. A large model's waits
+**Cost.** A restarted window can exceed the cap; on the 1M model that takes an epoch of 387 s.
+With a small cap, a group that is over 1.5 times slower than the others loses its update sooner. A large model's waits
 are unchanged.
 
 **Tests.** `test_long_tasks_behind_nat_do_not_stall_the_mesh` in `tests/testbed/simulator/test_campaign.py`,

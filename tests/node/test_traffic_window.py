@@ -15,7 +15,8 @@ def node():
     plan, clock = create_plan(RunConfig(), 32), SimpleNamespace(time=lambda: 0)
     counters = SimpleNamespace(sent_bytes=0, received_bytes=0, count_unsent_bytes=lambda: 0)
     budget = TrafficBudget(plan.usable_traffic_bytes, counters)
-    return SimpleNamespace(clock=clock, budget=budget, window=TrafficWindow(clock, budget, plan, epoch=5))
+    window = TrafficWindow(clock, budget, plan, epoch=5)
+    return SimpleNamespace(clock=clock, counters=counters, budget=budget, window=window)
 
 
 def test_paths_stay_funded_beyond_the_ceiling_of_their_account(node):
@@ -35,3 +36,17 @@ def test_allowance_renews_two_long_epochs_after_a_timeout(node, has_timed_out):
         node.clock.time = (count * EPOCH_SECONDS).__float__
         node.window.renew_allowance(EPOCH_SECONDS, certified_epoch=5)
         assert node.budget.is_extended() == (has_timed_out and count == 2)
+
+
+@pytest.mark.parametrize(("seconds", "is_open"), [(386, False), (387, True)])
+def test_overlong_window_reopens_the_exchange_and_still_reports_its_bytes(node, seconds, is_open):
+    node.counters.sent_bytes, node.clock.time = 90_000, lambda: seconds
+    node.window.restart_overlong_window(EPOCH_SECONDS, max_wait_seconds=387)
+    assert node.budget.try_spend(TrafficAccount.EXCHANGE, 10_000) == is_open
+    assert node.budget.count_epoch_bytes() == 90_000
+
+
+def test_renewal_leaves_room_although_votes_have_exceeded_the_limit(node):
+    node.counters.sent_bytes = int(1.6 * node.budget.get_limit_bytes())
+    node.budget.renew_window(0.5)
+    assert node.budget.try_spend(TrafficAccount.TRANSPORT, 10_000)

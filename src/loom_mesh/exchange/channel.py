@@ -33,6 +33,7 @@ ORIGIN_CLIENT_COUNT = 12
 CLIENTS_PER_SOURCE = 5
 TASK_SAMPLE_COUNT = 5
 MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent on the network.
+MIN_WAIT_TASKS = 1.5  # For a group that still trains.
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -100,9 +101,22 @@ class Channel:
 
     @property
     def task_seconds(self) -> float:
-        """What this node's group needs to attest a task. The longest of several samples may include an outage."""
+        """What this node's group needs to attest a task. The longest of several samples may include an outage.
+
+        A sample also includes the previous block's wait for a failed group, which would lengthen each further wait.
+        """
         samples, timing = sorted(self.task_samples), self.local.timing
-        return samples[-1 - (len(samples) > 2)] if samples else max(timing.task_seconds, timing.epoch_seconds)
+        if not samples:
+            return max(timing.task_seconds, timing.epoch_seconds)
+        max_seconds = max(self.max_wait_seconds / MIN_WAIT_TASKS, timing.task_seconds, samples[0])
+        return min(samples[-1 - (len(samples) > 2)], max_seconds)
+
+    @property
+    def max_wait_seconds(self) -> float:
+        """How long an epoch can wait before the public nodes cannot afford its exchange."""
+        state = self.local.state
+        is_mostly_public = 2 * len(state.roster.public_nodes) > len(state.registry)
+        return math.inf if is_mostly_public else self.local.plan.max_wait_seconds
 
     def record_training(self, open_time: float) -> None:
         """This node's group has attested the task that was assigned at `open_time`."""

@@ -19,7 +19,7 @@ from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.chain.state import Assignment
 from loom_mesh.exchange.attestation import MAX_VOTES_PER_MEMBER, RoleVoter, VoteCollector, create_topic
 from loom_mesh.exchange.bodies import BodyTransfer
-from loom_mesh.exchange.channel import Channel, Route, decode_chunk, get_output_stream
+from loom_mesh.exchange.channel import MIN_WAIT_TASKS, Channel, Route, decode_chunk, get_output_stream
 from loom_mesh.exchange.inputs import InputSet
 from loom_mesh.exchange.parts import (
     VERSION_BYTES,
@@ -143,15 +143,9 @@ class EpochExchange:
         task_count, task_seconds = len(pending) / len(sketches), self._channel.task_seconds
         if not all(map(self._is_failing, set(pending))):
             extra_seconds = TASKS_PER_PENDING_SHARE * min(task_count, 1 / 2) * task_seconds
-            return (1 + stage / 2) * task_seconds + min(extra_seconds, self._compute_max_extra_seconds())
+            max_seconds = max(MIN_WAIT_TASKS * task_seconds, self._channel.max_wait_seconds)
+            return (1 + stage / 2) * task_seconds + min(extra_seconds, max_seconds - task_seconds)
         return task_count * task_seconds
-
-    def _compute_max_extra_seconds(self) -> float:
-        """Return how long after one task the public nodes can still afford the exchange."""
-        local, task_seconds = self._channel.local, self._channel.task_seconds
-        if 2 * len(local.state.roster.public_nodes) > len(local.state.registry):
-            return math.inf
-        return max(task_seconds / 2, local.plan.max_wait_seconds - task_seconds)
 
     def _get_stage_start_time(self, stage: int) -> float:
         """Return since when the mergers of `stage` have waited for tasks. Their receivers must not repeat that wait."""

@@ -64,6 +64,10 @@ class Exchange:
         """Sent plus received."""
         return self._channel.received_payload_bytes + self._channel.server.sent_data_bytes
 
+    @property
+    def max_wait_seconds(self) -> float:
+        return self._channel.max_wait_seconds
+
     def list_neighbors(self) -> list[int]:
         return [parent for parent, _ in self._channel.list_parents()]
 

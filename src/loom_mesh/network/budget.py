@@ -80,7 +80,7 @@ class TrafficBudget:
         self.window_index, self.epoch = self.window_index + 1, epoch
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._requested_bytes = self._lag_epoch_count = self._flood_bytes = self._renewed_bytes = 0
-        self._dropped_bytes = 0
+        self._dropped_bytes = self._restarted_bytes = 0
         self._repair_quotas: dict[TrafficAccount, int] = {}
         self._scale = 1.0
         self._upkeep_bytes: Counter[TrafficAccount] = Counter()
@@ -93,10 +93,21 @@ class TrafficBudget:
         self._scale += share
 
     def renew_window(self, share: float) -> None:
-        """Extend the window in a pause. EXCHANGE gets nothing, since a block without a delta can end the pause."""
+        """Extend the window in a pause. EXCHANGE gets nothing, since a block without a delta can end the pause.
+
+        Votes and requests may have exceeded the limit. Up to another `share` pays for them, or none would be left.
+        """
+        share += min(share, max(0, -self._count_free_bytes()) / self._limit_bytes)
         self.extend_window(share)
         self.extension_count += 1
         self._renewed_bytes += int(share * self._limit_bytes)
+
+    def restart_window(self) -> None:
+        """Reopen all accounts, and end the throttles of peers, although no block has been finalized."""
+        byte_count = self.count_epoch_bytes()
+        self.start_window(self.epoch)
+        self._restarted_bytes = byte_count
+        self.extension_count += 1
 
     def is_extended(self) -> bool:
         return self._scale > 1
@@ -132,6 +143,10 @@ class TrafficBudget:
         """This window lasts until the node has caught up on `epoch_count` more epochs, each of which funds RESYNC."""
         self.extension_count += epoch_count > self._lag_epoch_count
         self._lag_epoch_count = epoch_count
+
+    def count_epoch_bytes(self) -> int:
+        """Include the bytes from before a restart of the window."""
+        return self._restarted_bytes + self.count_window_bytes()
 
     def count_window_bytes(self) -> int:
         return (

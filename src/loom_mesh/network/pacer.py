@@ -17,6 +17,7 @@ from loom_mesh.network.sessions import Session
 from loom_mesh.network.wire import Kind, compute_overhead_bytes, count_fragments, get_ip_header_bytes
 
 _MIN_TIMER_SECONDS = 0.002  # Fast links send several datagrams per wake-up.
+_MAX_LEAD_SECONDS = 1.4  # What leaves early waits in the router, where no priority applies and no timeout sees it.
 _MAX_QUEUED_MESSAGES = 16_384
 
 
@@ -134,7 +135,7 @@ class Pacer:
         due_time = now if flow and flow.is_in_train else self._uplink.idle_time
         if message.priority <= Priority.CONTROL:
             # A vote does not wait here for the previous fragment's tokens; the fragments after it repay the debt.
-            due_time -= (2 * limits.datagram_bytes - byte_count) / self._uplink.rate
+            due_time -= min((2 * limits.datagram_bytes - byte_count) / self._uplink.rate, _MAX_LEAD_SECONDS)
         if due_time > now + 1e-6:
             self._set_timer(due_time, now)
             return False

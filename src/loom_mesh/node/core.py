@@ -385,6 +385,8 @@ class NodeCore:
         is_stalled = self._is_finalizing or not is_in_first_round
         if instance and instance.has_timed_out:
             self._window.record_timeout()
+        if instance:
+            self._window.restart_overlong_window(timing.epoch_seconds, self.exchange.max_wait_seconds)
         self._window.refill_upkeep(is_stalled or is_overdue)
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)

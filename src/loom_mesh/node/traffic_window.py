@@ -8,12 +8,14 @@ from loom_mesh.network.interface import Clock
 
 MIN_PAUSE_EPOCHS = 12  # A shorter stall may be a slow epoch, which earns nothing.
 MIN_TIMEOUT_PERIODS = 3  # In nominal epochs. A node that timed out so long ago, and one usual epoch ago, is in a pause.
+MIN_RESTART_EPOCHS = 1.5
 RENEWAL_SHARE = 0.5  # Of the cap, per period or missed epoch. P5 allows the whole cap for each.
 
 
 class TrafficWindow:
     def __init__(self, clock: Clock, budget: TrafficBudget, plan: Plan, epoch: int) -> None:
         self._clock, self._budget, self._plan = clock, budget, plan
+        self._restart_time = -math.inf
         budget.epoch, self._upkeep_time, self._timeout_time = epoch, -math.inf, math.inf
         self._start_time, self._renewal_time, self._missed_epoch_count = clock.time(), math.inf, 0.0
 
@@ -35,6 +37,13 @@ class TrafficWindow:
         if now >= self._upkeep_time and (is_stalled if is_full else now >= self._start_time + period_seconds):
             self._upkeep_time = now + period_seconds
             self._budget.refill_upkeep()
+
+    def restart_overlong_window(self, epoch_seconds: float, max_wait_seconds: float) -> None:
+        """Call regularly. After `max_wait_seconds`, upkeep has taken the exchange's room."""
+        now, seconds = self._clock.time(), max(max_wait_seconds, MIN_RESTART_EPOCHS * epoch_seconds)
+        if now >= max(self._start_time, self._restart_time) + seconds and not self._budget.is_extended():
+            self._restart_time = now
+            self._budget.restart_window()
 
     def renew_allowance(self, epoch_seconds: float, certified_epoch: int) -> None:
         """Call regularly while the node is behind, or once a round of views has passed without a block."""
