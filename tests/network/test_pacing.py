@@ -71,3 +71,10 @@ def test_close_cancels_every_timer(network):
     sender.endpoint.close()
     receiver.endpoint.close()
     assert network.clock.count_timers() == 0
+
+
+def test_control_messages_build_no_long_queue_beyond_a_slow_uplink(network):
+    sender, receiver = network.add_host(uplink_bytes_per_second=400, datagram_bytes=1280), network.add_host()
+    for _ in range(50):
+        sender.endpoint.send_message(receiver.peer, bytes(50), Priority.CONTROL)
+    assert 0 < sender.endpoint.sent_bytes < 2 * 400
