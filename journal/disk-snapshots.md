@@ -15,6 +15,8 @@
 2. Unless every confirming peer has seen a vote since its own start, the node polls up to twelve members and three other contacts, three
    times each. One that claims later epochs must send the commit certificate of the node's open epoch. The node then casts no vote there.
    That certificate holds signatures of over a third of the registry, so too few restored nodes keep their logs to form a quorum.
+3. A snapshot can predate the first start. A founder therefore delays its first commit vote while its polls are unanswered, for as long.
+   It knows no address behind a NAT, so only a public member can stop it.
 
 | Tried | Outcome |
 |---|---|
@@ -24,7 +26,7 @@
 
 With the fix, none of the 32 runs forked.
 
-**Cost.** One round trip per start. After a restart of all nodes with one absent, up to twelve message delays, at least 1.5 s. The restart
+**Cost.** One round trip per start. After a restart of all nodes with one absent, up to twelve message delays, at least 4.5 s. The restart
 above took 9.5 to 10.2 s instead of 9.5 to 9.7 s (simulated). A restored quorum now halts until `loom migrate` continues the run.
 
 **No fix is possible** if the restored quorum reaches no other member. Compare two runs: in one, all nodes are killed and a quorum

@@ -19,12 +19,14 @@ def list_forks(simulation):
     return [violation for violation in violations if violation.invariant in ("fork", "double_vote")]
 
 
-@pytest.mark.parametrize("outbound_only_fraction", [0, 0.5])
+@pytest.mark.parametrize(("epoch", "outbound_only_fraction"), [(4, 0), (4, 0.5), (0, 0)])
 @pytest.mark.parametrize(("node_count", "restored_count"), [(4, 3), (13, 12), (22, 19)])
-def test_restored_quorum_does_not_fork_while_another_member_runs(node_count, restored_count, outbound_only_fraction):
+def test_restored_quorum_does_not_fork_while_another_member_runs(
+    node_count, restored_count, epoch, outbound_only_fraction
+):
     simulation = Simulation(create_small_config(node_count=node_count, outbound_only_fraction=outbound_only_fraction))
     hosts = sorted(simulation.hosts, key=lambda host: host.link.is_outbound_only)[:restored_count]
-    assert simulation.run_to_epoch(4)
+    assert simulation.run_to_epoch(epoch)
     take_snapshots(hosts)
     assert simulation.run_to_epoch(9)
     for host in hosts:
@@ -33,7 +35,7 @@ def test_restored_quorum_does_not_fork_while_another_member_runs(node_count, res
     for host in hosts:
         simulation.restart_process(host, "old")
     assert not simulation.run_until(lambda: list_forks(simulation), 120)
-    assert max(host.process.core.ledger.certified_epoch for host in hosts) > 4
+    assert max(host.process.core.ledger.certified_epoch for host in hosts) > epoch
 
 
 def test_restored_quorum_does_not_fork_while_all_other_members_are_down(request):

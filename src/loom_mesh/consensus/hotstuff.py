@@ -112,6 +112,7 @@ class Consensus:
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
         self.timeout_view = -1  # The latest for which this process has signed a timeout.
+        self.may_commit = True
         self.is_late = False  # Others may have begun this round long ago, so a proposal opens its view at once.
         # Timeouts that are too short for any leader would otherwise finalize only default blocks.
         self._timeout_exponent = aggregators.failed_round_count // 2
@@ -152,6 +153,12 @@ class Consensus:
             self._has_view_timer &= self.view < self.log.last_view  # The last view gets its whole duration.
             self.enable_view_timer()
             self._continue_view()
+
+    def enable_commit_votes(self) -> None:
+        if not self.may_commit:
+            self.may_commit = True
+            if self.log.lock:
+                self._cast_votes()
 
     def handle_delta_due(self, held_share: float) -> None:
         """The delta is complete or overdue: the leader proposes, and the others start their view timers."""
@@ -472,5 +479,5 @@ class Consensus:
     def _vote_commit(self, view: int, block: Block | None) -> None:
         if (delay := self.min_commit_time - self._outbox.time()) > MIN_DELAY_SECONDS:
             self._timers.schedule(("commit", view), delay, functools.partial(self._vote_commit, view, block))
-        elif block and self._is_current(view) and self.log.view == self.log.lock_view == view:
+        elif block and self.may_commit and self._is_current(view) and self.log.view == self.log.lock_view == view:
             self._write_log(self.log, functools.partial(self._send_vote, Kind.COMMIT, view, hash_block(block)))

@@ -577,9 +577,12 @@ class NodeCore:
     def _enable_signing(self) -> None:
         if self.consensus.instance:
             self._rollback_check.start(self.local, self.transport.list_contacts)
-            if not self._rollback_check.has_ended:
+            if self._rollback_check.has_ended:
+                self.consensus.instance.enable_commit_votes()
+            else:
+                self.consensus.instance.may_commit = False
                 self.consensus.instance.enable_view_timer()
-        if self._rollback_check.has_ended:
+        if self._rollback_check.has_ended or self._rollback_check.is_first_start:
             self._votes.enable_signing()
         if (instance := self.consensus.instance) and self._votes.may_sign(instance.log.epoch):
             self.consensus.enable_signing()

@@ -23,6 +23,7 @@ from loom_mesh.sync.poller import Poller
 
 RETRY_HOPS = 4
 MIN_RETRY_SECONDS = 0.5
+MIN_POLL_RETRY_SECONDS = 1.5  # The only running member may be much further away than the peers that set the hop time.
 QUERY_ATTEMPT_COUNT = 2
 POLL_ATTEMPT_COUNT = 3  # Each verified entry renews them for a peer that claims still later epochs.
 MAX_POLLED_MEMBER_COUNT = 12
@@ -61,7 +62,8 @@ class RollbackCheck:
         self._pending_polls: dict[Peer, _PendingPoll] = {}
         self._reported_views: dict[int, int] = {}  # By the ledger's epoch.
         self._has_unpolled_members = False
-        self._is_started = self.has_ended = not votes.has_votes()
+        self.is_first_start = not votes.has_votes()  # Only its commit votes wait, so that epoch 1 is not delayed.
+        self._is_started = self.has_ended = not votes.has_log()
 
     @property
     def is_running(self) -> bool:
@@ -74,9 +76,16 @@ class RollbackCheck:
         self._is_started = True
         self._retry_seconds = max(MIN_RETRY_SECONDS, RETRY_HOPS * local.timing.hop_seconds)
         self._queried_peers.add(Peer(local.key.transport_key))
-        self._query_aggregators(local, [0])
-        if self._poller.has_running_witnesses():
+        if not self.is_first_start:
+            self._query_aggregators(local, [0])
+        if self._poller.has_running_witnesses() or (self.is_first_start and local.node_id not in local.state.registry):
             self._pending_polls.clear()
+        elif self.is_first_start:  # It has polled more members already, and its first traffic window is full.
+            self._pending_polls = {
+                peer: _PendingPoll() for peer in self._poller.list_silent_peers()
+            } | self._pending_polls
+            for peer in self._pending_polls:
+                self._schedule_poll(peer)
         else:
             peers = _select_polled_peers(local, list_contacts())
             self._pending_polls = {peer: _PendingPoll() for peer in peers} | self._pending_polls
@@ -132,6 +141,10 @@ class RollbackCheck:
     def _request_signatures(self, peer: Peer) -> None:
         self._outbox.send_to_peer(peer, SignatureQuery(self._ledger.state.epoch + 1), TrafficAccount.CONSENSUS)
 
+    def _schedule_poll(self, peer: Peer) -> None:
+        delay = max(MIN_POLL_RETRY_SECONDS, self._retry_seconds)
+        self._timers.schedule(("poll", peer), delay, functools.partial(self._send_poll, peer))
+
     def _send_poll(self, peer: Peer) -> None:
         if (pending := self._pending_polls.get(peer)) is None:
             return
@@ -145,7 +158,7 @@ class RollbackCheck:
                 self._poller.send_poll(peer)
                 if pending.claimed_epoch is not None:
                     self._request_signatures(peer)
-            self._timers.schedule(("poll", peer), self._retry_seconds, functools.partial(self._send_poll, peer))
+            self._schedule_poll(peer)
         else:
             del self._pending_polls[peer]
             self._end_if_complete()

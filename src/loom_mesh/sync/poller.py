@@ -168,7 +168,10 @@ class Poller:
     def has_running_witnesses(self) -> bool:
         """Return whether every peer that has confirmed the ledger knows of a vote that was cast since its own start."""
         observations = self._confirmations.values()
-        return bool(observations) and all(observation.time > -math.inf for observation in observations)
+        return bool(observations) and all(item.epoch and item.time > -math.inf for item in observations)
+
+    def list_silent_peers(self) -> list[Peer]:
+        return [Peer(transport_key) for transport_key, _ in self._send_times]
 
     def schedule_poll(self, peer: Peer) -> None:
         """`peer` seems to be ahead. Ask it, unless the next epoch is finalized soon."""
