@@ -8,11 +8,12 @@ credits to 40, with exit status 0. In a finished successor, `loom export DIR` an
 **Cause.** Both fell back to the old store whenever the successor had no block, without comparing it with the epoch that the successor
 continues. A second migration also dropped the `--config` of the first.
 
-**Fix.** `migrate` uses the old store only if it reaches that epoch, and then defaults to the replaced successor's settings. Otherwise
+**Fix.** `migrate` uses the old store only if it passes that epoch, or reaches it while the successor lacks its weights, and then defaults to the replaced successor's settings. Otherwise
 it continues the successor itself at epoch 0, or refuses if the node lacks its weights. Readers fall back only to a store that ends exactly
 at that epoch, and not past an adoption. `credits` and `steer show`, which cannot read genesis version 2, never fall back to it.
 
-Always continuing the successor was rejected: a node that is ahead could no longer repair a migration that began on the wrong node.
+A first fix replaced the successor whenever the old store reached that epoch. Another tester showed that this voided the successor's tickets
+and exports. Always continuing the successor was rejected: a node that is ahead could no longer repair a migration that began on the wrong node.
 
 **Cost.** On such a node, `loom verify` needs `--run-id` to open the old run.
 

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from loom_mesh.cli import node
+from loom_mesh.cli.files import write_json
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import use_vote_log
@@ -20,6 +21,7 @@ def create_successor(run_loom, stored_chain):
 
     def migrate_run(genesis_path, *other_members):
         directory = stored_chain.directory
+        write_json(directory.genesis_path, stored_chain.genesis)  # Each successor continues the first run.
         result = run_loom("migrate --device numpy", directory.path, "--members", "new/member.json", *other_members)
         assert result.exit_status == 0, result.stderr
         shutil.copy(directory.genesis_path, genesis_path)

@@ -54,7 +54,8 @@ def test_paused_node_holds_its_directory_and_exits_with_zero(run_loom, monkeypat
 
     monkeypatch.setattr(Participation, "explain_pause", lambda *arguments: "the time is outside --hours")
     monkeypatch.setattr(node, "time", SimpleNamespace(sleep=inspect_and_terminate))
-    assert run_loom("node --genesis genesis.json").exit_status == 0
+    assert run_loom("node --genesis genesis.json --training-data shards").exit_status == 0
+    assert "shards" in Path("default/training-data.json").read_text(encoding="utf-8")
     assert "is paused: the time is outside --hours" in errors[0] and "in use by another node" in errors[1]
 
 

@@ -3,13 +3,18 @@
 import argparse
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.files import write_json
+from loom_mesh.cli.invitations import redeem_invitation
 from loom_mesh.cli.node_files import list_bootstrap_peers, read_run_files
+from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
@@ -45,6 +50,7 @@ def test_second_migration_keeps_the_weights_credit_and_settings(run_loom, follow
     actual = read_genesis(DataDirectory(Path(first_name)))
     for name in ("weights_root", "accounts", "state"):
         assert getattr(actual.predecessor, name) == getattr(expected.predecessor, name)
+    assert actual.ancestor_run_ids[0] == expected.run_id  # Its tickets and exports stay valid.
     assert replace(actual.config, mesh=replace(actual.config.mesh, group_count=1)) == expected.config
     assert run_loom(f"{MIGRATE} {first_name} --members 0.json 1.json").exit_status == 0
     assert run_loom(f"{MIGRATE} {second_name} --genesis {first_name}/genesis.json").exit_status == 0
@@ -81,3 +87,25 @@ def test_address_that_a_founder_has_changed_survives_two_migrations(run_loom, cr
         assert run_loom(MIGRATE, directory.path, "--members", *Path().glob("?.json")).exit_status == 0
         peers = list_bootstrap_peers(read_run_files(argparse.Namespace(ticket=None, genesis=None), directory), [])
         assert [peer.address for peer in peers] == [members[0].address, new_address]
+
+
+@pytest.mark.parametrize("has_stored_copy", [False, True])
+def test_node_follows_after_the_data_of_the_old_run_is_gone(run_loom, create_stored_chain, has_stored_copy):
+    Path("text.txt").write_text("value = 1\n" * 1000)
+    assert run_loom("data prepare text.txt --output-directory shards").exit_status == 0
+    chain = create_stored_chain(data=pin_data_config(DataConfig("shards", "shards"))).append_epochs(1)
+    follower = DataDirectory(shutil.copytree(chain.directory.path, Path("follower")))
+    write_json(Path("0.json"), chain.genesis.members[0])
+    shutil.copytree("shards", "new")
+    Path("run.toml").write_text(Path("run.toml").read_text() + '[data]\nsource = "shards"\nlocation = "new"')
+    assert run_loom(f"{MIGRATE} --config run.toml", chain.directory.path, "--members", "0.json").exit_status == 0
+    Path("shards").rename("copy")
+    if has_stored_copy:
+        store_data_locations(follower, ["copy"])
+    result = run_loom(f"{MIGRATE} follower --genesis", chain.directory.genesis_path)
+    assert (result.exit_status, "will download" in result.stdout) == (0, not has_stored_copy), result.stderr
+
+
+def test_invitation_of_the_retired_run_starts_the_successor(run_loom, follower):
+    files = read_run_files(argparse.Namespace(ticket=None, genesis=None), follower)
+    assert redeem_invitation(SimpleNamespace(run_id=files.genesis.predecessor.run_id), None, files) == files

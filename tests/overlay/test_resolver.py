@@ -235,6 +235,16 @@ def test_chunk_without_a_digest_is_taken_only_from_a_source_that_was_asked(sched
     assert senders == [source.key]
 
 
+def test_fetch_that_starts_without_a_source_uses_a_later_one(scheduler, create_node):
+    source, node, senders = create_node(chunk_count=1), create_node(), []
+    channel = Channel(node.resolver, 0)
+    channel.fetch_chunk(0, b"", CHUNK_BYTES, lambda sender, data: senders.append(sender) is None)
+    scheduler.advance_time(10)
+    channel.set_sources([source.key])
+    scheduler.advance_time(20)
+    assert senders == [source.key]
+
+
 def test_catch_up_from_a_sole_fast_source_gets_four_chunks_per_round_trip():
     scheduler, nodes, chunks = Scheduler(), {}, []
     client, server = (Node(scheduler, nodes, uplink=10**7, chunk_count=count) for count in (0, 40))

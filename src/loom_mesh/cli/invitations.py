@@ -75,8 +75,13 @@ def read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> 
 
 def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | None) -> RunFiles:
     """With the `stored` files of the same run, a restart does not depend on the invitation's URL."""
+    if stored and line.run_id in stored.genesis.ancestor_run_ids:  # A container's command always has the option.
+        return stored
     if stored and stored.genesis.run_id != line.run_id:
-        raise ValueError(f"the invitation is for run {line.run_id.hex()}; use another --data-directory")
+        raise ValueError(
+            f"the invitation is for run {line.run_id.hex()}; if that succeeds the stored run, follow it with "
+            "`loom migrate --genesis`, and otherwise use another --data-directory"
+        )
     genesis = stored.genesis if stored else line.genesis
     if isinstance(genesis, str):
         genesis = fetch_json(genesis, "/v1/genesis", Genesis)

@@ -13,6 +13,7 @@ from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.checkpoints import Tip, compute_weights_root
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.node_files import store_known_peers
@@ -22,6 +23,7 @@ from loom_mesh.cli.steering_changes import describe_change, describe_steering
 from loom_mesh.cli.successor_genesis import derive_genesis, load_first_checkpoint
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration import records
@@ -57,6 +59,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     if not directory.genesis_path.is_file():
         advice = f"; a new key starts with `loom node --genesis {arguments.genesis}`" if successor else ""
         raise ValueError(f"{directory.path} holds no run: {directory.genesis_path.name} is missing{advice}")
+    arguments.training_data = arguments.training_data or read_data_locations(directory)
     with directory.hold_lock():
         if successor and successor.run_id != _read_run_id(directory):
             _follow_successor(directory, successor, arguments)
@@ -84,20 +87,25 @@ def _list_continuable_runs(directory: DataDirectory) -> list[DataDirectory]:
     return runs
 
 
-def _find_complete_predecessor(directory: DataDirectory) -> DataDirectory | None:
-    """Return the run that the current one continues, if its store holds every epoch that the current one inherits."""
+def _find_better_predecessor(directory: DataDirectory) -> DataDirectory | None:
+    """Return the run that the current one continues, if its store holds more than the current one's.
+
+    A successor of it replaces the current run, whose tickets and exports then lose their validity.
+    """
     if (source := directory.find_predecessor()) and (predecessor := read_genesis(directory).predecessor):
         with (
             contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
             open_stored_run(source, (predecessor.epoch, predecessor.block_hash)) as run,
         ):
-            if _read_run_id(source) == predecessor.run_id and run.read_latest_epoch() >= predecessor.epoch:
+            with directory.open_store() as store:
+                min_epoch = predecessor.epoch + (0 in store.list_snapshots())
+            if _read_run_id(source) == predecessor.run_id and run.read_latest_epoch() >= min_epoch:
                 return source
     return None
 
 
 def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -> None:
-    source = directory if has_run_started(directory) else _find_complete_predecessor(directory) or directory
+    source = directory if has_run_started(directory) else _find_better_predecessor(directory) or directory
     replaced = None if source is directory else read_genesis(directory)
     with open_stored_run(source, arguments.trusted_checkpoint) as run:
         successor = derive_genesis(run, arguments, replaced)
@@ -125,12 +133,26 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
     successor = replace(
         successor, seed=directory.read_genesis_header().seed, predecessor=replace(predecessor, weights_root=root)
     )
-    if successor != replaced:
+    if not predecessor.epoch and not replaced and _is_repetition(directory, successor):
+        successor = read_genesis(directory)
+    elif successor != replaced:
         successor = replace(successor, seed=_create_seed(directory, successor))
     _switch_run(source, successor, learner, checkpoint, predecessor.epoch)
     if audit_alarms:
         command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
         print(f"AUDIT ALARM: in the old run, {', and '.join(audit_alarms)}; check it with `{command}`")
+
+
+def _is_repetition(directory: DataDirectory, successor: Genesis) -> bool:
+    """Return whether the current run is itself a successor with the founders and the settings of `successor`."""
+    if not directory.read_genesis_header().predecessor:
+        return False
+    current = read_genesis(directory)
+    return (current.version, current.members, current.config) == (
+        successor.version,
+        successor.members,
+        successor.config,
+    )
 
 
 def _list_audit_alarms(run: Archive | ReleasedRun, epoch: int) -> list[str]:
@@ -174,7 +196,7 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
     if predecessor.run_id in runs:
         trusted_checkpoint = predecessor.epoch, predecessor.block_hash
         with (
-            contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
+            contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError, DataError, DataUnavailableError),
             open_stored_run(source, trusted_checkpoint) as run,
         ):
             last_epoch = run.read_latest_epoch()

@@ -144,9 +144,14 @@ def _run_node(arguments: argparse.Namespace) -> int:
     reserve_bytes = int(min(LEAVE_EPOCH_COUNT * cap_bytes, limit_bytes / 2))
 
     def store_options(_: object) -> None:
-        if arguments.training_data:  # The start has validated it.
+        if arguments.training_data:
             store_data_locations(directory, arguments.training_data)
 
+    if (
+        participation.explain_pause(datetime.datetime.now(), reserve_bytes)
+        and not directory.data_locations_path.exists()
+    ):
+        store_options(None)  # A service may take over before the pause ends.
     try:
         _run_when_allowed(
             options, participation, reserve_bytes, cap_bytes, ProgressLog(key.transport_key), store_options

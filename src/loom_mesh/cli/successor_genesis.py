@@ -36,6 +36,8 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     else:
         inheritance = inherit_current_run(run.rules.genesis, load_verified_state(run, epoch))
     members = inheritance.members
+    if not epoch and isinstance(run, Archive) and run.rules.genesis.predecessor:
+        members = list(run.rules.genesis.members)  # The previous migration has chosen them.
     if arguments.members:
         check_distinct_addresses(members := [read_json(path, Member) for path in arguments.members])
     elif not members:

@@ -123,6 +123,10 @@ class Resolver(Generic[PeerId]):
             self._timers.schedule(key.stream, 0, functools.partial(self._send_queries, key.stream))
         self._send_requests(key.stream)
 
+    def resume_queries(self, stream_id: int) -> None:
+        """Call when the `sources` of open fetches, which were empty, have been filled in place."""
+        self._send_requests(stream_id)
+
     def reset_backoff(self, stream_id: int) -> None:
         """Call on new evidence that a chunk exists."""
         if (stream := self._streams.get(stream_id)) and stream.backoff_exponent > 1:

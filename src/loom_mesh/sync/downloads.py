@@ -32,7 +32,9 @@ class Channel:
     def set_sources(self, candidates: Sequence[bytes]) -> None:
         self._candidates, excluded = candidates, set(self._excluded)
         sources = [source for source in candidates if source not in excluded] or candidates or self._sources
-        self._sources[:] = sources[:MAX_SOURCE_COUNT]
+        was_empty, self._sources[:] = not self._sources, sources[:MAX_SOURCE_COUNT]
+        if was_empty:
+            self.resolver.resume_queries(self._stream)
 
     def exclude_source(self, source: bytes) -> None:
         """`source` has sent data that could be found invalid only later."""
