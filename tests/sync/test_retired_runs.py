@@ -153,3 +153,10 @@ def test_retired_run_with_larger_parts_than_its_successor_is_handed_over(monkeyp
     simulation.request_leave(leaver)
     assert simulation.run_until(lambda: not leaver.is_running, 20_000)
     assert count_min_holders(others, old) >= 2
+
+
+@pytest.mark.xfail(strict=True, reason="a ledger of genesis version 2 travels as one document of limited size")
+def test_long_run_of_genesis_version_2_has_a_summary(monkeypatch, tmp_path):
+    monkeypatch.setattr(run_summary, "MAX_SUMMARY_BLOB_COUNT", 2)
+    old = start_mesh(1)
+    assert run_summary.create_summary(read_released_archive(tmp_path, old.rules), create_predecessor(old, 1))
