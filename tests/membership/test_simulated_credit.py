@@ -80,13 +80,20 @@ def test_mesh_without_faults_needs_no_result_proof():
     assert not any(isinstance(operation, ResultProof) for body in bodies for operation in body)
 
 
+def restart_first_host(simulation):
+    """Run until 20 epochs after its catch-up."""
+    simulation.start_process(host := simulation.hosts[0])
+    assert simulation.run_until(lambda: host.process.core.tip.state.epoch >= simulation.monitor.latest_state.epoch)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 20)
+
+
 def test_node_that_returns_after_its_periods_have_expired_gets_all_credit():
     simulation = start_mesh({}, node_count=8)
     simulation.stop_process(simulation.hosts[0])
     simulation.run_to_epoch(35)
-    simulation.start_process(simulation.hosts[0])
-    simulation.run_to_epoch(55)
-    assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], 20)
+    removal_epoch = simulation.monitor.latest_state.removal_epochs.get(0, 20)  # It can replay later tasks too.
+    restart_first_host(simulation)
+    assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], min(20, removal_epoch + 2))
 
 
 @pytest.mark.parametrize(("exchange", "return_epoch"), [("direct", 28), ("gossip", 90)])
@@ -96,8 +103,7 @@ def test_tasks_before_a_crash_are_credited_whenever_the_node_returns(period_epoc
     events = (event for event in simulation.monitor.records.events if event.host_index == 0)
     last_epoch = max(event.fields["epoch"] for event in events if event.name == "task_finished")
     assert simulation.run_to_epoch(return_epoch)
-    simulation.start_process(simulation.hosts[0])
-    assert simulation.run_to_epoch(return_epoch + 20)
+    restart_first_host(simulation)
     assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], last_epoch)
 
 

@@ -9,7 +9,11 @@ from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.network.chunks import ChunkRequest
+from loom_mesh.network.messages import decode_message
+from loom_mesh.node.core import NodeCore
 from loom_mesh.storage import layout
+from loom_mesh.sync.server import SyncServer
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -121,3 +125,27 @@ def test_large_snapshots_stay_within_the_write_budget_while_every_interval_has_h
     storage, epochs = layout.StorageLayout(config, plan), range(32, int(86_400 / plan.roofline_epoch_seconds), 32)
     assert sum(storage.is_snapshot_due(epoch, 7) for epoch in epochs) * storage.snapshot_bytes < 205e9
     assert all(sum(storage.is_snapshot_due(epoch, node) for node in range(4000)) >= 64 for epoch in epochs[:50])
+
+
+def test_newcomer_with_one_live_peer_queries_no_departed_founder(monkeypatch):
+    simulation, handle_message = start_mesh(8, node_count=20), NodeCore.handle_message
+    joiner = simulation.admit_host()
+    joiner_key, live_key = joiner.settings.key.transport_key, joiner.settings.bootstrap_peers[0].transport_key
+    lost_messages = []
+
+    def handle_unless_departed(core, peer, payload):
+        if peer.transport_key != joiner_key or core.local.key.transport_key == live_key:
+            handle_message(core, peer, payload)
+        elif joiner.process.core._sync._sources.claimants:
+            lost_messages.append(decode_message(payload))
+
+    monkeypatch.setattr(NodeCore, "handle_message", handle_unless_departed)
+    with monkeypatch.context() as patch:
+        patch.setattr(SyncServer, "handle_request", lambda *_: True)  # Other newcomers hold its slots.
+        assert simulation.run_until(lambda: joiner.process.core._sync._sources.claimants)
+        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
+        lost_messages.clear()
+        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 4)
+        assert not any(isinstance(message, ChunkRequest) for message in lost_messages)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 6)
+    assert joiner.process.core.ledger.has_trusted_epoch()

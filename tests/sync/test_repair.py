@@ -4,6 +4,7 @@ import dataclasses
 import math
 import random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +13,8 @@ from loom_mesh.chain.records import Identity
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import STATE_CHUNK_BYTES, Account
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import CustodyQuery
 from loom_mesh.storage import layout
 from loom_mesh.sync import history_scan, replicas
 from loom_mesh.sync.downloads import Channel
@@ -218,3 +221,11 @@ def test_node_returns_after_it_slept_until_its_account_expired():
     simulation.set_paused(sleeper, False)
     assert simulation.run_until(lambda: sleeper.process.core.ledger.state.find_node_id(key) is None, 100)
     assert simulation.run_until(lambda: monitor.latest_state.find_node_id(key) is not None)
+
+
+def test_leaver_cannot_offer_initial_weights_of_a_run_without_predecessor():
+    simulation = start_mesh(4)
+    sender, receiver = simulation.hosts[:2]
+    query = msgspec.msgpack.encode(CustodyQuery(True, ((0, 1),), ()))
+    receiver.process.core.handle_message(Peer(sender.settings.key.transport_key), query)
+    assert simulation.run_to_epoch(12)

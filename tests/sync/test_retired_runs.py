@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Predecessor, create_genesis
+from loom_mesh.chain.records import Profile
 from loom_mesh.cli.sources import open_any_source, open_stored_run
 from loom_mesh.migration.released_archive import ReleasedArchive, ReleasedLedger
 from loom_mesh.migration.released_run import ReleasedReplayer
@@ -16,6 +17,8 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.sync import run_summary
+from loom_mesh.sync.handover import Handover
+from loom_mesh.sync.service import SyncService
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -26,7 +29,8 @@ from tests.sync.test_old_epochs import replace_founders, store_initial_weights
 LAST_EPOCH = 40
 
 
-def create_predecessor(old, epoch=LAST_EPOCH):
+def create_predecessor(old, epoch=None):
+    epoch = epoch or LAST_EPOCH
     assert old.run_until(lambda: all(host.process.core.tip.state.epoch >= epoch for host in old.hosts))
     learner = HashLearner(old.config.checkpoint_bytes)
     weights_root = start_mesh(0).rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
@@ -67,6 +71,24 @@ def test_two_retired_runs_outlive_all_of_their_nodes(monkeypatch):
         simulation.restart_process(host, "intact")
     assert min(count_min_holders(hosts, first), count_min_holders(hosts, second)) > (len(hosts) - 1) // 3
     assert simulation.monitor.records.violations == []
+
+
+def test_downloaded_run_survives_the_next_migration(monkeypatch):
+    first = start_mesh(LAST_EPOCH)
+    second = migrate_mesh(monkeypatch, first, holder_count=1)
+    assert second.run_to_epoch(LAST_EPOCH) and second.run_until(lambda: count_min_holders(second.hosts, first) == 4)
+    assert count_min_holders(migrate_mesh(monkeypatch, second).hosts[1:], first) == 3
+
+
+def test_leaver_counts_no_outdated_node_as_a_holder_of_a_retired_run(monkeypatch):
+    simulation = migrate_mesh(monkeypatch, start_mesh(LAST_EPOCH), holder_count=1)
+    leaver = simulation.hosts[0]
+    with monkeypatch.context() as patch:
+        patch.setattr(SyncService, "handle_retired_message", lambda *_: None)
+        patch.setattr(Handover, "_find_outdated_profile", lambda *_: Profile(protocol_version=1))
+        simulation.request_leave(leaver)
+        assert simulation.run_to_epoch(20) and "0.2.0" in leaver.process.core.get_status().leave_wait_reason
+    assert simulation.run_until(lambda: not leaver.is_running)
 
 
 def test_sole_holder_of_a_retired_run_hands_it_over(monkeypatch):
@@ -144,6 +166,7 @@ def test_run_of_genesis_version_2_is_handed_over_and_served(monkeypatch, tmp_pat
 
 
 def test_retired_run_with_larger_parts_than_its_successor_is_handed_over(monkeypatch):
+    monkeypatch.setitem(globals(), "LAST_EPOCH", 4)
     settings = {"snapshot_interval_epochs": 2, "group_count": 1, "max_direct_group_count": 4, "traffic_fraction": 0.12}
     old = Simulation(create_small_config(settings | {"payload_bytes": 30_000}, node_count=4, checkpoint_bytes=30_000))
     assert old.run_to_epoch(LAST_EPOCH)
@@ -151,7 +174,7 @@ def test_retired_run_with_larger_parts_than_its_successor_is_handed_over(monkeyp
     assert old.genesis.plan.delta_part_bytes > create_transport_limits(simulation.genesis.plan).max_message_bytes
     leaver, *others = simulation.hosts
     simulation.request_leave(leaver)
-    assert simulation.run_until(lambda: not leaver.is_running, 20_000)
+    assert simulation.run_until(lambda: not leaver.is_running)
     assert count_min_holders(others, old) >= 2
 
 

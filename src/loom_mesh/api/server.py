@@ -9,6 +9,8 @@ from pathlib import Path
 from typing import TypeAlias, cast
 from urllib.parse import parse_qsl
 
+from msgspec.structs import replace
+
 from loom_mesh.api import views
 from loom_mesh.api.chain_routes import ChainRoutes
 from loom_mesh.api.http_server import HttpError, Response, create_json_response, serve_http
@@ -20,6 +22,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner
+from loom_mesh.migration.successor import has_same_content
 from loom_mesh.network.interface import Address
 
 _QUERY_DEFAULTS = {"credits": {"epoch": "latest"}, "weights": {"offset": "0"}}  # By the end of the path.
@@ -113,6 +116,8 @@ class _Routes:
                     raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, is_temporary=True)
                 raise HttpError(HTTPStatus.NOT_FOUND, f"this node serves no retired run with run_id={run_id[:100]!r}")
             config, learner = run.archive.rules.genesis.config, self._monitor.learner
+            if has_same_content(config.data, self._genesis.config.data):  # The data may have moved.
+                config = replace(config, data=self._genesis.config.data)
             if self._create_learner and _get_learner_settings(config) != _get_learner_settings(self._genesis.config):
                 learner = cast(Learner, _LazyLearner(functools.partial(self._create_learner, config)))
             self._retired_routes[run_id] = ChainRoutes(run, learner)

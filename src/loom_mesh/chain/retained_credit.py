@@ -75,7 +75,8 @@ def advance_absentees(
         kept = tuple(task for task in tasks if task.remaining_block_count or task.is_credited)
         absentees[key_hash] = replace(absentees[key_hash], tasks=kept)
     for node_id, task in _iterate_expired_tasks(parent, state, periods):
-        if (owner := absentees.get(key_hash := get_key_hash(state, node_id))) and task.epoch <= owner.last_epoch:
+        owner = absentees.get(key_hash := get_key_hash(state, node_id), Absentee(0))
+        if task.epoch <= owner.last_epoch or task.is_credited:  # No other state would show that credit.
             absentees[key_hash] = replace(owner, tasks=(*owner.tasks, task)[-MAX_RETAINED_TASK_COUNT:])
     first_open_epoch = min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in periods)])
     items = [(key, item) for key, item in absentees.items() if item.tasks or item.last_epoch >= first_open_epoch]

@@ -29,12 +29,10 @@ def _open_archive(directory: DataDirectory, store: Store) -> tuple[bytes, Archiv
 def open_retired_archives(directory: DataDirectory, resources: contextlib.ExitStack) -> dict[bytes, Archive]:
     """Return read-only archives by run id. The node fetches an unreadable run from its peers."""
     archives = []
-    for _ in directory.path.glob("genesis-*.json"):
-        if (predecessor := directory.find_predecessor()) is None:
-            break
-        directory = predecessor
+    for path in sorted(directory.path.glob(f"genesis-{'[0-9a-f]' * 16}.json")):
+        run = DataDirectory(directory.path, bytes.fromhex(path.stem.removeprefix("genesis-")))
         try:
-            archives.append(_open_archive(directory, resources.enter_context(directory.open_store(read_only=True))))
+            archives.append(_open_archive(run, resources.enter_context(run.open_store(read_only=True))))
         except (OSError, ValueError) as error:
-            logger.warning("cannot open the retired run of %s: %s", directory.genesis_path, error)
+            logger.warning("cannot open the retired run of %s: %s", path, error)
     return dict(archives)

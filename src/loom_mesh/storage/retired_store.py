@@ -10,24 +10,26 @@ def get_retired_key(run_id: bytes, key: str) -> str:
 
 
 class RetiredStore:
-    """Downloads go to the `current` store. The `original` one, if this node took part in the run, is only read."""
+    """Downloads go to the `current` store, so each of the node's `earlier` stores, by run id, can hold some too."""
 
-    def __init__(self, run_id: bytes, current: Store, original: Store | None) -> None:
-        self._run_id, self._current, self._original = run_id, current, original
+    def __init__(self, run_id: bytes, current: Store, earlier: Mapping[bytes, Store]) -> None:
+        self._run_id, self._current, self._original = run_id, current, earlier.get(run_id)
+        self._stores = current, *earlier.values()
 
     def write_batch(self, records: Mapping[str, bytes], blobs: Iterable[bytes] = ()) -> None:
         self._current.write_batch({get_retired_key(self._run_id, key): value for key, value in records.items()}, blobs)
 
     def read_record(self, key: str) -> bytes | None:
-        value = self._current.read_record(get_retired_key(self._run_id, key))
+        value = next(
+            filter(None, (store.read_record(get_retired_key(self._run_id, key)) for store in self._stores)), None
+        )
         return self._original.read_record(key) if value is None and self._original else value
 
     def read_blob(self, digest: bytes) -> bytes | None:
-        blob = self._current.read_blob(digest)
-        return self._original.read_blob(digest) if blob is None and self._original else blob
+        return next((blob for store in self._stores if (blob := store.read_blob(digest)) is not None), None)
 
     def has_blob(self, digest: bytes) -> bool:
-        return self._current.has_blob(digest) or bool(self._original and self._original.has_blob(digest))
+        return any(store.has_blob(digest) for store in self._stores)
 
     def list_snapshots(self) -> list[int]:
         return self._original.list_snapshots() if self._original else []

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
+from loom_mesh.chain.records import Profile
 from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyReport
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
@@ -154,9 +155,12 @@ class Handover:
         """Return the peers that remain, and how many of them must hold each epoch."""
         peers = self._list_peers()
         candidates = list(filter(self._is_candidate, peers))
+        has_candidates = bool(candidates)
+        if self._archive.rules.genesis.run_id != self.local.run_id:  # Release 0.2.0 holds no retired run for others.
+            candidates = [peer for peer in candidates if not self._find_outdated_profile(peer)]
         # A node behind a symmetric NAT can ask only the public nodes, which are a sample of the replicas.
         reachable_share = min(1, len(peers) / max(1, len(self._ledger.state.registry) - 1))
-        holder_count = min(len(candidates), len(candidates) // 2 + 1)
+        holder_count = has_candidates * (len(candidates) // 2 + 1)
         return candidates, min(holder_count, math.ceil(reachable_share * replicas.MIN_HOLDER_COUNT))
 
     def _check_custody(self) -> None:
@@ -169,7 +173,9 @@ class Handover:
             self._send_queries(candidates, holder_count)
             self._timers.schedule("check", RETRY_HOPS * timing.hop_seconds, self._check_custody)
             self._timers.schedule("verify", VERIFICATION_INTERVAL_EPOCHS * timing.epoch_seconds, self._verify_segment)
-            if sum(self._successors[peer].has_answered for peer in candidates) >= holder_count:
+            if not candidates:
+                self._set_wait_reason("the other nodes run release 0.2.0, which cannot take over its retired run")
+            elif sum(self._successors[peer].has_answered for peer in candidates) >= holder_count:
                 self._set_wait_reason("too few of the remaining nodes hold its finalized epochs, and they fetch them")
         elif candidates and self._get_end_epoch() - self._end_epoch >= self._round_epochs:
             self._round_epochs *= 2  # The rounds end even if each takes many epochs.
@@ -205,15 +211,19 @@ class Handover:
         is_absent = node_id is None or state.missed_heartbeats.get(node_id, 0) >= EVICTION_MISS_COUNT
         return not (is_absent or peer in self._earlier_leavers or self._is_stalled())
 
+    def _find_outdated_profile(self, peer: bytes) -> Profile | None:
+        """A node of protocol 1 answers no query."""
+        state = self._ledger.state
+        if not self._is_silent(peer) or (node_id := state.find_node_id(peer)) is None:
+            return None
+        return profile if (profile := state.accounts[node_id].profile).protocol_version == 1 else None
+
     def _get_held_epochs(self, peer: bytes) -> EpochSet:
-        """A node of protocol 1 answers no query. Its profile says whether it holds its share of the ledger."""
-        state, held = self._ledger.state, self._successors[peer].held
-        if self._is_silent(peer) and (node_id := state.find_node_id(peer)) is not None:
-            profile = state.accounts[node_id].profile
-            if profile.protocol_version == 1 and not profile.lacks_history:
-                for start, segment in self._list_segments(self._pending):
-                    if replicas.is_replica(state, peer, start):
-                        held |= segment
+        held, profile = self._successors[peer].held, self._find_outdated_profile(peer)
+        if profile and not profile.lacks_history:
+            for start, segment in self._list_segments(self._pending):
+                if replicas.is_replica(self._ledger.state, peer, start):
+                    held |= segment
         return held
 
     def _get_rank(self, start: int, peer: bytes) -> float:

@@ -156,8 +156,8 @@ class History:
         return bool(self._leavers)
 
     def request_handover(self, leaver: bytes, missing: EpochSet) -> None:
-        """`leaver` holds `missing`, and waits until this node does."""
-        if missing:
+        """`leaver` holds `missing`, and waits until this node does. Only a successor has an entry 0."""
+        if missing := missing - EpochSet(entries=self._archive.rules.genesis.predecessor is None):
             self._offered |= missing
             insert_bounded(self._leavers, leaver, HANDOVER_TIMEOUT_TICKS, MAX_LEAVER_COUNT)
 

@@ -7,6 +7,7 @@ from typing import TypeVar
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.interface import Peer
 from loom_mesh.overlay.broadcast import SOURCE_COUNT
+from loom_mesh.sync.sources import MAX_SCARCE_CLAIMANT_COUNT, MAX_SILENT_SOURCE_COUNT
 
 MAX_RESPONSIVE_PEERS = 32
 SILENT_POLL_COUNT = 3
@@ -72,4 +73,10 @@ class PeerSelector:
         accounts = map(state.accounts.__getitem__, node_ids)
         registered = [Peer(account.identity.transport_key) for account in accounts]
         candidates = [peer for peer in dict.fromkeys([*registered, *others]) if peer.transport_key != self._own_key]
-        return self._random.sample(candidates, min(count, len(candidates)))
+        peers = self._random.sample(candidates, min(count, len(candidates)))
+        if others and len(self._responsive) <= MAX_SCARCE_CLAIMANT_COUNT and len(relays) > MAX_SILENT_SOURCE_COUNT:
+            # A sample would rarely include the few live peers.
+            known = sorted(others, key=lambda peer: self._unanswered_counts.get(peer.transport_key, 0))
+            known = [peer for peer in known if peer.transport_key in self._responsive][:1] or known
+            peers = [*(peer for peer in known[: (count + 1) // 2] if peer.transport_key != self._own_key), *peers]
+        return list(dict.fromkeys(peers))[:count]

@@ -133,12 +133,9 @@ class RetiredRun:
         """`index` is 0 for the direct predecessor."""
         self._current, self._index, self._predecessor, self.run_id = current, index, predecessor, predecessor.run_id
         self._outbox = outbox = _RetiredOutbox(current.outbox, index, self.run_id)
-        original, transport, account = (
-            current.original_archives.get(self.run_id),
-            current.transport,
-            TrafficAccount.SYNC,
-        )
-        self._store = RetiredStore(self.run_id, current.store, original.store if original else None)
+        archives, transport, account = current.original_archives, current.transport, TrafficAccount.SYNC
+        original, stores = archives.get(self.run_id), {run_id: archive.store for run_id, archive in archives.items()}
+        self._store = RetiredStore(self.run_id, current.store, stores)
         self.channels: dict[Stream, Channel] = {}
         for stream in (SUMMARY_STREAM, Stream.OLD_LEDGER, Stream.HISTORY):
             resolver = Resolver(outbox, transport, account, Peer, current.local.timing, self._count_reserved_bytes)

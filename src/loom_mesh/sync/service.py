@@ -259,6 +259,8 @@ class SyncService:
         voting_epoch = ledger.estimate_latest_epoch() - MAX_VOTER_LAG_EPOCHS
         is_bulk = (is_bulk or ledger.tip_epoch < voting_epoch) and not self.weights.has_timed_out()
         sources = self._sources.list_sources(state, is_stale, is_bulk and state.epoch >= voting_epoch)
+        if is_stale or not ledger.has_trusted_epoch():
+            sources = self._sources.drop_silent_sources(sources)
         for stream in (Stream.ENTRY,) if ledger.is_caught_up else (Stream.ENTRY, Stream.BLOCK, Stream.STATE):
             self._channels[stream].set_sources(sources)
         sources = self._sources.list_sources(state, is_stale, is_bulk)

@@ -9,6 +9,8 @@ from loom_mesh.network.interface import Transport
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
 
 MAX_CLAIMANT_COUNT = 8
+MAX_SCARCE_CLAIMANT_COUNT = 2
+MAX_SILENT_SOURCE_COUNT = 16
 MAX_APPLICANT_COUNT = 32
 NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a few stale ones cost little.
 
@@ -31,6 +33,15 @@ class SourceSelector:
             keys = [*self.claimants, *self._public_keys[:MAX_SOURCE_COUNT], *self._other_keys[:MAX_SOURCE_COUNT]]
         contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
         return [key for key in dict.fromkeys(contacts + keys) if key != self._own_key]
+
+    def drop_silent_sources(self, sources: list[bytes]) -> list[bytes]:
+        """A download queries all sources in turn, so the departed members of an old state would hide the live peers.
+
+        Polls keep trying the others.
+        """
+        claimants = list(dict.fromkeys(self.claimants))
+        are_hidden = 0 < len(claimants) <= MAX_SCARCE_CLAIMANT_COUNT and len(sources) > MAX_SILENT_SOURCE_COUNT
+        return claimants if are_hidden else sources
 
     def list_members(self, state: ChainState) -> list[bytes]:
         """Return all registered nodes to which this one can connect."""
