@@ -81,6 +81,7 @@ def test_downloaded_run_survives_the_next_migration(monkeypatch):
 
 
 def test_leaver_counts_no_outdated_node_as_a_holder_of_a_retired_run(monkeypatch):
+    monkeypatch.setitem(globals(), "LAST_EPOCH", 4)
     simulation = migrate_mesh(monkeypatch, start_mesh(LAST_EPOCH), holder_count=1)
     leaver = simulation.hosts[0]
     with monkeypatch.context() as patch:

@@ -223,7 +223,7 @@ class RetiredRun:
             if is_valid:
                 self._store_summary(summary)
             else:
-                self._download.start()
+                self._download.reject_result()
 
         self._is_verifying = True
         job = functools.partial(is_valid_summary, summary, self._predecessor)

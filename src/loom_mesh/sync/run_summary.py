@@ -81,12 +81,12 @@ def split_summary(data: bytes) -> dict[ChunkKey, bytes]:
 
 
 class SummaryDownload:
-    """One peer names the root, so the download is bounded. The owner verifies the result, or starts again."""
+    """One peer names the root, so the download is bounded. The owner verifies the result."""
 
     def __init__(self, channel: Channel, on_done: Callable[[bytes], None]) -> None:
         self._channel, self._on_done = channel, on_done
         self._blobs: dict[bytes, bytes] = {}
-        self._source = self._root = b""
+        self._source = self._failed_source = self._root = b""
         self.idle_tick_count = 0  # The owner increments it.
 
     def start(self) -> None:
@@ -96,16 +96,18 @@ class SummaryDownload:
 
     def cancel(self) -> None:
         self._channel.cancel_fetches()
-        if self._source:
-            self._channel.exclude_source(self._source)
-        self._source = b""
+        self._failed_source, self._source = self._source, b""  # For one attempt, since it may be the only holder.
+
+    def reject_result(self) -> None:
+        self._channel.exclude_source(self._source)
+        self.start()
 
     def _accept_root(self, source: bytes, root: bytes) -> bool:
-        if len(root) == DIGEST_BYTES:
+        if is_accepted := len(root) == DIGEST_BYTES and source != self._failed_source:
             self._blobs = self._blobs if root == self._root else {}
             self._source, self._root = source, root
             self._continue_download()
-        return len(root) == DIGEST_BYTES
+        return is_accepted
 
     def _add_blob(self, digest: bytes, blob: bytes) -> None:
         self._blobs[digest], self.idle_tick_count = blob, 0
