@@ -19,6 +19,10 @@ Genesis version 2 has no proofs of single epochs, so its summary is its whole le
 The first version would have stopped a node whose old run had larger parts than its transport accepts. A successor now accepts a
 quarter of its cap.
 
+An independent tester then found three gaps. A second migration hid what a node had downloaded, so every earlier store is now read.
+Old weights needed the old location of unchanged data. Silent nodes of 0.2.0 counted as holders; a leaver now waits for an updated one,
+unless the chain stalls. The test for that showed that one timeout excluded the only holder of a summary for good.
+
 **Cost.** Newcomers fetch and keep their share of every earlier run, and leavers wait for that.
 
 **Still open.** Not copied: parts over a quarter of the successor's cap, a version 2 ledger over 8 MB, and epochs after the continued
