@@ -174,12 +174,19 @@ class Membership:
         local = self._local
         bodies = [body for body_epoch, body in sorted(self._bodies.items()) if body_epoch < epoch]
         self._pool.shuffle_senders(self._random)
-        timing = local.timing
-        pace_seconds = timing.min_epoch_seconds * timing.is_measured
-        if timing.task_seconds and len(local.state.pace_declarations) < MIN_DECLARATION_COUNT:
-            pace_seconds = pace_seconds or max(timing.min_epoch_seconds, timing.task_seconds)
-        declarations = create_declarations(local.state, pace_seconds)
+        declarations = create_declarations(local.state, self._estimate_pace_seconds(epoch))
         return self._pool.select_body(local.rules, local.rules.apply_bodies(local.state, bodies), declarations)
+
+    def _estimate_pace_seconds(self, epoch: int) -> float:
+        """Epochs without a task must not set the pace, or the evidence for a base would expire during each task."""
+        state, timing = self._local.state, self._local.timing
+        seconds = timing.min_epoch_seconds * timing.is_measured
+        is_early = len(state.pace_declarations) < MIN_DECLARATION_COUNT
+        if any(item.epoch == epoch and not item.has_task for item in state.assignments):
+            return 0 if is_early else seconds
+        if is_early and timing.task_seconds:
+            return max(timing.min_epoch_seconds, timing.task_seconds)
+        return seconds and max(seconds, timing.task_seconds / 2)
 
     def submit_operations(self, operations: Iterable[Operation]) -> None:
         """Submit heartbeats, verdicts, evidence or steering."""

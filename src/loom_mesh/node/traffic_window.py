@@ -40,7 +40,8 @@ class TrafficWindow:
 
     def restart_overlong_window(self, epoch_seconds: float, max_wait_seconds: float) -> None:
         """Call regularly. After `max_wait_seconds`, upkeep has taken the exchange's room."""
-        now, seconds = self._clock.time(), max(max_wait_seconds, MIN_RESTART_EPOCHS * epoch_seconds)
+        now = self._clock.time()
+        seconds = max(max_wait_seconds, MIN_RESTART_EPOCHS * epoch_seconds * (now < self._timeout_time))
         if now >= max(self._start_time, self._restart_time) + seconds and not self._budget.is_extended():
             self._restart_time = now
             self._budget.restart_window()
