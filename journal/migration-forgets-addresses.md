@@ -6,6 +6,9 @@ never started.
 **Cause.** Its genesis takes the addresses from the member files of `loom keygen`. The address book stays in the old store, and
 `known-mesh.json` belongs to one run.
 
-**Fix.** `loom migrate` adds the known peers to `peers.json`, after the addresses of the new genesis.
+**Fix.** `loom migrate` adds the founders' changed addresses from both to `peers.json`, after those of the new genesis. A first version read only
+`known-mesh.json`, which did not yet list the moved node when the tester's script was rerun.
+
+**Limit.** Both are written every 10 to 15 s, so an address from the last seconds before a crash still needs `--peer`, which the status advises.
 
 **Test.** `tests/cli/test_second_migration.py::test_address_that_a_founder_has_changed_survives_two_migrations`.

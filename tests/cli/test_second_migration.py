@@ -9,15 +9,20 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.invitations import redeem_invitation
 from loom_mesh.cli.node_files import list_bootstrap_peers, read_run_files
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import pin_data_config
+from loom_mesh.network.addresses import pack_address
+from loom_mesh.network.path_messages import AddressRecord, NodeAddresses
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
+from loom_mesh.node.network_setup import NetworkState
 
 MIGRATE = "migrate --device numpy"
 
@@ -75,13 +80,19 @@ def test_export_and_credits_are_those_of_the_successor(run_loom, follower):
     assert outputs[0] == outputs[1]
 
 
-def test_address_that_a_founder_has_changed_survives_two_migrations(run_loom, create_stored_chain):
+@pytest.mark.parametrize("is_in_address_book", [False, True])
+def test_address_that_a_founder_has_changed_survives_two_migrations(run_loom, create_stored_chain, is_in_address_book):
     chain, new_address = create_stored_chain().append_epochs(1), ("127.0.0.1", 9)
     directory, members = chain.directory, chain.genesis.members
     known = KnownMesh(
         chain.genesis.seed, 1, chain.tip.state.block_hash, ((members[0].identity.transport_key, new_address),)
     )
-    directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
+    if is_in_address_book:
+        key = members[0].identity.transport_key
+        record = AddressRecord(key[:KEY_PREFIX_BYTES], 1, PUBLIC, NodeAddresses(pack_address(new_address)))
+        chain.archive.store.write_batch({"network": msgspec.msgpack.encode(NetworkState(records={key: record}))})
+    else:
+        directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
     for index in range(2):
         write_json(Path(f"{index}.json"), members[index])
         assert run_loom(MIGRATE, directory.path, "--members", *Path().glob("?.json")).exit_status == 0

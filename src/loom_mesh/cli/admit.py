@@ -14,20 +14,16 @@ from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
-from loom_mesh.cli.node_files import PeerList, TicketFile
+from loom_mesh.cli.node_files import PeerList, TicketFile, read_known_peers
 from loom_mesh.cli.options import add_checkpoint_option, parse_path
 from loom_mesh.cli.sources import open_any_source, open_stored_run
 from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.migration.released_run import ReleasedRun
-from loom_mesh.network.address_book import list_recorded_public_addresses
-from loom_mesh.network.addresses import AddressPolicy
 from loom_mesh.network.interface import Address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
-from loom_mesh.node.known_mesh import read_known_mesh
-from loom_mesh.node.network_setup import read_network_state
 
 MAX_TICKET_PEER_COUNT = 64
 TICKET_SUFFIX = ".ticket.json"
@@ -92,12 +88,7 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
         keys = [key for key, entry in state.peer_table.entries.items() if entry.public_key.hex() == status.public_key]
         entries = [(key, address) for key in keys for address in status.network.public_addresses]
     elif location:
-        policy = AddressPolicy(genesis.founder_addresses.values())
-        with (directory := DataDirectory(parse_path(location))).open_store(read_only=True) as store:
-            records = reversed(read_network_state(store).records.items())
-        entries = [(key, item) for key, record in records for item in list_recorded_public_addresses(record, policy)]
-        if known := read_known_mesh(directory):  # A node that has just joined has not stored its address book yet.
-            entries = list(dict.fromkeys([*known.peers, *entries]))
+        entries = read_known_peers(DataDirectory(parse_path(location)), genesis)
     recorded_keys = {key for key, _ in entries}
     entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
     if not (registered := tuple(entry for entry in entries if entry[0] in state.peer_table.entries)):

@@ -15,12 +15,16 @@ from loom_mesh.cli.files import Value, read_json, write_json
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.migration.records import RELEASED_VERSION
+from loom_mesh.network.address_book import list_recorded_public_addresses
+from loom_mesh.network.addresses import AddressPolicy
 from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import format_address, parse_address, resolve_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.known_mesh import read_known_mesh
+from loom_mesh.node.network_setup import read_network_state
 from loom_mesh.node.options import NodeOptions
+from loom_mesh.storage.disk import CorruptStoreError
 
 
 class PeerList(Struct, frozen=True, forbid_unknown_fields=True):
@@ -169,13 +173,24 @@ def store_run_files(files: RunFiles, directory: DataDirectory) -> None:
         write_json(path, value)
 
 
+def read_known_peers(directory: DataDirectory, genesis: Genesis) -> list[tuple[bytes, Address]]:
+    """Return the public nodes of known-mesh.json and of the address book. Each is stored only periodically."""
+    known, policy = read_known_mesh(directory), AddressPolicy(genesis.founder_addresses.values())
+    entries = list(known.peers if known else ())
+    with contextlib.suppress(CorruptStoreError, FileNotFoundError), directory.open_store(read_only=True) as store:
+        records = reversed(read_network_state(store).records.items())
+        entries += [(key, item) for key, record in records for item in list_recorded_public_addresses(record, policy)]
+    return list(dict.fromkeys(entries))
+
+
 def store_known_peers(directory: DataDirectory, successor: Genesis) -> None:
-    """Keep the peers of the current run for `successor`, whose member files may hold outdated addresses."""
-    if known := read_known_mesh(directory):
-        path, known_keys = _get_peers_path(directory), dict(known.peers)
-        founders = [entry for entry in successor.founder_addresses.items() if entry[0] in known_keys]
-        stored = _read_stored_file(path, PeerList) or PeerList()
-        write_json(path, PeerList(tuple(dict.fromkeys([*founders, *known.peers, *stored.entries]))))
+    """Keep the latest addresses of the founders of `successor`, whose member files may hold outdated ones."""
+    founder_keys = {member.identity.transport_key for member in successor.members}
+    entries = [entry for entry in read_known_peers(directory, successor) if entry[0] in founder_keys]
+    if changed := [entry for entry in entries if entry not in successor.founder_addresses.items()]:
+        declared = [entry for entry in successor.founder_addresses.items() if entry[0] in dict(changed)]
+        stored = _read_stored_file(path := _get_peers_path(directory), PeerList) or PeerList()
+        write_json(path, PeerList(tuple(dict.fromkeys([*declared, *changed, *stored.entries]))))
 
 
 def parse_peer(text: str) -> tuple[bytes | None, Address]:
