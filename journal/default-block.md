@@ -58,6 +58,6 @@ voter that is three epochs behind does not catch up from the only honest public 
 
 - An attacker that withholds a prepare certificate, and releases it to a quarter of the voters at the right moment, can fail
   further rounds. The previous rules permitted that too. No test bed behavior does it. Relaying a late certificate at once,
-  but locking on it only after a delay, should let an honest leader end the attack.
+  but locking on it only after a delay, should let an honest leader end the attack. [That was built later](withheld-certificates.md).
 - Votes still concentrate on public nodes: one role in a range of 32 takes 4.6 kB per phase.
 - Chained votes are not built.

@@ -11,6 +11,8 @@ Rules:
    it signs a timeout, but can still finish any view. A timeout certificate starts the next round.
 6. The first view of each later round has no leader. A node votes for its lock, or else for the default block, which
    follows from the parent alone. So only the leaders of the first round can add blocks, or make a view fail.
+7. A prepare certificate of an earlier view that conflicts with a node's lock is relayed at once, but replaces the lock
+   only after a delay, or when a leader proposes its block. A withheld one thus cannot split the votes for a proposal.
 
 Safety: a commit certificate in view v means that more than a third of the registry, all honest, hold a lock of view v
 or later before they vote in any later view. By induction every later prepare certificate is on the same block.
@@ -61,6 +63,7 @@ MIN_DELAY_SECONDS = 0.001
 MAX_TIMEOUT_EXPONENT = 12
 STALL_EPOCH_COUNT = 2
 MAX_NEWCOMER_SHARE = 0.08
+LATE_LOCK_PHASES = 2  # A certificate reaches the leader, and its proposal returns.
 
 
 def verify_proposal(outbox: Outbox, local: LocalState, sender: int, proposal: Proposal | BlockTemplate) -> bool:
@@ -102,6 +105,7 @@ class Consensus:
         self._timers = Timers(outbox)
         self._aggregations: dict[Topic, Aggregation] = {}
         self._proposals: dict[int, Proposal] = {}
+        self._late_locks: dict[Topic, Certificate] = {}  # Relayed, but not yet applied.
         self._rejected_views: set[int] = set()
         self._equivocated_views: set[int] = set()
         self._view_time = self._block_time = outbox.time()  # When the view opened, and since when votes are possible.
@@ -222,7 +226,7 @@ class Consensus:
             self._outbox.send_message([sender], self.create_status(), TrafficAccount.CONSENSUS)
 
     def handle_certificate(self, sender: int, certificate: Certificate) -> None:
-        if not self._is_new_certificate(certificate.topic):
+        if certificate.topic in self._late_locks or not self._is_new_certificate(certificate.topic):
             return
         if self.local.verifier.verify_certificate(certificate, self._registry, self.quorum):
             self._accept_certificate(certificate, sender)
@@ -242,7 +246,10 @@ class Consensus:
 
     def accept_proposal(self, proposal: Proposal, sender: int | None = None) -> None:
         """The leader of its view has signed `proposal`."""
-        view, block, lock = proposal.view, expand_proposal(proposal, self.local.state), self.log.lock
+        view, block = proposal.view, expand_proposal(proposal, self.local.state)
+        for certificate in [item for item in self._late_locks.values() if item.digest == hash_block(block)]:
+            self._apply_certificate(certificate)
+        lock = self.log.lock
         if known := self._proposals.get(view):
             if known.block != proposal.block:
                 self._broadcast.publish_message(proposal, sender)  # All nodes then end the view.
@@ -299,6 +306,18 @@ class Consensus:
             return
         self._broadcast.publish_message(certificate, sender)
         self._get_aggregation(topic.kind, topic.index).close()
+        lock = self.log.lock
+        if topic.kind == Kind.PREPARE and topic.index < self.view and lock and lock.digest != certificate.digest:
+            self._late_locks[topic] = certificate
+            delay = LATE_LOCK_PHASES * self.local.timing.estimate_overdue_seconds(len(self._registry))
+            self._timers.schedule(topic, delay, functools.partial(self._apply_certificate, certificate))
+        else:
+            self._apply_certificate(certificate)
+
+    def _apply_certificate(self, certificate: Certificate) -> None:
+        self._late_locks.pop(topic := certificate.topic, None)
+        if not self._is_new_certificate(topic):
+            return
         if topic.kind == Kind.COMMIT:
             self.commit_certificate = certificate
             self.close()
@@ -412,7 +431,12 @@ class Consensus:
             is_leader &= self._template is not None and (self._held_share < 1 or self._has_many_newcomers())
         if is_leader and self.is_ready and self._is_current(view) and max(log.proposed_view, log.lock_view) < view:
             send = functools.partial(self._send_proposal, view)
-            if log.lock:
+            if self._late_locks:
+                certificate = max(self._late_locks.values(), key=lambda item: item.topic.index)
+                self._late_locks.clear()
+                self._apply_certificate(certificate)
+                self._propose_block()
+            elif log.lock:
                 self._outbox.emit(FetchBlock(log.lock, send))
             elif view < VIEWS_PER_ROUND:
                 self._outbox.emit(BuildBlock(view, self._should_omit_delta(view), send))
