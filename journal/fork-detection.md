@@ -9,6 +9,7 @@ since a certificate verifies only against the registry of a common state. A node
 signers are over a third of its current registry, it stores both, exits and refuses to start again.
 
 Stopping at every second certificate was rejected: the key of a single founder could then halt a mesh of any size, by signing another epoch 1.
+A newcomer without an account does stop if the fork follows its checkpoint, since its own chain may be the forged one.
 
 **Cost.** At most one comparison per eight epochs between honest nodes.
 

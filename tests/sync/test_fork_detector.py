@@ -1,5 +1,7 @@
 """Two certified hashes for one epoch stop a node, unless their signers have left the registry."""
 
+import contextlib
+
 import msgspec
 import pytest
 
@@ -43,14 +45,16 @@ def test_founder_on_its_own_chain_stops_and_the_mesh_continues():
     assert simulation.run_to_epoch(5)
     volunteers = [simulation.admit_host() for _ in range(3)]
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(30))
-    assert other_simulation.run_to_epoch(24)
+    epoch = volunteers[0].process.core.tip.state.epoch  # The joins precede it, so the chains differ there.
+    assert other_simulation.run_to_epoch(epoch)
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch + 6))
     cores = volunteers[0].process.core, other_simulation.hosts[0].process.core
     peers = [Peer(core.local.key.transport_key) for core in cores]
     queue = []
     for index, core in enumerate(cores):
         core.outbox.send_to_peer = lambda peer, message, *_, index=index: queue.append((index, message))
     cores[0]._forks._timers.cancel("comparison")
-    cores[0]._forks.handle_claim(peers[1], 24, 1.0)
+    cores[0]._forks.handle_claim(peers[1], epoch, 1.0)
 
     def exchange_comparisons():
         for _ in range(40):
@@ -65,4 +69,22 @@ def test_founder_on_its_own_chain_stops_and_the_mesh_continues():
     with pytest.raises(ChainError, match="the run has forked"):
         exchange_comparisons()
     assert [core._forks.has_found_fork for core in cores] == [False, True]
+    assert any(event.name == "fork_detected" for event in simulation.monitor.records.events)
+
+
+@pytest.mark.parametrize("trusted_epoch", [0, 3])
+def test_newcomer_stops_at_a_second_history_unless_its_checkpoint_excludes_that(trusted_epoch):
+    simulation = Simulation(create_small_config(node_count=1))
+    assert simulation.run_to_epoch(5)
+    for _ in range(3):
+        simulation.admit_host()
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(6))
+    core = simulation.admit_host().process.core
+    core.ledger.trusted_epoch, core.ledger._may_skip = 0, False
+    core.membership.submit_registration = lambda *_: None
+    assert simulation.run_until(lambda: core.tip.state.epoch >= 6)
+    core.ledger.trusted_epoch = trusted_epoch
+    deliver_certificate(simulation, 2, 1, 1)
+    with contextlib.nullcontext() if trusted_epoch else pytest.raises(ChainError, match="a recent invitation"):
+        simulation.advance_time(10)
     assert any(event.name == "fork_detected" for event in simulation.monitor.records.events)

@@ -1,7 +1,8 @@
 """Compares this node's chain with its peers', and stops the node if one epoch has two certified hashes.
 
 A certificate can be verified only against the registry of its own chain, so two nodes that disagree bisect towards the
-first differing epoch. Keys that have left the registry can certify any old epoch, so their certificates only warn.
+first differing epoch. Keys that have left the registry can certify any old epoch, so their certificates stop
+only a newcomer whose checkpoint precedes them: it cannot tell which chain is the forged one.
 """
 
 import functools
@@ -28,7 +29,7 @@ REPLY_FLUSH_SECONDS = 0.5
 
 
 class ForkError(ChainError):
-    """Over a third of the current registry has signed another chain."""
+    """Over a third of the current registry has signed another chain, or a newcomer has found two."""
 
 
 class ForkDetector:
@@ -105,6 +106,17 @@ class ForkDetector:
             self.has_found_fork = True
             self._outbox.write_values({EVIDENCE_KEY: (own, other)}, (), lambda: None)
             self._timers.schedule("stop", REPLY_FLUSH_SECONDS, functools.partial(_raise_fork_error, own, other))
+        elif epoch > self._ledger.trusted_epoch and not self._ledger.has_account():
+            self.has_found_fork = True
+            self._timers.schedule("stop", REPLY_FLUSH_SECONDS, functools.partial(_raise_newcomer_error, own, other))
+
+
+def _raise_newcomer_error(own: Certificate, other: Certificate) -> None:
+    raise ForkError(
+        own.topic.epoch,
+        f"peers serve two certified histories, {own.digest.hex()} and {other.digest.hex()}. Tell the run's operator, "
+        "move the store and known-mesh.json away, and join with a recent invitation or ticket",
+    )
 
 
 def _raise_fork_error(own: Certificate, other: Certificate) -> None:

@@ -94,6 +94,9 @@ class Ledger:
         is_live = self.is_caught_up and self._downloaded_epoch < self.state.epoch and not is_stalled
         return min(self._median_claim, self.certified_epoch) if is_live else self._median_claim
 
+    def has_account(self) -> bool:
+        return self.state.find_node_id(self._transport_key) is not None
+
     def has_trusted_epoch(self) -> bool:
         return self.state.epoch >= self.trusted_epoch
 
