@@ -2,6 +2,7 @@
 
 import argparse
 import shutil
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -120,3 +121,28 @@ def test_node_follows_after_the_data_of_the_old_run_is_gone(run_loom, create_sto
 def test_invitation_of_the_retired_run_starts_the_successor(run_loom, follower):
     files = read_run_files(argparse.Namespace(ticket=None, genesis=None), follower)
     assert redeem_invitation(SimpleNamespace(run_id=files.genesis.predecessor.run_id), None, files) == files
+
+
+def test_successor_has_the_address_of_a_founder_that_has_just_moved(run_loom, monkeypatch, request):
+    monkeypatch.setattr("loom_mesh.cli.node._run_when_allowed", lambda *arguments: None)
+    for command in (
+        "keygen --advertise 127.0.0.1:8",
+        "init run.toml default/member.json",
+        "node --device numpy --genesis genesis.json --advertise 127.0.0.1:9",
+        f"{MIGRATE} default --members default/member.json",
+    ):
+        assert run_loom(command).exit_status == 0
+    request.applymarker(pytest.mark.xfail(strict=True, reason="`loom node --advertise` does not update member.json"))
+    assert read_genesis(DataDirectory(Path("default"))).members[0].address == ("127.0.0.1", 9)
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+def test_successor_uses_the_disk_of_a_linked_store(run_loom, create_stored_chain, request):
+    chain, disk_path = create_stored_chain().append_epochs(1), Path("large-disk").resolve()
+    directory = DataDirectory(shutil.copytree(chain.directory.path, Path("ada")))
+    disk_path.mkdir()
+    directory.store_path.symlink_to(directory.store_path.rename(disk_path / "store"))
+    write_json(Path("0.json"), chain.genesis.members[0])
+    assert run_loom(f"{MIGRATE} ada --members 0.json").exit_status == 0
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the successor's store is created in the data directory"))
+    assert directory.store_path.resolve().is_relative_to(disk_path)
