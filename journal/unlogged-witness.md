@@ -8,6 +8,9 @@ their ledger.
 
 **Fix.** Such a node answers polls with its own message type, which counts for catch-up but not as a witness.
 
-**Cost.** Release 0.2.0 drops that reply.
+Release 0.2.0 drops that reply. An independent tester of the protocol showed that its nodes then never voted, if their only public peer
+had been restored. Under protocol 1, a plain reply therefore follows.
+
+**Cost.** Under protocol 1, such a node still counts as a witness if its first reply is lost.
 
 **Test.** `tests/sync/test_tip_evidence.py::test_member_without_a_vote_log_does_not_confirm_an_outdated_tip`.

@@ -1,9 +1,12 @@
 """A node reports that it is caught up only while it has recent evidence, and no false claim keeps it from voting."""
 
+import unittest.mock
+
 import msgspec
 import pytest
 
-from loom_mesh.network.messages import Poll, PollReply
+from loom_mesh.chain.state import ChainState
+from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
 from loom_mesh.overlay.effects import SendMessage
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -54,6 +57,18 @@ def test_member_without_a_vote_log_does_not_confirm_an_outdated_tip():
     simulation.restart_process(restored_host, "empty")
     assert not simulation.run_until(lambda: is_caught_up(outdated_host), 300)
     assert restored_host.process.core.ledger.state.epoch == outdated_host.process.core.ledger.state.epoch
+
+
+@pytest.mark.parametrize(("version", "expected"), [(1, [UnloggedPollReply, PollReply]), (2, [UnloggedPollReply])])
+def test_member_without_a_vote_log_also_answers_the_previous_release(version, expected):
+    simulation = Simulation(create_small_config(node_count=4))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(2))
+    core = simulation.hosts[0].process.core
+    core._votes.discard_log()
+    with unittest.mock.patch.object(ChainState, "has_protocol_2", version == 2):
+        core._poller.handle_poll(core.local.get_peer(1), Poll(5, 0), is_admitted=True)
+    effects = core.outbox.take_effects()
+    assert [type(effect.message) for effect in effects if isinstance(effect, SendMessage)] == expected
 
 
 def test_unverified_claim_does_not_stop_a_node_from_answering_polls():

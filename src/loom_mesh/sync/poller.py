@@ -197,9 +197,11 @@ class Poller:
         age = 1000 * max(0, self._outbox.time() - self._recency.get_reported_time(state.epoch))
         epoch_milliseconds = int(min(1000 * max(timing.epoch_seconds, timing.task_seconds), 2**30))
         has_lost_log = self._get_log_epoch() is None and state.find_node_id(self._local.key.transport_key) is not None
-        reply_type = UnloggedPollReply if has_lost_log else PollReply
-        reply = reply_type(poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds)
-        self._outbox.send_to_peer(peer, reply, TrafficAccount.POLLING)
+        fields = poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds
+        if has_lost_log:
+            self._outbox.send_to_peer(peer, UnloggedPollReply(*fields), TrafficAccount.POLLING)
+        if not (has_lost_log and state.has_protocol_2):  # Release 0.2.0 drops that reply, and later ones this second.
+            self._outbox.send_to_peer(peer, PollReply(*fields), TrafficAccount.POLLING)
 
     def handle_reply(self, peer: Peer, reply: PollReply) -> None:
         key, ledger = peer.transport_key, self._ledger
