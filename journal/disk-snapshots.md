@@ -16,7 +16,7 @@
    times each. One that claims later epochs must send the commit certificate of the node's open epoch. The node then casts no vote there.
    That certificate holds signatures of over a third of the registry, so too few restored nodes keep their logs to form a quorum.
 3. A snapshot can predate the first start. A founder therefore delays its first commit vote while its polls are unanswered, for as long.
-   It knows no address behind a NAT, so only a public member can stop it.
+   It knows no address behind a NAT, so only a public member can stop it, and its prepare vote can conflict.
 
 | Tried | Outcome |
 |---|---|
