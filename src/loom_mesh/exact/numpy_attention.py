@@ -22,13 +22,10 @@ def clip_softmax_inputs(values: FloatArray) -> Tensor:
 class AttentionOperations(NamedTuple):
     """The replay of release 0.1.0 replaces them."""
 
-    multiply_matrices: Callable[[FloatArray, FloatArray], FloatArray] = multiply_matrices
-    sum_axis: Callable[[FloatArray, int], FloatArray] = sum_axis
-    clip_inputs: Callable[[FloatArray], FloatArray] = clip_softmax_inputs
+    multiply_matrices: Callable[[FloatArray, FloatArray], FloatArray]
+    sum_axis: Callable[[FloatArray, int], FloatArray]
+    clip_inputs: Callable[[FloatArray], FloatArray]
     compute_exp: Callable[[FloatArray], FloatArray] = compute_exp
-
-
-_DEFAULT_OPERATIONS = AttentionOperations()
 
 
 def _list_blocks(length: int) -> list[slice]:
@@ -51,8 +48,9 @@ def _rotate_heads(heads: FloatArray, cosine: FloatArray, sine: FloatArray) -> Fl
 
 
 def apply_attention(
-    projections: FloatArray, tables: FloatArray, head_count: int, operations: AttentionOperations = _DEFAULT_OPERATIONS
+    projections: FloatArray, tables: FloatArray, head_count: int, operations: AttentionOperations | None = None
 ) -> tuple[FloatArray, Backward]:
+    operations = operations or AttentionOperations(multiply_matrices, sum_axis, clip_softmax_inputs)
     length, width = tables.shape[1], projections.shape[1] // 3
 
     def split_heads(matrix: FloatArray) -> FloatArray:
