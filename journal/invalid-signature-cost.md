@@ -1,4 +1,4 @@
-# The cost of invalid signatures was above its target
+# The cost of invalid signatures is above its target
 
 **Found by** `test_ignoring_senders_of_invalid_signatures_bounds_their_cost`, once [fewer polls](repeated-poll-rounds.md) had removed a
 failed view from its baseline run.
@@ -13,4 +13,6 @@ each time it applied one.
 
 **Cost.** A Join that a new admission key has invalidated delays the other Joins of its body by a block.
 
-**Test.** The same one, with its bound of 5%.
+**Open.** On four seeds the attackers now add 9, 6, -4 and 10%, so the bound of 5% is still an expected failure. Caching the verifications
+of pending bodies gave 7, 7, -4 and 10%, and was dropped. Much of the rest is aggregation and collection that honest nodes take over from
+the ignored attackers, whose own processor time the baseline does not count.
