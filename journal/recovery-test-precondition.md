@@ -8,3 +8,4 @@ at epoch 53, and had a nonce but no vote log at the kill in epoch 56. Two faults
 A first analysis took `locked` events for votes, but a node that abstains logs them too.
 
 **Fix.** The test also waits for the vote log, within its existing timeout. The quorum still needs the restored node.
+A second reader had the wait restricted to nodes that have lost their log.

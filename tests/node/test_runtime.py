@@ -99,10 +99,11 @@ def advance_epochs(node, epoch_count):
     node.wait_for_epoch(node.get_latest_epoch() + epoch_count)
 
 
-def assert_first_node_trains_and_votes(nodes):
+def assert_first_node_trains_and_votes(nodes, has_lost_log=False):
     nodes[0].wait_for_epoch(nodes[1].get_latest_epoch() + 4, "task_finished")
     advance_epochs(nodes[0], 3)
-    nodes[0].wait_for_epoch(1, "vote")  # Until a block holds its nonce, a second fault would exceed `f`.
+    if has_lost_log or nodes[0].read_events("skipped"):  # A skip discards the log too.
+        nodes[0].wait_for_epoch(1, "vote")  # Until a block holds its nonce, a second fault would exceed `f`.
     nodes[-1].stop_process()  # The quorum of three now needs the first node.
     advance_epochs(nodes[1], 3)
 
@@ -125,7 +126,7 @@ def test_killed_node_recovers(nodes, tmp_path, disk_state):
             path.write_bytes(random.Random(0).randbytes(path.stat().st_size))
     advance_epochs(nodes[1], 3)
     node.start_process()
-    assert_first_node_trains_and_votes(nodes)
+    assert_first_node_trains_and_votes(nodes, has_lost_log=disk_state in ("old", "empty"))
     assert store_path.with_name("store.corrupt-1").exists() == (disk_state == "corrupt")
 
 

@@ -509,3 +509,8 @@ def test_corrupt_download_of_the_initial_weights_is_repeated(mirror):
     )
     config = DataConfig("shards", mirror.url)
     np.testing.assert_equal(exported_weights.load_exported_weights(model, config, hash_weights_file(path)), weights)
+
+
+def test_mirror_of_steered_data_does_not_hide_a_directory_source(mirror, tmp_path):
+    config = pin_data_config(DataConfig("directory", str(tmp_path)))
+    assert open_dataset(config, 256, [mirror.url, str(tmp_path)]).content_hash == config.content_hash

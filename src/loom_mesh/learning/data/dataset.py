@@ -66,7 +66,8 @@ def list_locations(config: DataConfig, location_override: DataLocations) -> list
     if config.source == "synthetic" or _is_mandatory(location_override):  # Mirrors must not hide a typo.
         location = list_overrides(location_override)[0] if _is_mandatory(location_override) else config.location
         return list(dict.fromkeys([_check_location(resolve_location(config, location)), *config.mirrors]))
-    overrides = [_check_location(resolve_location(config, item)) for item in list_overrides(location_override)]
+    usable = [item for item in list_overrides(location_override) if config.source == "shards" or not is_url(item)]
+    overrides = [_check_location(resolve_location(config, item)) for item in usable]
     default = resolve_location(config, config.location)
     if config.source == "directory":
         return [next((item for item in overrides if _has_data(config, item)), None) or _check_location(default)]
