@@ -7,7 +7,9 @@ never started.
 `known-mesh.json` belongs to one run.
 
 **Fix.** `loom migrate` adds the founders' changed addresses from both to `peers.json`, after those of the new genesis. A first version read only
-`known-mesh.json`, which did not yet list the moved node when the tester's script was rerun.
+`known-mesh.json`, which did not yet list the moved node when the tester's script was rerun. A further rerun showed a second
+cause: a node that the moved one had contacted first never fetched its record, and wrote the address of the genesis to `known-mesh.json`.
+Without a record, it now writes the session's validated address.
 
 **Limit.** Both are written every 10 to 15 s, so an address from the last seconds before a crash still needs `--peer`, which the status advises.
 

@@ -32,7 +32,7 @@ def test_truncated_copy_of_steered_data_fails(run_loom, create_stored_chain, is_
         signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
         chain.append_epoch(body=(replace(steering, signatures=((0, signature),)),))
     shutil.move("original", "copy")
-    assert run_check("data", chain, "--training-data copy").level == "ok"
+    assert run_check("data", chain, "--training-data copy").level == ("ok" if is_change_stored else "warn")
     for path in Path("copy").glob("shards/*.bin"):
         path.write_bytes(path.read_bytes()[:100])
     for options in ["--training-data copy", *[""] * is_change_stored]:

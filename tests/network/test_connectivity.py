@@ -161,6 +161,18 @@ def test_founder_that_restarts_at_another_address_is_found_without_the_chain(net
     assert any(is_delivered(sender, founder) for _ in range(5))
 
 
+def test_contact_address_of_a_founder_that_has_moved_and_sent_first_is_the_new_one(network):
+    founder, peer = add_founders(network, 8)[0], add_home_node(network)
+    start_hosts(network)
+    founder.endpoint.close()
+    founder.set_addressing(founder.addressing._replace(ipv4_host="10.7.7.7"))
+    founder.restart_endpoint()
+    start_hosts(network, [founder])
+    assert any(is_delivered(founder, peer) for _ in range(5)) and is_delivered(peer, founder)
+    peer.endpoint.address_book.records.pop(founder.key, None)
+    assert peer.endpoint.find_contact_address(founder.key) == founder.address != network.founder_addresses[founder.key]
+
+
 def test_member_that_records_a_third_party_address_gains_no_amplification(network):
     servers, member = add_founders(network), network.add_node(PUBLIC)
     start_hosts(network)

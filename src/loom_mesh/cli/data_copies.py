@@ -26,12 +26,11 @@ def verify_data_copies(genesis: Genesis, directory: DataDirectory, overrides: li
         if data.source != "synthetic" and not is_url(location := list_locations(data, locations)[0]):
             pin_data_config(replace(data, location=location, mirrors=(), row_offsets=UNSET), show_progress=True)
             results[Path(location).resolve()] = True
-    # A newcomer does not know the steered data yet, so it can compare such a copy only with its own manifests.
+    # A newcomer does not know the steered data yet, so a copy's own manifests can only show damage.
     for path in [path for path, is_verified in results.items() if not is_verified]:
         for manifest_path in path.rglob(MANIFEST_FILE_NAME):
             if (manifest_path.parent / "shards").is_dir():
                 pin_data_config(DataConfig("shards", str(manifest_path.parent)), show_progress=True)
-                results[path] = True
     return results
 
 

@@ -119,7 +119,9 @@ class Doctor:
         if not results:
             return Finding("ok", "there is no local copy to verify")
         if unverified := [str(path) for path, is_verified in results.items() if not is_verified]:
-            return Finding("warn", f"cannot verify {', '.join(unverified)}: it holds no data that this node knows of")
+            return Finding(
+                "warn", f"cannot verify {', '.join(unverified)}: it is none of the data that this node knows of"
+            )
         return Finding("ok", f"all training data in {' and '.join(map(str, results))} is intact")
 
     def _check_key(self) -> Finding:

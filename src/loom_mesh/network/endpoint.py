@@ -142,6 +142,14 @@ class Endpoint:
             self._paths.find_address(session) if session else self.address_book.list_public_addresses(transport_key)
         )
 
+    def find_contact_address(self, transport_key: bytes) -> Address | None:
+        """Return a public node's address. A node that it has contacted first may never fetch its record."""
+        session = self._sessions.get_session(transport_key)
+        has_record = transport_key in self.address_book.records
+        if session and not has_record and session.path.address in session.path.validated_addresses:
+            return session.path.address
+        return next(iter(self.address_book.list_public_addresses(transport_key)), None)
+
     def get_silent_seconds(self, transport_key: bytes) -> float:
         session = self._sessions.get_session(transport_key)
         return self._clock.time() - session.path.receive_time if session else math.inf

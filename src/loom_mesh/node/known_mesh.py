@@ -12,7 +12,7 @@ import msgspec
 from loom_mesh.chain.records import Digest, Index, NodeAddress
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.network.address_book import AddressBook
+from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Contact
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.environment import Environment, JobQueue
@@ -61,20 +61,20 @@ def add_known_peers(options: NodeOptions, known: KnownMesh | None) -> NodeOption
 
 
 class KnownMeshWriter:
-    def __init__(self, directory: DataDirectory, environment: Environment, address_book: AddressBook) -> None:
-        self._path, self._environment, self._address_book = directory.known_mesh_path, environment, address_book
+    def __init__(self, directory: DataDirectory, environment: Environment, endpoint: Endpoint) -> None:
+        self._path, self._environment, self._endpoint = directory.known_mesh_path, environment, endpoint
         self._known = read_known_mesh(directory)
         self._registry: tuple[int, ...] = ()
         self._write_time = -math.inf
 
     def record_state(self, state: ChainState) -> None:
         """`state` is stored. The file follows at once if the registry has changed, and otherwise periodically."""
-        now, book = self._environment.clock.time(), self._address_book
+        now, book = self._environment.clock.time(), self._endpoint.address_book
         is_due = state.registry != self._registry or now > self._write_time + MAX_AGE_SECONDS
         if not is_due or state.epoch <= (self._known.epoch if self._known else 0):
             return
         keys = (key for key in state.peer_table.public_node_keys if key != book.key.transport_key)
-        peers = ((key, address) for key in keys for address in book.list_public_addresses(key)[:1])
+        peers = ((key, address) for key in keys if (address := self._endpoint.find_contact_address(key)))
         recent_peers = tuple(itertools.islice(peers, MAX_PEER_COUNT)) or (self._known.peers if self._known else ())
         self._known = KnownMesh(self._environment.rules.genesis.seed, state.epoch, state.block_hash, recent_peers)
         self._registry, self._write_time = state.registry, now

@@ -202,7 +202,7 @@ class _NodeProcess:
             )
             self._core = components.create_core(settings, environment)
             self._steering = SteeringInputs(self._core, self._directory.steering_path)
-            self._known_mesh_writer = KnownMeshWriter(self._directory, environment, self._endpoint.address_book)
+            self._known_mesh_writer = KnownMeshWriter(self._directory, environment, self._endpoint)
             runner.run(self._serve_peers(settings, environment, udp_socket))
             runner.close()  # This runs due callbacks once more, so it must precede the closing of what they use.
         if self._failure is not None:
