@@ -220,6 +220,10 @@ class SyncService:
             rate = factor * self._local.plan.uplink_bytes_per_second
             channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
             channel.resolver.timing = dataclasses.replace(timing, uplink_bytes_per_second=rate)
+        if self._transport.budget.is_extended() and self._local.node_id in self.ledger.state.registry:
+            # In a pause, no block resets the backoff, and the quorum may need this node.
+            for stream in (Stream.ENTRY, Stream.DELTA, Stream.SNAPSHOT):
+                self._channels[stream].resolver.reset_backoff(stream)
         self._start_server_window()
         self.weights.check_progress(self._get_timeout_seconds())
         self._continue_ledger_download()
