@@ -148,7 +148,8 @@ class Trainer:
         tip_epoch, base_epoch = self._local.state.epoch, max(0, step.epoch - self._local.config.pipeline_depth)
         # The mesh may be finalizing the tip's successor at this moment, and no evidence can exclude that.
         is_late = step.epoch <= tip_epoch or base_epoch + MAX_BASE_LAG_EPOCHS <= tip_epoch
-        if not self._is_base_current(tip_epoch if is_late else base_epoch):
+        # The replay of a finalized epoch only restores the residual, so it continues when the evidence expires.
+        if not self._is_base_current(tip_epoch if is_late else base_epoch) and step.epoch > tip_epoch:
             return
         if not is_late:
             self._outbox.record_event("task_started", epoch=step.epoch, base_epoch=base_epoch, group=step.group)
