@@ -1,3 +1,6 @@
+from types import SimpleNamespace
+
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.sync.server import SyncServer
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -23,3 +26,12 @@ def test_voter_that_a_paused_mesh_needs_keeps_asking_for_its_missing_deltas(monk
         request_times.clear()
         simulation.advance_time(50)
         assert request_times
+
+
+def test_renewal_funds_a_download_although_votes_have_filled_the_window():
+    counters = SimpleNamespace(sent_bytes=0, received_bytes=0, count_unsent_bytes=lambda: 0)
+    budget = TrafficBudget(80_000, counters)
+    counters.sent_bytes = 200_000
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == 0
+    budget.renew_window(0.5)
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) >= 5000

@@ -101,6 +101,8 @@ class TrafficBudget:
         self.extend_window(share)
         self.extension_count += 1
         self._renewed_bytes += int(share * self._limit_bytes)
+        # An aggregator's votes can use up every renewal while the views fail for lack of its own vote.
+        self._upkeep_bytes[TrafficAccount.RESYNC] = int(REPAIR_SHARE * self._limit_bytes)
 
     def restart_window(self) -> None:
         """Reopen all accounts, and end the throttles of peers, although no block has been finalized."""
