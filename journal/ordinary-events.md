@@ -10,15 +10,17 @@ node gets `--peer` only if its status asks for that and it knows no running publ
 | Code | Seeds | Failed |
 |---|---|---|
 | Release 0.2.0, four to seven nodes | 32 | 7: four halts after the departure of a public node, three nodes that never voted |
-| `179464c` | 36 | 12, nearly all with one public node or one founder |
+| `179464c` | 41 | 14, nearly all with one public node or one founder |
 | `69424eb`, seeds from 2000 | 422 | 8: two halts, and otherwise lagging nodes |
 
 Both of those halts pass since. The campaign found [misclassified NATs](sole-helper-misclassifies-nats.md), [outrun downloads](chain-outruns-downloads.md),
-[a crash](fewer-groups-crash.md), [a dead relay](dead-relay-blocks-training.md), [an unknown address](unknown-public-address.md),
-[a starved download](votes-starve-download.md) and [early repair](repair-delays-snapshot.md).
+[a crash](fewer-groups-crash.md), [a dead relay](dead-relay-blocks-training.md), [an unknown address](unknown-public-address.md)
+and [a starved download](votes-starve-download.md).
 
 ## Open
 
 - Seeds 2061, 2242 and 2320: two or three nodes behind symmetric NATs share one or two public nodes, and some vote rarely.
+- Seeds 2174 and 2209: a node that is about 180 epochs behind has not voted 130 epochs later. History repair competes with its
+  snapshot, but postponing the repair cured neither seed.
 - Seed 2032: while no public node is registered, epochs take minutes, because restarted nodes wait for a delta that cannot come.
 - `tests/membership/test_open_halts.py` holds the pauses that the invariant allows.
