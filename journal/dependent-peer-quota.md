@@ -18,7 +18,7 @@ the requester learns of a later block.
 **What failed.** That passed in the simulator, but real processes still fell behind. The node had been suspended before it had
 classified its NAT, so the chain listed it as punchable. One or two public nodes now count every lagging peer as dependent. The
 two open requests per source were the next limit; a catch-up from one or two sources now has four. The node then caught up in
-about 30 epochs.
+about 45 and 155 epochs (two runs on a loaded machine).
 
 **Cost.** While such a peer lags, a public node has less room for repairs and failed views.
 
