@@ -24,6 +24,10 @@
 | Start the view timers after the check | A restart of 31 nodes without two leaders took over three epochs. The waits now overlap |
 | Wait for every member | Rejected: one crashed node would halt a restarted mesh |
 
+An independent tester of the protocol found that a member which had joined after the snapshot was ignored, and that the halted nodes
+advised no action. Its ticket now suffices for its claim and certificate, and the status names `loom migrate`. The restored nodes
+cannot know its address, so it must contact them during the check.
+
 With the fix, none of the 32 runs forked.
 
 **Cost.** One round trip per start. After a restart of all nodes with one absent, up to twelve message delays, at least 4.5 s. The restart

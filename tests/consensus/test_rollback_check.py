@@ -1,10 +1,12 @@
 """A snapshot of a whole disk leaves no local trace, so each start asks peers before it signs."""
 
+import msgspec
 import pytest
 
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.consensus.service import ConsensusService
-from loom_mesh.network.messages import SignatureReport, SignedVote
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Poll, SignatureReport, SignedVote
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -87,3 +89,28 @@ def test_forged_report_does_not_discard_a_vote_log(monkeypatch):
     simulation.restart_process(host, "intact")
     core = host.process.core
     assert simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.may_sign, 60)
+
+
+def test_member_that_joined_after_the_snapshot_can_prove_the_rollback():
+    simulation = Simulation(create_small_config(node_count=4))
+    hosts = simulation.hosts[:3]
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    take_snapshots(hosts)
+    later_core = simulation.admit_host().process.core
+    assert simulation.run_to_epoch(8)
+    for host in simulation.hosts:
+        simulation.stop_process(host)
+    for host in hosts:
+        simulation.restart_process(host, "old")
+    core, peer = hosts[0].process.core, Peer(later_core.local.key.transport_key)
+    assert simulation.run_until(lambda: core._rollback_check.is_running)
+    certificate = simulation.monitor.chain[core.tip.state.epoch + 1].entry.certificate
+    for message in (later_core._tickets._proof, Poll(1, 8), certificate):
+        core.handle_message(peer, msgspec.msgpack.encode(message))
+    assert not simulation.run_until(lambda: list_forks(simulation), 120)
+
+
+def test_stalled_node_that_has_discarded_its_log_names_the_migration():
+    simulation, host = pause_after_snapshot(0)
+    simulation.restart_process(host, "old")
+    assert simulation.run_until(lambda: "loom migrate" in (host.process.core.get_status().stall_reason or ""), 400)

@@ -225,12 +225,12 @@ class Consensus:
         if aggregation and aggregation.handle_acknowledgement(sender, acknowledgement):
             self._outbox.send_message([sender], self.create_status(), TrafficAccount.CONSENSUS)
 
-    def handle_certificate(self, sender: int, certificate: Certificate) -> None:
+    def handle_certificate(self, sender: int | None, certificate: Certificate) -> None:
         if certificate.topic in self._late_locks or not self._is_new_certificate(certificate.topic):
             return
         if self.local.verifier.verify_certificate(certificate, self._registry, self.quorum):
             self._accept_certificate(certificate, sender)
-        else:
+        elif sender is not None:
             self._outbox.emit(IgnoreSender(sender))
 
     def handle_proposal(self, sender: int, proposal: Proposal) -> None:

@@ -434,11 +434,14 @@ class NodeCore:
             case Poll():
                 if self._tickets.is_holder(peer.transport_key):
                     self._sync.record_applicant(peer.transport_key)
-                if sender is not None:
+                if self._tickets.is_admitted(peer.transport_key):
                     self._rollback_check.handle_claim(peer, message.latest_epoch)
                 self._poller.handle_poll(peer, message, self._tickets.is_admitted(peer.transport_key))
             case PollReply():
                 self._poller.handle_reply(peer, message)
+            case Certificate(topic=Topic(kind=Kind.COMMIT)) if sender is None and self._rollback_check.is_running:
+                if self.consensus.instance and self._tickets.is_holder(peer.transport_key):  # It may have joined later.
+                    self.consensus.instance.handle_certificate(None, message)
             case SignatureReport():
                 self._rollback_check.handle_report(self.local, peer, message)
             case _ if is_exchange_message(message):

@@ -182,7 +182,10 @@ class StatusReporter:
             return f"no peer has answered recently; check whether this node's network is down{advice}"
         if self._lacks_public_node(SILENT_STALL_SHARE * idle_seconds):
             return PUBLIC_NODE_ADVICE
-        return f"{self._explain_mesh_delay(phase, consensus)}. No action is needed; keep the node running"
+        advice = "No action is needed; keep the node running"
+        if local.node_id in local.state.registry and not self._votes.has_log():
+            advice = "Keep the node running; if a third of the nodes lack vote logs, only `loom migrate` continues"
+        return f"{self._explain_mesh_delay(phase, consensus)}. {advice}"
 
     def _lacks_public_node(self, min_silent_seconds: float) -> bool:
         local, node_ids = self.local, self.local.state.roster.public_nodes
