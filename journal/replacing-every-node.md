@@ -6,7 +6,12 @@ restored one old and one empty disk, killed `f` nodes (8 of 25 in the large mesh
 | Nodes | Replacements | Epochs | Epochs with two hashes | Fewest holders of an entry with its delta | Departures took |
 |---|---|---|---|---|---|
 | 5 | 3 | 3,161 | 0 | 3 | 280, 440 and 567 s |
+| 12 | 3 | 2,934 | 0 | 7 | 475, 549 and 536 s |
 | 100 | 1, in four steps | 521 | 0 | 61 | 52 to 89 s |
+
+With 5 nodes, `loom verify URL` exceeded the script's limit of 900 s, and then passed on the same node's directory. With 12 it
+was stopped unfinished, and with 100 it was not run. On another mesh of 100 nodes, a second adoption by `--url` activated after pruning,
+and so did a first one.
 
 **Found by** the run of 100, in its fifth step: 22 of 25 newcomers stayed at epoch 0 for over 140 epochs. It was stopped there.
 
