@@ -4,7 +4,6 @@ Each check yields its violations. All nodes must be honest.
 """
 
 import base64
-import bisect
 import hashlib
 import itertools
 import json
@@ -78,14 +77,10 @@ class Record:
         for answer in self.list_distinct_answers("state"):
             state = State(*msgpack.decode(self.read_body(answer))[: len(State._fields)])
             self.states[state.epoch] = state
-        self.events, first_times = {}, {}
+        self.events = {}
         for path in directory.glob("node*/events.jsonl"):
             events = [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
             self.events[int(path.parent.name[4:])] = events
-            for event in events:
-                if event["event"] == "finalized":
-                    first_times[event["epoch"]] = min(event["time"], first_times.get(event["epoch"], event["time"]))
-        self.epoch_times = [0] + [first_times[epoch] for epoch in sorted(first_times)]
         self.credit_epochs = {}  # By node and task epoch, the first state that shows the credit.
         for epoch, state in sorted(self.states.items()):
             for _, first_epoch, last_epoch, _, members, _, _, masks, *_ in state.credit_periods:
@@ -99,9 +94,6 @@ class Record:
 
     def list_distinct_answers(self, route):
         return {(answer["path"], answer["digest"]): answer for answer in self.answers[route]}.values()
-
-    def find_latest_epoch(self, time):
-        return bisect.bisect_right(self.epoch_times, time) - 1
 
     def has_disk_fault(self, node, start_time, end_time):
         return any(item["node"] == node and start_time <= item["time"] <= end_time for item in self.lines["disk_fault"])
@@ -157,7 +149,7 @@ def check_rollback(record):
 
 
 def check_bodies(record):
-    """Weights, parts, states and proofs must match the certified blocks."""
+    """Weights, parts and states must match the certified blocks."""
     weights, chunk_bytes = {}, record.plan["chunk_bytes"]
     roots = {block.weights_root for block in record.blocks.values()}
     for answer in sorted(record.list_distinct_answers("weights"), key=lambda answer: answer["query"]):
@@ -181,15 +173,23 @@ def check_bodies(record):
             block and block.state_root != compute_tree_root(body, 4096)
         ):
             yield f"{record.describe_request(answer)} does not match the next block's state_root"
-    peaks = {peak for state in record.states.values() for peak in state.history_peaks}
+
+
+def check_proofs(record):
+    """A proof must be the path from its epoch up the tree of the certified block hashes."""
+    digests = []
+    while block := record.blocks.get(len(digests) + 1):
+        digests.append(block.parent_hash)
+    levels = []
+    while len(digests) > 1:
+        levels.append([msgpack.encode(("mountain", *pair)) for pair in zip(digests[::2], digests[1::2], strict=False)])
+        digests = list(map(hash_bytes, levels[-1]))
     for answer in record.list_distinct_answers("proof"):
-        is_recorded = record.find_latest_epoch(answer["time"]) <= max(record.states) and answer["epoch"] != "latest"
-        if is_recorded and (state := record.states.get(int(answer["epoch"]))):
-            digest = state.block_hash
-            for level, node in enumerate(reversed(msgpack.decode(record.read_body(answer)))):
-                digest = hash_bytes(node) if msgpack.decode(node)[1 + (state.epoch >> level & 1)] == digest else b""
-            if digest not in peaks:
-                yield f"{record.describe_request(answer)} leads to no peak"
+        if answer["epoch"] != "latest":
+            path = msgpack.decode(record.read_body(answer))[::-1]
+            for level, (node, expected) in enumerate(zip(path, levels, strict=False), start=1):
+                if (index := int(answer["epoch"]) >> level) < len(expected) and node != expected[index]:
+                    yield f"{record.describe_request(answer)} differs at {level=}"
 
 
 def check_reported_state(record):
@@ -261,6 +261,7 @@ CHECKS = [
     check_certificates,
     check_rollback,
     check_bodies,
+    check_proofs,
     check_reported_state,
     check_credit_ledger,
     check_errors,

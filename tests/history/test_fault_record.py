@@ -110,7 +110,7 @@ def record_faults(mesh):
             client.result()
     last_epoch = wait_until(lambda: mesh.get_epoch(NEWCOMER), "a status of the newcomer")
     paths = [f"/v1/checkpoints/{epoch}" for epoch in range(1, last_epoch + 1)]
-    for path in paths + [f"{path}/state" for path in paths[::STATE_STRIDE_EPOCHS]]:
+    for path in paths + [f"{path}/{route}" for path in paths[::STATE_STRIDE_EPOCHS] for route in ("state", "proof")]:
         wait_until(lambda path=path: mesh.send_request(NEWCOMER, path), f"status 200 for {path}")
     url = f"http://{mesh.get_address(NEWCOMER)}"
     mesh.run_loom("verify", url, "--last-epoch", last_epoch, "--device", "numpy", "--workers", 1)
@@ -131,4 +131,5 @@ def test_clients_get_no_wrong_answer_while_nodes_fail(tmp_path):
 
     altered = copy.deepcopy(record)
     altered.statuses[0][-1] |= {"finalized_epoch": 1, "finalized_hash": "00", "credit": -1}
-    assert list_violations(altered).keys() >= {"check_single_chain", "check_reported_state"}
+    altered.blocks = {epoch: block._replace(parent_hash=b"") for epoch, block in altered.blocks.items()}
+    assert list_violations(altered).keys() >= {"check_proofs", "check_single_chain", "check_reported_state"}
