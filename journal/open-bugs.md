@@ -5,7 +5,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Bug | Test file |
 |---|---|
 | An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py`, `cli/test_restored_keys.py` |
-| Over half of the trusted keys forge a history | `chain/test_departure_trust.py` |
+| Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` |
 | Deltas beyond the disk limit have fewer than `f + 1` holders | `sync/test_repair.py` |
 | A long retired run of 0.1.0 is not copied | `sync/test_retired_runs.py` |
 | A member that is absent at the end loses credit | `chain/test_result_proofs.py` |
@@ -26,7 +26,6 @@ merge only 55 to 86%, and seed 200010 did not finish. All are simulated, at inte
 
 ## Without a test
 
-- Departures of over 70% that spread over more than 16 epochs; see [the departure rate](departure-rate.md).
 - Retired runs whose parts are too large for the successor's cap, and open credit that later absentees displace.
 - The open seeds of [ordinary events](ordinary-events.md), in which a node keeps lagging.
 - A second migration from a node that is ahead voids the tickets of the replaced successor.
@@ -49,8 +48,8 @@ merge only 55 to 86%, and seed 200010 did not finish. All are simulated, at inte
 
 ## Tests that a second reader found weaker
 
-- `chain/test_departure_trust.py` allows exactly a third of hostile nodes after departures, who can halt but not fork. Its
-  former expected failure required fewer, which contradicts the tests in which 70% leave at once.
+- `chain/test_departure_trust.py` allows exactly a third of hostile nodes after departures, who can halt but not fork. The
+  strict bound stays an expected failure.
 - The test of an absent node's credit checks its tasks up to its removal, and waits for its catch-up instead of a fixed epoch.
 - The test of an old ticket hides an entry to force the skip, and that of a founder's own chain compares a later epoch.
 - `test_killed_node_recovers` [waits for a lost vote log](recovery-test-precondition.md).

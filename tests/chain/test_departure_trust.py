@@ -28,6 +28,16 @@ def test_deferred_departures_apply_once_the_earlier_registry_is_small_too(create
     assert sizes == [12] * (LAG_EPOCHS + 1) + [11]
 
 
+def test_hostile_tenth_stays_under_a_third_after_any_departures(create_chain, request):
+    chain, hostile_ids = create_chain(node_count=40), set(range(4))
+    for _ in range(2 * LAG_EPOCHS):
+        if leavers := [node_id for node_id in chain.state.registry if node_id >= 11]:
+            chain.append_block(chain.create_departure(*leavers))
+    assert hostile_ids <= set(chain.state.registry)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="departures are only deferred"))
+    assert 3 * len(hostile_ids) < len(chain.state.registry)
+
+
 @pytest.mark.parametrize("departed_count", [6, 8, 9])
 def test_new_client_refuses_a_history_that_only_departed_keys_signed(create_chain, departed_count, request):
     chain, fork = (create_chain(node_count=16, snapshot_interval_epochs=1) for _ in range(2))
