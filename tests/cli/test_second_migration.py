@@ -63,6 +63,27 @@ def test_second_migration_keeps_the_weights_credit_and_settings(run_loom, follow
     assert read_genesis(DataDirectory(Path(second_name))) == actual
 
 
+@pytest.mark.parametrize("has_weights", [True, False])
+def test_rehearsal_on_a_copy_of_an_unstarted_successor_has_another_run_id(run_loom, follower, has_weights):
+    copy = DataDirectory(shutil.copytree("creator", Path("copy")))
+    if not has_weights:
+        with copy.open_store() as store:
+            store.delete_snapshot(0)
+    assert run_loom(f"{MIGRATE} copy --members 0.json 1.json 2.json").exit_status == 0
+    assert read_genesis(copy).run_id != read_genesis(follower).run_id
+
+
+def test_migration_keeps_known_peers_that_are_no_founders(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(1)
+    founder, peer = chain.genesis.members[:2]
+    known = KnownMesh(chain.genesis.seed, 1, chain.tip.state.block_hash, ((peer.identity.transport_key, peer.address),))
+    chain.directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
+    write_json(Path("0.json"), founder)
+    assert run_loom(MIGRATE, chain.directory.path, "--members", "0.json").exit_status == 0
+    peers = list_bootstrap_peers(read_run_files(argparse.Namespace(ticket=None, genesis=None), chain.directory), [])
+    assert [item.address for item in peers] == [peer.address]
+
+
 def test_follower_without_the_weights_neither_migrates_nor_exports_older_ones(run_loom, follower):
     genesis, result = read_genesis(follower), run_loom(f"{MIGRATE} follower --members 0.json")
     assert result.exit_status == 2 and "lacks the weights" in result.stderr and read_genesis(follower) == genesis

@@ -1,3 +1,5 @@
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -209,3 +211,13 @@ def test_restarted_node_does_not_deny_a_task_that_it_computed():
     core._trainer.start_next_task = core.membership._send_claims = lambda: None
     assert simulation.run_until(lambda: epoch in core.get_status().credit_refusals)
     assert "did not run" not in core.get_status().credit_refusals[epoch]
+
+
+def test_expired_account_without_a_ticket_is_no_observer(monkeypatch):
+    core = create_simulation().admit_host().process.core
+    account = ExpiredAccount(hash_public_key(core.local.key.public_key), 16, False)
+    core._reporter._settings = dataclasses.replace(core.settings, ticket=None)
+    core._reporter._get_phase = lambda *arguments: "registering"
+    assert "only observes" in core.get_status().stall_reason
+    monkeypatch.setattr(ChainState, "find_expired_account", {account.key_hash: account}.get)
+    assert core.get_status().stall_reason is None

@@ -3,6 +3,8 @@ or after its quorum is lost for good. The old run stays in the directory for `lo
 
 import argparse
 import contextlib
+import os
+import platform
 import secrets
 from pathlib import Path
 
@@ -36,6 +38,8 @@ from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.storage.files import write_atomic_file
+
+_LOCATION_KEY = "migration_location"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -133,9 +137,10 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
     successor = replace(
         successor, seed=directory.read_genesis_header().seed, predecessor=replace(predecessor, weights_root=root)
     )
-    if not predecessor.epoch and not replaced and _is_repetition(directory, successor):
+    is_same_run = successor == replaced if replaced else not predecessor.epoch and _is_repetition(directory, successor)
+    if is_same_run and _was_migrated_in_place(directory):
         successor = read_genesis(directory)
-    elif successor != replaced:
+    else:
         successor = replace(successor, seed=_create_seed(directory, successor))
     _switch_run(source, successor, learner, checkpoint, predecessor.epoch)
     if audit_alarms:
@@ -153,6 +158,16 @@ def _is_repetition(directory: DataDirectory, successor: Genesis) -> bool:
         successor.members,
         successor.config,
     )
+
+
+def _hash_location(directory: DataDirectory) -> bytes:
+    return hash_values("migration location", os.fsencode(platform.node()), bytes(directory.path.resolve()))
+
+
+def _was_migrated_in_place(directory: DataDirectory) -> bool:
+    """Return False for a copy, in which the same command is a rehearsal."""
+    with directory.open_store() as store:
+        return store.read_record(_LOCATION_KEY) == _hash_location(directory)
 
 
 def _list_audit_alarms(run: Archive | ReleasedRun, epoch: int) -> list[str]:
@@ -215,6 +230,7 @@ def _switch_run(
     write_atomic_file(retired_path, directory.genesis_path.read_bytes())
     with DiskStore(directory.get_successor_store_path(successor.seed)) as store:
         bind_store(store, successor)
+        store.write_batch({_LOCATION_KEY: _hash_location(directory)})
         if checkpoint is not None:
             archive = Archive(ChainRules(successor), store)
             archive.write_snapshot(learner, Tip(archive.rules.create_initial_state(), checkpoint))

@@ -184,9 +184,10 @@ def read_known_peers(directory: DataDirectory, genesis: Genesis) -> list[tuple[b
 
 
 def store_known_peers(directory: DataDirectory, successor: Genesis) -> None:
-    """Keep the latest addresses of the founders of `successor`, whose member files may hold outdated ones."""
-    founder_keys = {member.identity.transport_key for member in successor.members}
-    entries = [entry for entry in read_known_peers(directory, successor) if entry[0] in founder_keys]
+    """Keep the peers of known-mesh.json, and the latest addresses of founders, whose member files may be outdated."""
+    known = read_known_mesh(directory)
+    keys = {member.identity.transport_key for member in successor.members} | dict(known.peers if known else ()).keys()
+    entries = [entry for entry in read_known_peers(directory, successor) if entry[0] in keys]
     if changed := [entry for entry in entries if entry not in successor.founder_addresses.items()]:
         declared = [entry for entry in successor.founder_addresses.items() if entry[0] in dict(changed)]
         stored = _read_stored_file(path := _get_peers_path(directory), PeerList) or PeerList()

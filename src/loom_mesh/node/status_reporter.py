@@ -151,9 +151,9 @@ class StatusReporter:
             idle_seconds = min(idle_seconds, self._measure_unchanged_seconds("epoch", self._ledger.state.epoch))
         if self._storage_error:
             return f"a write to the data directory failed, so check its disk and free space: {self._storage_error}"
-        if phase == "registering" and local.node_id is None and self._settings.ticket is None:
-            return "this key is not in the registry and has no ticket, so the node only observes"
         if phase == "registering" and (reason := explain_refused_admission(local, self._settings.ticket)):
+            if not (self._settings.ticket or local.state.find_expired_account(hash_public_key(local.key.public_key))):
+                return "this key is not in the registry and has no ticket, so the node only observes"
             return f"this node cannot join: {reason}; ask the run's operator"
         if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
             return None
