@@ -158,12 +158,11 @@ def test_successor_has_the_address_of_a_founder_that_has_just_moved(run_loom, mo
 
 
 @pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
-def test_successor_uses_the_disk_of_a_linked_store(run_loom, create_stored_chain, request):
+def test_successor_uses_the_disk_of_a_linked_store(run_loom, create_stored_chain):
     chain, disk_path = create_stored_chain().append_epochs(1), Path("large-disk").resolve()
     directory = DataDirectory(shutil.copytree(chain.directory.path, Path("ada")))
     disk_path.mkdir()
     directory.store_path.symlink_to(directory.store_path.rename(disk_path / "store"))
     write_json(Path("0.json"), chain.genesis.members[0])
     assert run_loom(f"{MIGRATE} ada --members 0.json").exit_status == 0
-    request.applymarker(pytest.mark.xfail(strict=True, reason="the successor's store is created in the data directory"))
     assert directory.store_path.resolve().is_relative_to(disk_path)

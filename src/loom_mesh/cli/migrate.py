@@ -228,6 +228,7 @@ def _switch_run(
     directory = DataDirectory(source.path)
     retired_path = DataDirectory(directory.path, _read_run_id(directory)).genesis_path
     write_atomic_file(retired_path, directory.genesis_path.read_bytes())
+    directory.link_successor_store(successor.seed)
     with DiskStore(directory.get_successor_store_path(successor.seed)) as store:
         bind_store(store, successor)
         store.write_batch({_LOCATION_KEY: _hash_location(directory)})

@@ -1,12 +1,15 @@
 """The layout of a node's data directory, and the lock that admits one process to it."""
 
 import contextlib
+import os
+import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
 import filelock
 import msgspec
 
+from loom_mesh.filesystem.directories import create_directory, sync_directory
 from loom_mesh.storage.disk import DiskStore
 
 LOCK_TIMEOUT_SECONDS = 0.5  # `is_locked` holds the lock for a moment.
@@ -60,6 +63,21 @@ class DataDirectory:
 
     def get_successor_store_path(self, genesis_seed: bytes) -> Path:
         return self.path / f"store-{genesis_seed[:8].hex()}"
+
+    def link_successor_store(self, genesis_seed: bytes) -> None:
+        """If the current store is a symbolic link, create the successor's store on the disk of its target."""
+        path, current_path = self.get_successor_store_path(genesis_seed), self.store_path
+        if not os.path.lexists(current_path):  # The first run of a new key can be a successor.
+            current_path = self.first_store_path
+        if os.path.lexists(path) or not (current_path.is_symlink() and current_path.is_dir()):
+            return
+        parent = current_path.resolve()
+        if not os.path.ismount(parent) and os.access(parent.parent, os.W_OK):
+            parent = parent.parent
+        target = parent / f"{path.name}-{secrets.token_hex(4)}"  # Several nodes can share `parent`.
+        create_directory(target)
+        path.symlink_to(target, target_is_directory=True)
+        sync_directory(self.path)
 
     def find_predecessor(self) -> "DataDirectory | None":
         """Return the latest earlier run that is stored. The node may have missed the direct predecessor."""

@@ -117,6 +117,8 @@ def transfer_generated_log(directory: DataDirectory, genesis: Genesis) -> None:
 
     Call this before each start, and before `genesis` is stored. The log is discarded, so it serves no second store.
     """
+    if genesis.predecessor:
+        directory.link_successor_store(genesis.seed)
     path = directory.first_store_path
     if not genesis.predecessor or read_mirror(path / VOTE_LOG_KEY) != _INITIAL_LOG:
         return

@@ -1,0 +1,12 @@
+# A successor ignored a linked store
+
+**Found by** an independent tester.
+
+**Cause.** With `store/` linked to a large disk, the successor's `store-ID/` was still created in the data directory, and filled that disk.
+
+**Fix.** If the current store is a symbolic link, `loom migrate` and the first start of a new key create the new store beside its
+target, and link it. If the target is a mount point or its parent is read-only, the new store is inside the target.
+
+**Still open.** A `store/` that is itself a mount point, or a Windows junction, is not followed. Existing stores are not moved.
+
+**Test.** `test_successor_uses_the_disk_of_a_linked_store` in `tests/cli/test_second_migration.py`.
