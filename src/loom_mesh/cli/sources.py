@@ -190,7 +190,20 @@ def _open_directory(
         earlier_directory = predecessor
         if run_id or earlier_run.read_latest_epoch():
             directory, run = earlier_directory, earlier_run
+    if run_id and run_id.lower() != get_run_id(run).hex():
+        _reject_downloaded_run(directory, run_id.lower())
     return run, is_local_store(directory, directory.store_path)
+
+
+def _reject_downloaded_run(earliest_run: DataDirectory, run_id: str) -> None:
+    """Raise FileNotFoundError if `run_id`, which has no store in the directory, is an ancestor of its runs."""
+    for run in (earliest_run, DataDirectory(earliest_run.path)):
+        header = run.read_genesis_header().predecessor
+        if header and run_id in map(bytes.hex, (header.run_id, *header.earlier_run_ids)):
+            raise FileNotFoundError(
+                f"{run.path} has no store of the retired run {run_id=}, only the epochs that its node downloaded; "
+                "use the URL of the running node, or the directory of a node that took part in that run"
+            )
 
 
 def _open_continued_run(
