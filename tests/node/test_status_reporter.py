@@ -221,3 +221,17 @@ def test_expired_account_without_a_ticket_is_no_observer(monkeypatch):
     assert "only observes" in core.get_status().stall_reason
     monkeypatch.setattr(ChainState, "find_expired_account", {account.key_hash: account}.get)
     assert core.get_status().stall_reason is None
+
+
+def test_node_does_not_deny_a_task_whose_result_was_lost():
+    simulation = create_simulation()
+    host = simulation.hosts[0]
+    assert simulation.run_to_epoch(10)
+    host.process.core.membership._send_claims = lambda: None
+    assert simulation.run_to_epoch(14)
+    epoch = 13
+    assert epoch in host.process.core.membership._log.results
+    simulation.restart_process(host, "empty")
+    core = host.process.core
+    assert simulation.run_until(lambda: epoch in core.get_status().credit_refusals)
+    assert "a restart lost the result" in core.get_status().credit_refusals[epoch]

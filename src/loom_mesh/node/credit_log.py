@@ -9,6 +9,7 @@ from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, MergedEpoch
 MAX_REFUSAL_COUNT = 256
 _NO_RECEIPT_REASON = "no receipt that lists this node has reached the chain"
 _NO_TASK_REASON = "this node did not run the task: it was offline, behind or too slow, or it had just joined"
+_NO_RECORD_REASON = "this node has no result of the task: it was offline or behind, or a restart lost the result"
 
 
 class CreditLog:
@@ -19,6 +20,7 @@ class CreditLog:
         self._judged_epoch, self._delay_epochs = state.epoch, pipeline_depth + 2
         self._previous = state, node_id
         self._first_observed_epoch = math.inf  # No other process with this key has run a task from this epoch on.
+        self._first_live_epoch = math.inf  # The same bound without the stored vote log, which a backup can revert.
         self._results: dict[int, Commitment | None] = {}  # By epoch. None if the sketch was not comparable.
         self._open_reasons: dict[int, str] = {}  # By epoch whose credit can still change.
         self._credited_epochs: set[int] = set()  # Not judged yet. A snapshot can skip the states that show the credit.
@@ -31,6 +33,11 @@ class CreditLog:
     def limit_earlier_tasks(self, epoch: int) -> None:
         """No earlier process with this key has finalized a block after `epoch`."""
         self._first_observed_epoch = min(self._first_observed_epoch, epoch + self._delay_epochs)
+
+    def record_live_epoch(self, epoch: int) -> None:
+        """This process has finalized `epoch` together with its peers."""
+        self.limit_earlier_tasks(epoch)
+        self._first_live_epoch = min(self._first_live_epoch, epoch + self._delay_epochs)
 
     def handle_finalization(self, state: ChainState, node_id: int | None) -> None:
         has_unseen_credit = self._count_unseen_credit(state, node_id) > 0
@@ -60,6 +67,8 @@ class CreditLog:
             elif is_closed and has_unseen_credit and may_have_result:
                 self.refusals.pop(epoch, None)
                 self.unknown_epochs.append(epoch)
+            elif reason == _NO_TASK_REASON and epoch < self._first_live_epoch:
+                self.refusals[epoch] = _NO_RECORD_REASON
             else:
                 self.refusals[epoch] = reason
             if status == "credited" or is_closed:

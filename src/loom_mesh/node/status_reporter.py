@@ -57,7 +57,7 @@ class StatusReporter:
         tip_epoch = self.local.state.epoch
         self._credit_log.handle_finalization(self.local.state, self.local.node_id)
         if is_live:
-            self._credit_log.limit_earlier_tasks(tip_epoch)
+            self._credit_log.record_live_epoch(tip_epoch)
         if self._ledger.state.epoch == tip_epoch:
             self._sync_start = self._outbox.time(), tip_epoch
 
