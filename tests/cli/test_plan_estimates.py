@@ -1,9 +1,11 @@
+import shutil
 from pathlib import Path
 
 import pytest
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import create_plan
+from loom_mesh.cli.files import write_json
 from loom_mesh.cli.forecast import estimate_run
 
 
@@ -31,3 +33,14 @@ def test_plan_and_init_refuse_settings_that_exceed_the_cap_in_simulations(run_lo
 def test_plan_accepts_the_defaults(run_loom, node_count):
     Path("default.toml").write_text("")
     assert run_loom(f"plan default.toml --node-count {node_count}").exit_status == 0
+
+
+def test_migrate_refuses_a_config_that_overfills_the_window(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(1)
+    shutil.copytree(chain.directory.path, "ada")
+    write_json(Path("0.json"), chain.genesis.members[0])
+    settings = Path("run.toml").read_text().replace("traffic_fraction = 0.8", "traffic_fraction = 0.245")
+    Path("large.toml").write_text(settings + "expected_node_count = 1000\n")
+    result = run_loom("migrate --device numpy ada --members 0.json --config large.toml")
+    assert result.exit_status == 2 and "the busiest of 1000 nodes" in result.stderr
+    assert Path("ada/genesis.json").read_bytes() == chain.directory.genesis_path.read_bytes()

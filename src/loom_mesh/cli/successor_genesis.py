@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from loom_mesh.audit.ledger import load_verified_state, load_verified_tip
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis, Member, Predecessor, create_genesis
+from loom_mesh.chain.planner import check_window_fits
 from loom_mesh.cli.files import parse_toml, read_json
 from loom_mesh.cli.formatting import create_progress_bar
 from loom_mesh.cli.run_checks import check_distinct_addresses, check_same_tokenizer, pin_usable_data
@@ -51,7 +52,10 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     if len(members) < len(old_members) and not arguments.config:  # Fewer founders may not fill the old groups.
         config = replace(config, mesh=replace(config.mesh, group_count=None))
     predecessor = replace(predecessor, state=state)
-    return create_genesis(config, state.authority.admission_key, members, b"", predecessor=predecessor)
+    genesis = create_genesis(config, state.authority.admission_key, members, b"", predecessor=predecessor)
+    if arguments.config:  # A migration with the old settings ends a halt, so it is never refused.
+        check_window_fits(genesis.plan)
+    return genesis
 
 
 def _read_config(path: Path, old: RunConfig, member_count: int, data_location: DataLocations) -> RunConfig:
