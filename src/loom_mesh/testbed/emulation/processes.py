@@ -33,12 +33,18 @@ def open_fork_pool(value: object, worker_count: int) -> Iterator[Callable[..., F
     """Yield `submit(function, *arguments)`. A worker calls `function(value, *arguments)`; `value` is not pickled."""
     context = multiprocessing.get_context("fork")
     with ProcessPoolExecutor(worker_count, context, _start_worker, (value, os.getpid())) as pool:
-        yield lambda *arguments: pool.submit(_call_with_inherited_value, *arguments)
+        try:
+            yield lambda *arguments: pool.submit(_call_with_inherited_value, *arguments)
+        except BaseException:  # The pool's shutdown would wait for every submitted call.
+            for process in list(pool._processes.values()):
+                process.kill()
+            raise
 
 
 def _start_worker(value: object, parent_pid: int) -> None:
     global _inherited_value
     _inherited_value = value
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The launcher handles Ctrl-C.
     bind_lifetime_to_parent(parent_pid)
 
 
