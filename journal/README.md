@@ -124,6 +124,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A source could roll a client back](claimed-latest-epoch.md)
 - [The client left a partial file after each interruption](client-partial-files.md)
 - [A closed terminal counted as two signals](closed-terminal.md)
+- [`loom cluster run` did not exit after SIGINT](cluster-interrupt-waits.md)
 - [Two commands replaced a new key](concurrent-keygen.md)
 - [A quorum did not vote without its public nodes](confirmation-without-relays.md)
 - [A restored store could vote twice](copied-store.md)
@@ -148,6 +149,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [`loom doctor` trusted a stale process id](doctor-stale-process-id.md)
 - [`loom doctor` accepted a used or revoked invitation](doctor-used-invitation.md)
 - [Double votes were never banned](double-votes.md)
+- [A downloaded retired run was reported as a mismatch](downloaded-run-mismatch.md)
 - [Dropped bytes closed a node's accounts](dropped-bytes-close-accounts.md)
 - [The warning about a second process never ended](duplicate-key-warning.md)
 - [Votes that came early were repeated until the windows were full](early-votes.md)
@@ -194,6 +196,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A much larger task stopped training](larger-task-stops-training.md)
 - [The last era of a run was never audited](last-audits-never-run.md)
 - [The last public node could leave the registry](last-public-node.md)
+- [A late follower forgot its live peers](late-follower-forgets-peers.md)
 - [A late joiner's directory was called corrupt](late-joiner-operator-commands.md)
 - [A leaver forfeited its last tasks](leaver-forfeits-credit.md)
 - [A local copy hid a steered mixture component](local-copy-hides-component.md)
@@ -207,6 +210,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A migration lifted a ban](migration-lifts-ban.md)
 - [Members were refused after a migration](migration-locks-out-members.md)
 - [A migration dropped open credit](migration-open-credit.md)
+- [`loom migrate --config` accepted a plan that exceeds the cap](migration-overfills-window.md)
 - [Two migrations shared a run id](migration-rehearsal.md)
 - [A node could not follow a successor](migration-source-run.md)
 - [A given mirror stopped a run with a directory source](mirror-beside-directory-source.md)
@@ -242,6 +246,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A mirror's password was published in the genesis](published-mirror-password.md)
 - [A starting node broke verification on a read-only mount](read-only-reader-and-node-start.md)
 - [A recovery test injected its second fault too early](recovery-test-precondition.md)
+- [The rehearsal of a second migration forked the successor](rehearsal-of-second-migration.md)
 - [Path requests, and the denial of service that remains](remaining-denial-of-service.md)
 - [Polls filled the window after a pause](repeated-poll-rounds.md)
 - [A later lease cancelled an earlier one](replaced-lease.md)
@@ -279,6 +284,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Requests for old weights could starve the replay of a delta](starved-delta-replay.md)
 - [Figures contradicted the node's state](status-contradictory-figures.md)
 - [The status misreported mirror outages](status-data-errors.md)
+- [The status denied tasks whose results were lost](status-denies-lost-results.md)
 - [A task outlived a pause](status-pause-keeps-training.md)
 - [Refused and banned nodes were told to wait](status-refused-node.md)
 - [The status denied credit that it could not see](status-unknown-credit.md)
@@ -296,6 +302,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A lock did not spread through substitute relays](substitutes-miss-locks.md)
 - [A successor forgot the state of its run](successor-drops-state.md)
 - [Steered data kept a dead location in a successor](successor-keeps-data-location.md)
+- [A successor ignored a linked store](successor-linked-store.md)
 - [A successor's founders never got its weights](successor-weights-on-a-volunteer.md)
 - [A suspension blocked old epochs](suspension-spends-time-budget.md)
 - [One ticket replaced another](ticket-overwritten.md)

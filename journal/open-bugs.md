@@ -24,8 +24,11 @@ Of 42 new campaign seeds, none stalled, and four exceeded the cap: one of four e
 (93, 85 and 206 kB), and the only one of `many_groups` (87 kB). Four older seeds with 180 s tasks all exceed it, three of them
 merge only 55 to 86%, and seed 200010 did not finish. All are simulated, at intermediate commits.
 
+Seed 22 of `outage` is [a regression](replays-await-evidence.md).
+
 ## Without a test
 
+- A successor does not follow a `store/` that is a mount point. A downloaded retired run opens only by URL.
 - Retired runs whose parts are too large for the successor's cap, and open credit that later absentees displace.
 - The open seeds of [ordinary events](ordinary-events.md), in which a node keeps lagging.
 - A second migration from a node that is ahead voids the tickets of the replaced successor.
