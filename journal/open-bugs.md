@@ -43,6 +43,7 @@ Seed 22 of `outage` is [a regression](replays-await-evidence.md).
 
 ## Leads
 
+- Deferred departures can outlast the reserve of `--daily-traffic`. With 16 of 20 nodes at that limit, one of two runs halted.
 - The chain's pace recovers slowly after a steered pause or a much larger task.
 - Recorded fault runs show credit that arrives after more than five epochs, and a few statuses without a stall reason.
 - `loom verify URL` took minutes on saturated cores. With stalling auditors, a run of 130 epochs needed 129 more blocks.

@@ -187,6 +187,8 @@ def check_proofs(record):
     for answer in record.list_distinct_answers("proof"):
         if answer["epoch"] != "latest":
             path = msgpack.decode(record.read_body(answer))[::-1]
+            if (int(answer["epoch"]) >> len(path)) & 1:  # A right child always has a parent.
+                yield f"{record.describe_request(answer)} ends below its peak"
             for level, (node, expected) in enumerate(zip(path, levels, strict=False), start=1):
                 if (index := int(answer["epoch"]) >> level) < len(expected) and node != expected[index]:
                     yield f"{record.describe_request(answer)} differs at {level=}"
