@@ -3,16 +3,20 @@
 import dataclasses
 import math
 import random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.planner import Plan, create_plan
 from loom_mesh.chain.records import Identity
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import STATE_CHUNK_BYTES, Account
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.resources import estimate_disk_bytes
+from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import CustodyQuery
 from loom_mesh.storage import layout
@@ -152,12 +156,34 @@ def test_extra_holders_keep_and_fetch_deltas_that_other_nodes_prune(monkeypatch)
     assert not list_event_epochs(simulation, extra_holder, "pruned")
 
 
-@pytest.mark.xfail(strict=True, reason="only the latest 64 GB of deltas have holders besides their 64 replicas")
-def test_deltas_beyond_the_disk_limit_are_assigned_to_over_a_third_of_the_nodes():
+def test_deltas_of_a_long_run_are_assigned_to_over_a_third_of_the_nodes():
     archive, draw_bytes = start_mesh(0).hosts[0].process.core.archive, random.Random(0).randbytes
     epoch = 10**11 // archive.layout.delta_bytes
     state = replace(archive.rules.create_initial_state(), registry=tuple(range(400)), epoch=epoch)
     assert sum(replicas.is_delta_holder(archive.layout, state, draw_bytes(32), 0) for _ in state.registry) > 399 // 3
+
+
+def test_no_node_is_assigned_more_deltas_than_the_planned_disk_holds():
+    config = RunConfig(model=MODEL_PRESETS["1.3b"])
+    plan, draw_bytes = create_plan(config, 4000), random.Random(0).randbytes
+    storage, epoch_count = layout.StorageLayout(config, plan), 50_000
+    state = SimpleNamespace(registry=range(plan.node_count), epoch=epoch_count)
+    planned_bytes = estimate_disk_bytes(config, plan, epoch_count) - estimate_disk_bytes(config, plan, 256)
+    for key in (draw_bytes(32) for _ in range(100)):
+        segments = storage.list_segments(epoch_count)
+        held_count = sum(len(item) for item in segments if replicas.is_delta_holder(storage, state, key, item[0] - 1))
+        assert 0.7 * planned_bytes < held_count * storage.delta_bytes < planned_bytes
+
+
+def test_departure_waits_for_over_a_third_of_a_large_registry(request):
+    simulation = start_mesh(1)
+    handover, draw_bytes = simulation.hosts[0].process.core._sync._handover, random.Random(0).randbytes
+    peers = [draw_bytes(32) for _ in range(399)]
+    handover._list_peers = lambda: peers
+    request.applymarker(
+        pytest.mark.xfail(strict=True, raises=AssertionError, reason="under churn, the uplinks cannot restore f + 1")
+    )
+    assert handover._select_candidates()[1] > len(peers) // 3
 
 
 def test_damaged_initial_weights_are_fetched_again(monkeypatch):

@@ -51,7 +51,8 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
     entry_bytes = plan.entry_bytes - plan.body_bytes + min(plan.body_bytes, _TYPICAL_BODY_BYTES)
     ledger_bytes = epoch_count * (entry_bytes + _STATE_BYTES_PER_NODE * plan.node_count // layout.segment_epochs)
     old_count = layout.find_retention_start(epoch_count)
-    extra_count = EXTRA_HOLDER_SHARE * max(0, old_count - layout.find_extra_holder_start(epoch_count, plan.node_count))
+    max_extra_count = min(old_count, EXTRA_HOLDER_SHARE * (old_count + layout.draw_epochs))
+    extra_count = max_extra_count * layout.has_extra_holders(plan.node_count)
     delta_count = epoch_count - (old_count - extra_count) * max(0, 1 - REPLICA_COUNT / plan.node_count)
     overhead_factor = 1 if plan.delta_part_bytes > MAX_INLINE_BLOB_BYTES else _DISK_OVERHEAD_FACTOR
     delta_bytes = overhead_factor * delta_count * layout.delta_bytes

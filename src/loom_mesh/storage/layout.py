@@ -16,7 +16,7 @@ STATES_PER_SEGMENT = 8
 REPLICA_COUNT = 64  # Of each old segment.
 MAX_REPLICA_ONLY_NODE_COUNT = 112  # Up to this size, the replicas exceed a third of the registry by five sigma.
 EXTRA_HOLDER_SHARE = 0.5  # Of a larger registry. They hold a segment's deltas besides its replicas.
-MAX_EXTRA_DELTA_BYTES = 32e9  # Per node, on average. Only the latest segments that fit have extra holders.
+SEGMENTS_PER_DRAW = 16  # They have the same extra holders, which need the download of only one state.
 RETAINED_DELTA_SNAPSHOTS = 3.0  # The latest deltas are kept up to this multiple of a snapshot's size.
 
 
@@ -28,6 +28,7 @@ class StorageLayout:
         self.snapshot_bytes = int(SNAPSHOT_BYTES_PER_PARAMETER * config.model.parameter_count)
         self.state_interval_epochs = config.mesh.snapshot_interval_epochs
         self.segment_epochs = STATES_PER_SEGMENT * self.state_interval_epochs
+        self.draw_epochs = SEGMENTS_PER_DRAW * self.segment_epochs
         count = int(SNAPSHOT_DISK_BYTES // self.snapshot_bytes)
         self.retained_snapshot_count = max(MIN_RETAINED_SNAPSHOT_COUNT, min(MAX_RETAINED_SNAPSHOT_COUNT, count))
         # Cohorts of nodes write in rotation, so the mesh has a recent snapshot although each node writes rarely.
@@ -84,9 +85,6 @@ class StorageLayout:
         retained_count = int(RETAINED_DELTA_SNAPSHOTS * self.snapshot_bytes / self.delta_bytes)
         return max(0, self.find_segment_start(latest_epoch - retained_count))
 
-    def find_extra_holder_start(self, latest_epoch: int, node_count: int) -> int:
-        """Return the epoch after which deltas have extra holders."""
-        if node_count <= MAX_REPLICA_ONLY_NODE_COUNT:
-            return latest_epoch
-        epoch_count = int(MAX_EXTRA_DELTA_BYTES / EXTRA_HOLDER_SHARE / self.delta_bytes)
-        return max(0, self.find_segment_start(latest_epoch - epoch_count) + self.segment_epochs)
+    def has_extra_holders(self, node_count: int) -> bool:
+        """Return whether the replicas alone could be fewer than `f + 1`."""
+        return node_count > MAX_REPLICA_ONLY_NODE_COUNT

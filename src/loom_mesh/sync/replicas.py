@@ -6,7 +6,6 @@ from loom_mesh.storage.layout import EXTRA_HOLDER_SHARE, REPLICA_COUNT, StorageL
 
 MIN_HOLDER_COUNT = REPLICA_COUNT // 3 + 1  # A departure leaves this many, or a majority of a smaller mesh.
 ENTRY_HOLDER_SHARE = 0.6  # Of the registry, whatever its size.
-SEGMENTS_PER_ENTRY_DRAW = 16  # Consecutive segments need the download of only one state.
 _RANK_LIMIT = 2**32
 
 
@@ -21,8 +20,8 @@ def is_replica(state: ChainState, transport_key: bytes, segment_start: int) -> b
 
 
 def _compute_extra_rank(layout: StorageLayout, transport_key: bytes, segment_start: int) -> float:
-    draw_start = segment_start - segment_start % (SEGMENTS_PER_ENTRY_DRAW * layout.segment_epochs)
-    return compute_rank(transport_key, draw_start)
+    """Consecutive draws alternate, so that no node gets much more than its share of the disk space."""
+    return (compute_rank(transport_key, 0) + EXTRA_HOLDER_SHARE * (segment_start // layout.draw_epochs)) % 1
 
 
 def is_entry_holder(layout: StorageLayout, transport_key: bytes, segment_start: int) -> bool:
@@ -31,9 +30,9 @@ def is_entry_holder(layout: StorageLayout, transport_key: bytes, segment_start: 
 
 
 def is_delta_holder(layout: StorageLayout, state: ChainState, transport_key: bytes, segment_start: int) -> bool:
-    """Besides the replicas, most entry holders of a large registry hold the deltas, as far as their disks allow."""
+    """Besides the replicas, most entry holders of a large registry hold the deltas."""
     return is_replica(state, transport_key, segment_start) or (
-        segment_start >= layout.find_extra_holder_start(state.epoch, len(state.registry))
+        layout.has_extra_holders(len(state.registry))
         and _compute_extra_rank(layout, transport_key, segment_start) < EXTRA_HOLDER_SHARE
     )
 
