@@ -24,14 +24,14 @@ answered while held, or two restarted nodes would wait for each other.
 | Stored numbers, and challenges only for the rest (chosen) | 163 (98 to 220) |
 
 Challenging unregistered keys too let a flood of new keys block a newcomer, so they get challenges only while their shared
-quota lasts.
+quota lasts. Beyond it, such a datagram was at first accepted, so a replay during a flood still set that key's address. It is now
+refused, and only read for a ticket, whose holder then gets its challenge. A key that the node has addressed itself always gets one.
 
-**Remaining.** During such a flood, a restarted node accepts replays of a key without an account.
-A replay that forges the peer's address is delivered once if it is from the last 15 s before a crash, or
+**Remaining.** A replay that forges the peer's address is delivered once if it is from the last 15 s before a crash, or
 from after a restored backup. So is one of a live peer's last 256 messages that arrives before its first response. After a
 lost disk, a peer whose clock is ahead is trusted from any address.
 
 **Cost.** About 60 stored bytes per peer. A round trip per peer after a lost disk or a changed address.
 
-**Test.** `test_restarted_receiver_drops_replays_of_a_stopped_sender`, the next two, and
+**Test.** `test_restarted_receiver_drops_replays_of_a_stopped_sender`, the next three, and
 `test_stored_sequence_admits_a_later_message_at_once_and_no_earlier_one` in `tests/network/test_invalid_traffic.py`.

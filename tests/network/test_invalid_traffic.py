@@ -249,6 +249,28 @@ def test_restarted_receiver_delivers_current_messages_and_no_replay_before_or_af
     assert server.payloads == [b"vote", bytes(1500)]
 
 
+@pytest.mark.parametrize("is_requested", [False, True])
+def test_restarted_receiver_drops_replays_during_a_flood_of_new_keys(network, is_requested):
+    client, server = network.add_host(is_registered=False), network.add_host()
+    client.endpoint.send_message(server.peer, b"old" * 100, Priority.CONTROL, introduce=True)
+    network.advance_time(5)
+    datagram = client.get_sent_packets()[0].data
+    client.endpoint.close()
+    server.restart_endpoint()
+    for index in range(100):
+        sender = network.add_host(is_registered=False)
+        sequence = int(server.endpoint.get_sequence_time() * 4096)
+        inject_datagram(sender, server, Kind.MESSAGE, sequence, bytes(max(1, 500 - 10 * index)))
+    server.payloads.clear()
+    refused_payloads = []
+    server.endpoint.set_over_quota_handler(lambda peer, payload: refused_payloads.append(payload))
+    if is_requested:
+        server.endpoint.expect_bytes(client.key, 1000)
+    server.endpoint.receive_datagram(datagram, OTHER_ADDRESS)
+    assert (server.payloads, server.endpoint.is_connected(client.key)) == ([], False)
+    assert refused_payloads == ([] if is_requested else [b"old" * 100])  # A newcomer's ticket arrives this way.
+
+
 def test_peers_that_hold_each_others_datagrams_connect(network):
     first, second = network.add_host(), network.add_host()
     for host, other in ((first, second), (second, first)):

@@ -251,9 +251,13 @@ class Endpoint:
             return
         is_public = self.address_book.is_public_address(session.transport_key, address)
         is_fresh = self._sessions.is_fresh(session, wire.decode_sequence(plaintext), address, is_public)
-        if not (is_fresh or is_registered or (data, address) in session.held_datagrams):
-            # Such keys cost nothing. Once a flood has spent their quota, a challenge could keep a newcomer out.
-            is_fresh = not self._meter.try_spend_unregistered_quota(byte_count)
+        is_expected = session.is_locally_initiated or session.grants or (data, address) in session.held_datagrams
+        if not (is_fresh or is_registered or is_expected or self._meter.try_spend_unregistered_quota(byte_count)):
+            # A flood of new keys has spent the quota for challenges. A ticket is valid even as a replay.
+            self._refuse_message(byte_count)
+            if data[0] & wire.KIND_MASK == Kind.MESSAGE:
+                self._on_over_quota_message(Peer(session.transport_key), plaintext[wire.SEQUENCE_BYTES :])
+            return
         if is_fresh:
             self._sessions.restore_replay_window(session)
         elif self._replay_guard.try_hold_datagram(session, data, address, plaintext):
