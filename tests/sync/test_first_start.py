@@ -1,9 +1,9 @@
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.node.vote_store import LOG_KEY, VoteStore, create_initial_log
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.memory import MemoryStore
-from loom_mesh.sync.poller import MAX_CONFIRMATION_COUNT
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -65,18 +65,33 @@ def test_late_first_start_signs_only_with_the_initial_log():
     assert may_sign_after_start()
 
 
-@pytest.mark.parametrize("node_count", [19, 37, 76])
-def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(node_count, request):
-    nodes = tuple(range(node_count // 3))
-    simulation = Simulation(create_small_config(node_count=node_count, faults=(Fault(0, "partition", nodes),)))
+def list_violations_of_late_founders(config, nodes):
+    simulation = Simulation(replace(config, faults=(Fault(0, "partition", nodes),)))
     for index in nodes:
         simulation.stop_process(simulation.hosts[index])
     assert simulation.run_to_epoch(4)
     for index in nodes:
         simulation.start_process(simulation.hosts[index])
     simulation.advance_time(200)
-    violations = simulation.monitor.records.violations
-    assert {violation.invariant for violation in violations} <= {"stale_base"}
-    if len(nodes) > MAX_CONFIRMATION_COUNT:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="P4: twelve late founders confirm checkpoint 0"))
-    assert violations == []
+    return simulation.monitor.records.violations
+
+
+@pytest.mark.parametrize("node_count", [19, 37, 76])
+def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(node_count):
+    config = create_small_config(node_count=node_count)
+    assert list_violations_of_late_founders(config, tuple(range(node_count // 3))) == []
+
+
+def test_half_of_the_public_founders_do_not_confirm_checkpoint_zero():
+    config = create_small_config(node_count=13, outbound_only_fraction=0.7)
+    state = Simulation(config).monitor.latest_state
+    public_nodes = state.roster.public_nodes
+    assert len(public_nodes) == 4 and state.assignments[0].has_task
+    nodes = (*public_nodes[:2], *sorted(set(state.registry) - set(public_nodes))[:2])
+    assert list_violations_of_late_founders(config, nodes) == []
+
+
+@pytest.mark.parametrize(("node_count", "has_task"), [(99, True), (100, False)])
+def test_checkpoint_zero_is_no_base_if_its_confirmation_takes_too_many_polls(node_count, has_task):
+    state = Simulation(create_small_config(node_count=node_count)).monitor.latest_state
+    assert {assignment.has_task for assignment in state.assignments} == {has_task}

@@ -33,6 +33,7 @@ DEGRADED_ABSENT_FRACTION = 0.2
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
 STATE_CHUNK_BYTES = 4096
 MAX_UNMATCHED_FOUNDER_COUNT = 8
+MAX_POLLED_FOUNDER_COUNT = 99  # A task on checkpoint 0 needs the confirmations of a third of the founders.
 
 Offence = Literal["equivocation", "false_result", "false_accusation", "forgery", "removal"]
 
@@ -134,6 +135,8 @@ class Assignment(Record, frozen=True, dict=True):
         controls = self.controls
         if self.base_epoch == 0 and len(self.registry) > 2 * len(self.public_nodes) + MAX_UNMATCHED_FOUNDER_COUNT:
             return False  # Connecting the founders behind NAT fills the first traffic windows of the public ones.
+        if self.base_epoch == 0 and len(self.registry) > MAX_POLLED_FOUNDER_COUNT and self.settings.has_protocol_2:
+            return False
         is_suspended = self.era.is_provisional or controls.is_paused or self.base_epoch < controls.adoption_epoch
         return not is_suspended and not 0 < controls.final_epoch < self.training_epoch
 

@@ -373,10 +373,16 @@ class Poller:
         if self._get_log_epoch() is None:  # The mesh may have advanced with this node's lost votes.
             needed = max(needed, 1)
         if not state.epoch and state.assignments[0].has_task:  # The founders that it has not heard could be a quorum.
-            count = min(MAX_CONFIRMATION_COUNT, len(state.registry) - compute_quorum(len(state.registry)))
-            return needed, max(needed, min(count, len(state.assignments[-1].relays) // 2))
+            return needed, max(needed, self._count_needed_founders())
         # One of two relays must suffice to vote, since the other may be down. To train, it could be the hostile one.
         return needed, max(needed, min(max(peer_count, 1), 2) if state.epoch and len(state.registry) > 3 else 0)
+
+    def _count_needed_founders(self) -> int:
+        """Checkpoint 0 is current if the unheard founders are no quorum, or include no relay."""
+        state = self._ledger.state
+        confirmed = map(state.find_node_id, filter(self._has_confirmed, self._confirmations))
+        peers = {*state.assignments[-1].relays, *confirmed} - {self._local.node_id}
+        return min(len(state.registry) - compute_quorum(len(state.registry)), len(peers))
 
     def _count_confirmations(self) -> None:
         ledger, state, (needed, trusted_count) = self._ledger, self._ledger.state, self._count_needed_peers()
