@@ -9,6 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.cli import doctor, node
 from loom_mesh.cli.main import create_parser
@@ -112,6 +113,37 @@ def test_departure_reserve_is_at_most_half_of_the_daily_limit(run_loom, monkeypa
     assert run_loom(f"node --genesis genesis.json --daily-traffic {limit}").exit_status == 0
     reserve_bytes, cap_bytes = calls[0][2:4]
     assert reserve_bytes // cap_bytes == expected_cap_count
+
+
+@pytest.mark.parametrize(("registry_size", "deferral_cap_count"), [(19, 0), (20, 17)])
+def test_departure_steps_reserve_traffic_for_a_deferral(run_loom, monkeypatch, registry_size, deferral_cap_count):
+    cap_bytes = json.loads(Path("genesis.json").read_bytes())["plan"]["traffic_cap_bytes"]
+    endpoints, remaining_cap_counts, get_status = [], {}, runtime.NodeCore.get_status
+
+    def record_step(name):
+        remaining_cap_counts.setdefault(name, 100 - endpoints[0].sent_bytes // cap_bytes)
+
+    def advance_traffic(core):
+        endpoints[0].sent_bytes += cap_bytes
+        return replace(get_status(core), phase="voting", registry_size=registry_size)
+
+    def advance_departure(core):
+        endpoints[0].sent_bytes += cap_bytes
+        return False
+
+    monkeypatch.setattr(runtime, "_STATUS_INTERVAL_SECONDS", 0.001)
+    monkeypatch.setattr(runtime, "start_endpoint", lambda endpoint, *arguments: endpoints.append(endpoint))
+    monkeypatch.setattr(runtime.NodeCore, "get_status", advance_traffic)
+    monkeypatch.setattr(runtime.NodeCore, "has_left", property(advance_departure))
+    monkeypatch.setattr(runtime.NodeCore, "leave_mesh", lambda core: record_step("handover"))
+    monkeypatch.setattr(runtime.NodeCore, "request_deregistration", lambda core: record_step("deregistration"))
+    monkeypatch.setattr(node, "time", SimpleNamespace(sleep=lambda seconds: signal.raise_signal(signal.SIGTERM)))
+    options = f"--device numpy --no-api --outbound-only --listen 127.0.0.1:0 --daily-traffic {cap_bytes / 10}kB"
+    assert (result := run_loom(f"node --genesis genesis.json {options}")).exit_status == 0, result.stderr
+    assert remaining_cap_counts == {
+        "handover": pytest.approx(15 + deferral_cap_count, abs=2),  # Other callers read the status too.
+        "deregistration": pytest.approx(9 + deferral_cap_count, abs=2),
+    }
 
 
 def test_start_on_a_full_disk_frees_the_reserve_and_then_waits_for_space(run_loom, monkeypatch):

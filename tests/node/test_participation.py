@@ -39,3 +39,14 @@ def test_damaged_count_does_not_renew_the_daily_limit(tmp_path):
     participation, now = Participation((), 1000, path), datetime.fromtimestamp(path.stat().st_mtime)
     assert "today's traffic is unknown" in participation.explain_pause(now, 0)
     assert participation.explain_pause(datetime.max, 0) is None
+
+
+def test_largest_registry_size_counts_across_restarts_until_midnight(tmp_path):
+    evening, morning, path = datetime(2027, 1, 1, 23, 59), datetime(2027, 1, 2), tmp_path / "traffic.json"
+    participation = Participation((), 1000, path)
+    for registry_size in (20, 4):
+        participation.record_registry_size(registry_size, evening)
+    participation.save_traffic()
+    participation = Participation((), 1000, path)
+    assert [participation.get_max_registry_size(now) for now in (evening, morning)] == [20, 0]
+    assert "a mesh of 20 nodes" in participation.explain_pause(evening, reserve_bytes=1001)

@@ -3,6 +3,7 @@
 from collections.abc import Sequence, Set
 from typing import NamedTuple
 
+from loom_mesh.chain.assignment import LAG_EPOCHS
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
@@ -26,6 +27,18 @@ def select_public_nodes(accounts: Sequence[Account], node_ids: Set[int]) -> set[
     return {node_id for node_id in node_ids if is_public(accounts[node_id].profile.reachability)}
 
 
+def _compute_min_size(earlier_size: int) -> int:
+    return 3 * (earlier_size // HOSTILE_DIVISOR)
+
+
+def count_deferral_epochs(registry_size: int) -> int:
+    """Return for how many epochs the limit on the rate of departures can defer the last leavers of a registry."""
+    epoch_count = 0
+    while (registry_size := _compute_min_size(registry_size)) > MIN_REGISTRY_SIZE:
+        epoch_count += LAG_EPOCHS + 1
+    return epoch_count
+
+
 def select_departures(
     accounts: Sequence[Account], registry: Set[int], leavers: Set[int], absent: Set[int], earlier_size: int
 ) -> DepartureResult:
@@ -46,7 +59,7 @@ def select_departures(
     node_count, absent_count = len(registry), len(absent)
     candidates = sorted(leavers - set(result.retained), key=lambda node_id: (node_id not in absent, node_id))
     max_count = min(len(candidates), max(0, node_count - min_size))
-    allowed_count = min(max_count, max(0, node_count - 3 * (earlier_size // HOSTILE_DIVISOR)))
+    allowed_count = min(max_count, max(0, node_count - _compute_min_size(earlier_size)))
     absent_leaver_count = len(absent & set(candidates))
     counts = (
         count

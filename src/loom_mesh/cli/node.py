@@ -36,13 +36,13 @@ from loom_mesh.node.disk_reserve import create_reserve, is_disk_full
 from loom_mesh.node.first_start import transfer_generated_log
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.options import DEFAULT_API_ADDRESS, NodeOptions
-from loom_mesh.node.participation import Participation, parse_hour_ranges
+from loom_mesh.node.participation import DepartureReserves, Participation, compute_departure_reserves, parse_hour_ranges
 from loom_mesh.storage.interface import StorageError
 
 logger = logging.getLogger(__name__)
 
 PAUSE_POLL_SECONDS = 1.0
-LEAVE_EPOCH_COUNT = 16  # Traffic caps reserved for a departure, up to half of the daily limit.
+LEAVE_EPOCH_COUNT = 16  # Traffic caps reserved for a departure that is not deferred, up to half of the daily limit.
 MIN_DAILY_EPOCH_COUNT = 8  # The smallest daily limit, in traffic caps.
 MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still has their facts.
 
@@ -147,10 +147,9 @@ def _run_node(arguments: argparse.Namespace) -> int:
         if arguments.training_data:
             store_data_locations(directory, arguments.training_data)
 
-    if (
-        participation.explain_pause(datetime.datetime.now(), reserve_bytes)
-        and not directory.data_locations_path.exists()
-    ):
+    now = datetime.datetime.now()
+    reserves = compute_departure_reserves(reserve_bytes, cap_bytes, participation.get_max_registry_size(now))
+    if participation.explain_pause(now, reserves.handover_bytes) and not directory.data_locations_path.exists():
         store_options(None)  # A service may take over before the pause ends.
     try:
         _run_when_allowed(
@@ -180,23 +179,33 @@ def _run_when_allowed(
         path = next(filter(is_disk_full, (directory.path, directory.store_path)), None)
         return f"the disk of {path} is full; the node starts once it has free space" if path else None
 
+    def compute_reserves(now: datetime.datetime) -> DepartureReserves:
+        return compute_departure_reserves(reserve_bytes, cap_bytes, participation.get_max_registry_size(now))
+
     def explain_pause() -> str | None:
-        return participation.explain_pause(datetime.datetime.now(), reserve_bytes)
+        return participation.explain_pause(now := datetime.datetime.now(), compute_reserves(now).handover_bytes)
 
     def inspect_status(status: NodeStatus) -> bool:
         progress.log_status(status)
-        participation.record_traffic(status.sent_bytes + status.received_bytes, datetime.datetime.now())
+        participation.record_traffic(status.sent_bytes + status.received_bytes, now := datetime.datetime.now())
+        if status.phase != "syncing":
+            participation.record_registry_size(status.registry_size, now)
         return explain_pause() is not None
 
     def is_traffic_exhausted(total_bytes: int) -> bool:
         participation.record_traffic(total_bytes, now := datetime.datetime.now())
-        return participation.is_traffic_exhausted(now, cap_bytes)  # A margin for the traffic between two checks.
+        return participation.is_traffic_exhausted(now, compute_reserves(now).stop_bytes)
+
+    def is_deregistration_due() -> bool:
+        now = datetime.datetime.now()
+        return participation.is_traffic_exhausted(now, compute_reserves(now).deregistration_bytes)
 
     components = NodeComponents(
         on_event=progress.log_event,
         on_started=on_started,
         inspect_status=inspect_status,
         is_traffic_exhausted=is_traffic_exhausted,
+        is_deregistration_due=is_deregistration_due,
     )
     while True:
         _wait_while_paused(directory, explain_pause)

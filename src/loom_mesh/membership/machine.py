@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import find_cancelled_misses
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
-from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, count_deferral_epochs, select_departures
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.pace import MIN_DECLARATION_COUNT, create_declarations
 from loom_mesh.chain.reachability import is_public
@@ -79,7 +79,8 @@ RECEIPT_BYTES = 230
 # A leaver stops waiting for its removal once no block has been finalized for the sum of these.
 LEAVE_TIMEOUT_EPOCHS = 5
 LEAVE_TIMEOUT_HOPS = 128
-MAX_DEFERRED_EPOCHS = 48  # A leaver whose departure the chain defers for longer stops, and stays registered.
+# A leaver that is deferred for longer than this plus `count_deferral_epochs` stops, and stays registered.
+MAX_DEFERRED_EPOCHS = 48
 CREDIT_TIMEOUT_HOPS = 32  # Replaces `LEAVE_TIMEOUT_HOPS` once the leaver waits only for credit.
 
 
@@ -118,7 +119,12 @@ class Membership:
         self._is_leaving = self._is_released = self.has_left = False
         self._join_expiry_epoch = -1  # Up to this epoch, an operation that this node has sent can still register it.
         self._departure_epochs: set[int] = set()  # Those in which this node was registered and due to depart.
+        self._max_deferred_epochs = MAX_DEFERRED_EPOCHS
         self._staying_count = 0  # Of the registered nodes, while this one leaves.
+
+    @property
+    def is_leaving(self) -> bool:
+        return self._is_leaving
 
     def update_profile(self, **changes: int) -> None:
         self._applicant = self._applicant._replace(profile=replace(self._applicant.profile, **changes))
@@ -265,6 +271,8 @@ class Membership:
         It also does if the chain stalls. Credit periods do not expire then, so the node can claim them after a restart.
         """
         state, self._is_leaving = self._local.state, True
+        registry_size = max(len(state.registry), len(state.candidates.nodes))
+        self._max_deferred_epochs = MAX_DEFERRED_EPOCHS + count_deferral_epochs(registry_size)
         can_shrink = len(state.registry) > MIN_REGISTRY_SIZE or (
             state.has_protocol_2 and self._predict_departure().removed
         )
@@ -384,7 +392,7 @@ class Membership:
         if self._is_released or local.node_id not in state.registry:
             return
         self._departure_epochs.add(state.epoch)
-        self._is_released = len(self._departure_epochs) > MAX_DEFERRED_EPOCHS
+        self._is_released = len(self._departure_epochs) > self._max_deferred_epochs
         if not state.has_protocol_2 and not (result := self._predict_departure()).removed:
             self._is_released |= bool(result.retained)  # Protocol 1 would apply the departure, so it stays unsigned.
         else:

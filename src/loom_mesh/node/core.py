@@ -203,6 +203,12 @@ class NodeCore:
         self._sync.start_handover()
         self.apply_effects()
 
+    def request_deregistration(self) -> None:
+        """After `leave_mesh`, depart without waiting for the handover, which continues. Later calls do nothing."""
+        if not self.membership.is_leaving:
+            self.membership.leave_mesh()
+            self.apply_effects()
+
     def cancel_jobs(self) -> None:
         self._trainer.stop()
         self._auditor.stop()

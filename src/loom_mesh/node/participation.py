@@ -8,9 +8,11 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from loom_mesh.chain.departures import count_deferral_epochs
 from loom_mesh.storage.files import write_atomic_file
 
 MINUTES_PER_DAY = 24 * 60
+DEREGISTRATION_EPOCH_COUNT = 10  # In traffic caps. A departure may have to wait for the eviction of absent nodes.
 # A crash loses at most this share of the daily limit from the count.
 _UNSAVED_LIMIT_SHARE = 0.01
 
@@ -37,10 +39,26 @@ def parse_hour_ranges(text: str) -> tuple[HourRange, ...]:
     return tuple(ranges)
 
 
+class DepartureReserves(NamedTuple):
+    """The bytes that remain of the daily limit when a node takes each step of its departure."""
+
+    handover_bytes: int
+    deregistration_bytes: int  # A handover can take any time, but a registered node that stops may remove the quorum.
+    stop_bytes: int  # A margin for the traffic between two checks.
+
+
+def compute_departure_reserves(base_bytes: int, cap_bytes: int, registry_size: int) -> DepartureReserves:
+    """`base_bytes` is the reserve of a departure that the chain does not defer."""
+    deferral_bytes = count_deferral_epochs(registry_size) * cap_bytes
+    deregistration_bytes = min(base_bytes, DEREGISTRATION_EPOCH_COUNT * cap_bytes)
+    return DepartureReserves(base_bytes + deferral_bytes, deregistration_bytes + deferral_bytes, cap_bytes)
+
+
 class _DailyTraffic(msgspec.Struct):
     date: datetime.date = datetime.date.min
     byte_count: int = 0
     version: Literal[1] = 1
+    max_registry_size: int = 0
 
 
 class Participation:
@@ -60,9 +78,18 @@ class Participation:
         """`total_bytes` is the node's counter, which starts from zero whenever the node starts."""
         byte_count = total_bytes - self._total_bytes if total_bytes >= self._total_bytes else total_bytes
         self._total_bytes, self._unsaved_bytes = total_bytes, self._unsaved_bytes + byte_count
-        self._traffic = _DailyTraffic(now.date(), self._get_used_bytes(now) + byte_count)
+        self._traffic = self._get_traffic(now)
+        self._traffic.byte_count += byte_count
         if self._unsaved_bytes > _UNSAVED_LIMIT_SHARE * (self._daily_limit_bytes or 0):
             self.save_traffic()
+
+    def record_registry_size(self, registry_size: int, now: datetime.datetime) -> None:
+        self._traffic = self._get_traffic(now)
+        self._traffic.max_registry_size = max(self._traffic.max_registry_size, registry_size)
+
+    def get_max_registry_size(self, now: datetime.datetime) -> int:
+        """A reserve that shrank with the registry would restart the nodes that have just left."""
+        return self._get_traffic(now).max_registry_size
 
     def save_traffic(self) -> None:
         """This syncs on the node's event loop, once per `_UNSAVED_LIMIT_SHARE` of the limit."""
@@ -80,13 +107,18 @@ class Participation:
                 f"{self._traffic_path} is damaged, so today's traffic is unknown; wait until midnight, "
                 "or delete it and restart the node"
             )
+        if self._daily_limit_bytes is not None and reserve_bytes > self._daily_limit_bytes:
+            return (
+                f"--daily-traffic is below the {reserve_bytes:,} bytes that a departure from a mesh of "
+                f"{self.get_max_registry_size(now)} nodes can take; raise it, or wait until midnight"
+            )
         if self.is_traffic_exhausted(now, reserve_bytes):
             return "--daily-traffic is used up until midnight"
         return None
 
     def is_traffic_exhausted(self, now: datetime.datetime, reserve_bytes: int = 0) -> bool:
         limit_bytes = self._daily_limit_bytes
-        return limit_bytes is not None and self._get_used_bytes(now) + reserve_bytes > limit_bytes
+        return limit_bytes is not None and self._get_traffic(now).byte_count + reserve_bytes > limit_bytes
 
-    def _get_used_bytes(self, now: datetime.datetime) -> int:
-        return self._traffic.byte_count if self._traffic.date == now.date() else 0
+    def _get_traffic(self, now: datetime.datetime) -> _DailyTraffic:
+        return self._traffic if self._traffic.date == now.date() else _DailyTraffic(now.date())

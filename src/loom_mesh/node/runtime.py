@@ -81,6 +81,8 @@ class NodeComponents:
     inspect_status: Callable[[NodeStatus], bool] | None = None
     # Receives the bytes sent and received so far, while the node leaves. If it returns True, the node stops at once.
     is_traffic_exhausted: Callable[[int], bool] = lambda total_bytes: False
+    # Called after `is_traffic_exhausted`. If it returns True, the node departs before its handover has ended.
+    is_deregistration_due: Callable[[], bool] = lambda: False
 
 
 def run_node(options: NodeOptions, components: NodeComponents | None = None) -> StopReason:
@@ -270,6 +272,8 @@ class _NodeProcess:
             if self._components.is_traffic_exhausted(self._endpoint.sent_bytes + self._endpoint.received_bytes):
                 logger.warning("--daily-traffic is used up, so the departure is aborted; keep the data directory")
                 return
+            if self._components.is_deregistration_due():
+                self._core.request_deregistration()
             if time.monotonic() >= log_time:
                 reason = self._core.get_status().leave_wait_reason
                 if reason and reason != logged_reason:
