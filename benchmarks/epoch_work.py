@@ -93,7 +93,7 @@ def main():
         with record_phase("merge one slice"):
             learner.merge_slices(settings, [WeightedSlice(update.slices[0], 1)] * FAN_IN, False)
         with record_phase("factors"):
-            factors = learner.refresh_factors(checkpoint)
+            factors = learner.refresh_factors(checkpoint, settings)
         with record_phase("apply"):
             delta = [[WeightedSlice(payload, GROUP_COUNT)] for payload in update.slices]
             checkpoint = learner.apply_delta(checkpoint, settings, delta, factors)

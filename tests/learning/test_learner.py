@@ -13,8 +13,8 @@ from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.checkpoint import CheckpointFormatError
 from loom_mesh.learning.data.config import DataConfig, DataUnavailableError
 from loom_mesh.learning.data.dataset import open_dataset
-from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
-from loom_mesh.learning.interface import Task, TaskCancelledError, WeightedSlice
+from loom_mesh.learning.epoch_settings import EpochSettings, RateSchedule, split_payload
+from loom_mesh.learning.interface import Checkpoint, Task, TaskCancelledError, WeightedSlice
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model_config import MODEL_PRESETS, ModelConfig
 from loom_mesh.learning.offline import OfflineRun, merge_sketches, train_offline
@@ -209,28 +209,38 @@ def test_empty_and_malformed_deltas_keep_the_weights_and_read_no_data():
 def test_deltas_need_no_data_after_a_prefetch():
     learner, voter, settings = create_learner(depth=1), create_learner(depth=1), create_settings()
     expected = actual = learner.create_initial_checkpoint()
-    voter.prefetch_batches(actual)
+    voter.prefetch_batches(actual, settings)
     voter.dataset = None
     for _ in range(20):
         expected, update = run_epoch(learner, expected, settings)
         delta = merge_sketches(voter, settings, {0: update.slices})
-        actual = voter.apply_delta(actual, settings, delta, voter.refresh_factors(actual))
+        actual = voter.apply_delta(actual, settings, delta, voter.refresh_factors(actual, settings))
     assert encode_checkpoint(voter, actual) == encode_checkpoint(learner, expected)
 
 
-def test_deltas_apply_during_a_mirror_outage_of_over_64_epochs(monkeypatch, request):
-    learner, settings, epoch_count = create_learner(depth=1), create_settings(), 70
+@pytest.mark.parametrize(("final_epoch", "epoch_count"), [(None, 70), (RateSchedule(None, 0), 600)])
+def test_deltas_apply_during_a_mirror_outage_of_over_64_epochs(monkeypatch, final_epoch, epoch_count):
+    learner, settings = create_learner(depth=1), create_settings(final_epoch=final_epoch)
     checkpoint = learner.create_initial_checkpoint()
     delta = merge_sketches(learner, settings, {0: run_epoch(learner, checkpoint, settings)[1].slices})
-    learner.prefetch_batches(checkpoint)
+    learner.prefetch_batches(checkpoint, settings)
     monkeypatch.setattr(learner, "dataset", Mock(sample_batch=Mock(side_effect=DataUnavailableError("status 503"))))
     with contextlib.suppress(DataUnavailableError):
         for _ in range(epoch_count):
             checkpoint = learner.apply_delta(checkpoint, settings, delta)
-    assert checkpoint.epoch >= 64
-    reason = "deltas need shared batches, and a node prefetches those of 64 steps"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert checkpoint.epoch == epoch_count
+
+
+@pytest.mark.parametrize(
+    ("final_epoch", "step_index", "expected_step"),
+    [(None, 268, 268), (RateSchedule(None, 0), 264, 264), (RateSchedule(None, 0), 268, 12)],
+)
+def test_only_protocol_2_repeats_shared_batches(monkeypatch, final_epoch, step_index, expected_step):
+    learner = create_learner(depth=1)
+    tensors = {**learner.create_initial_checkpoint().tensors, "step_count": np.array([step_index])}
+    monkeypatch.setattr(learner, "dataset", Mock(wraps=learner.dataset))
+    learner.refresh_factors(Checkpoint(step_index, tensors), create_settings(final_epoch=final_epoch))
+    assert [call.args[0] for call in learner.dataset.sample_batch.call_args_list] == [b"shared/0/%d" % expected_step]
 
 
 def test_inflated_sketch_takes_a_bounded_step():

@@ -14,6 +14,9 @@ REFERENCE_WIDTH = 128
 REFERENCE_EPOCH_COUNT = 620
 SHARED_BATCH_INTERVAL = 4
 EARLY_STEP_COUNT = 12  # Each of the first steps has a shared batch, because the factors change fast.
+# Under protocol 2, the later shared batches repeat after this many steps, so that deltas need no mirror.
+SHARED_BATCH_PERIOD = 256
+REPEATED_STEPS = range(EARLY_STEP_COUNT, EARLY_STEP_COUNT + SHARED_BATCH_PERIOD)
 MIN_STEP_TOKENS_PER_WIDTH = 7  # The rotations of a local step then cost an eighth of its training at most.
 LARGE_PARAMETER_COUNT = 2**29  # To fit a volunteer's memory, larger models get 8-bit private state and one local step.
 COEFFICIENT_BITS = 1.8  # In a sketch plus in the delta, for many groups.
@@ -81,6 +84,13 @@ def count_shared_sequences(model: ModelConfig, training: TrainingConfig) -> int:
 
 def has_shared_batch(step_index: int) -> bool:
     return step_index < EARLY_STEP_COUNT or step_index % SHARED_BATCH_INTERVAL == 0
+
+
+def get_batch_step(step_index: int, settings: EpochSettings) -> int:
+    """Return the first step that has the shared batch of `step_index`."""
+    if step_index < REPEATED_STEPS.stop or not settings.has_protocol_2:
+        return step_index
+    return REPEATED_STEPS[(step_index - REPEATED_STEPS.start) % SHARED_BATCH_PERIOD]
 
 
 def list_trained_row_counts(

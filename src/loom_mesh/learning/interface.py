@@ -76,10 +76,10 @@ class Learner(Protocol):
     def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
         """Return the robust average of one slice of sketches or of partial averages. Malformed inputs are ignored."""
 
-    def prefetch_batches(self, checkpoint: Checkpoint) -> None:
+    def prefetch_batches(self, checkpoint: Checkpoint, settings: EpochSettings) -> None:
         """Download the shared batches of the deltas that follow `checkpoint`, so that those need no mirror."""
 
-    def refresh_factors(self, parent: Checkpoint) -> Arrays:
+    def refresh_factors(self, parent: Checkpoint, settings: EpochSettings) -> Arrays:
         """Do the part of `apply_delta` that does not depend on the delta. Most epochs have none."""
 
     def apply_delta(
@@ -87,7 +87,7 @@ class Learner(Protocol):
     ) -> Checkpoint:
         """Return the next checkpoint, which is finite and reloadable whatever `delta` holds.
 
-        `factors` is `refresh_factors(parent)`, if the caller has it. An empty delta reads no training data.
+        `factors` is `refresh_factors(parent, settings)`, if known. An empty delta reads no training data.
         """
 
     def serialize_checkpoint(self, checkpoint: Checkpoint) -> Iterator[bytes | memoryview]:

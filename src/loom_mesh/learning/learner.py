@@ -18,6 +18,7 @@ from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.learning import hyperparameters as rules
 from loom_mesh.learning.averaging import compute_robust_average
 from loom_mesh.learning.checkpoint import CheckpointCodec
+from loom_mesh.learning.data.batch_cache import BatchCache
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
@@ -75,6 +76,7 @@ class SketchLearner:
         thread_count: int = 1,  # For the work on different matrices and slices. It does not change the bits.
         load_initial_weights: Callable[[], Mapping[str, FloatArray]] | None = None,  # By default they are random.
         open_task_data: Callable[[DataConfig], Dataset] | None = None,  # Opens `EpochSettings.data`.
+        batch_cache: BatchCache | None = None,  # Keeps the repeated shared batches across restarts.
     ) -> None:
         self.model, self.training, self.pipeline_depth = model, training, pipeline_depth
         self.dataset, self.backend = dataset, backend
@@ -85,7 +87,9 @@ class SketchLearner:
         self._map_jobs = create_job_mapper(thread_count)
         # A device that needs recomputation has no memory for two jobs' activations.
         self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
-        self._get_shared_batch = functools.lru_cache(PREFETCHED_STEP_COUNT)(self._sample_shared_batch)
+        self._batch_cache = batch_cache
+        self._get_repeated_batch = functools.cache(self._sample_shared_batch)
+        self._get_later_batch = functools.lru_cache(PREFETCHED_STEP_COUNT)(self._sample_shared_batch)  # Protocol 1.
         self._first_factors: tuple[NDArray[Any], Arrays] | None = None  # Keyed by a `step_count` tensor.
 
     def create_initial_checkpoint(self) -> Checkpoint:
@@ -109,7 +113,7 @@ class SketchLearner:
             raise ValueError(f"{task.epoch=} does not train on {base.epoch=} at depth {self.pipeline_depth}")
         if residual and residual.epoch != task.epoch - 1:
             raise ValueError(f"{residual.epoch=} is not the epoch before {task.epoch=}")
-        base, settings = self._add_first_factors(base), task.settings
+        base, settings = self._add_first_factors(base, task.settings), task.settings
         batches = self._sample_task_batches(task)
         with self._memory_lock:
             results = self._train_matrices(base, task, residual, batches)
@@ -126,19 +130,21 @@ class SketchLearner:
         byte_limit = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
         return encode_slice(settings, self._average_slices(settings, [inputs])[0][0], byte_limit)
 
-    def prefetch_batches(self, checkpoint: Checkpoint) -> None:
+    def prefetch_batches(self, checkpoint: Checkpoint, settings: EpochSettings) -> None:
         step_count = checkpoint.tensors["step_count"].item()
-        for step_index in filter(rules.has_shared_batch, range(step_count, step_count + PREFETCHED_STEP_COUNT)):
-            self._get_shared_batch(step_index)
+        steps = *range(step_count, step_count + PREFETCHED_STEP_COUNT), *rules.REPEATED_STEPS
+        for step_index in filter(rules.has_shared_batch, steps):
+            self._get_shared_batch(step_index, settings)
 
-    def refresh_factors(self, parent: Checkpoint) -> Arrays:
+    def refresh_factors(self, parent: Checkpoint, settings: EpochSettings) -> Arrays:
         step_count = parent.tensors["step_count"]
         if not rules.has_shared_batch(step_index := step_count.item()):
             return {}
         # The first tasks need these factors too. Empty deltas pass `step_count` on, together with the weights.
         if (cached := self._first_factors) and cached[0] is step_count:
             return cached[1]
-        tokens, sample_index = self._get_shared_batch(step_index), rules.count_earlier_shared_batches(step_index)
+        tokens = self._get_shared_batch(step_index, settings)
+        sample_index = rules.count_earlier_shared_batches(step_index)
         with self._memory_lock:
             factors = compute_factors(self._decoder, parent.tensors, tokens, sample_index, self._map_jobs)
         if step_index == 0 or step_index > self.pipeline_depth:
@@ -153,8 +159,8 @@ class SketchLearner:
         averages = self._average_slices(settings, delta)
         tensors = dict(parent.tensors)
         if any(weight for _, weight in averages):
-            factors = self.refresh_factors(parent) if factors is None else factors
-            parent = self._add_first_factors(parent)
+            factors = self.refresh_factors(parent, settings) if factors is None else factors
+            parent = self._add_first_factors(parent, settings)
             tensors = {**parent.tensors, **factors, "step_count": parent.tensors["step_count"] + 1}
             for results in self._step_matrices(parent, settings, averages):
                 tensors |= results
@@ -179,12 +185,20 @@ class SketchLearner:
         with self._memory_lock:
             return self._decoder.compute_loss(self._decoder.upload_weights(weights), tokens)
 
+    def _get_shared_batch(self, step_index: int, settings: EpochSettings) -> IntegerArray:
+        step_index = rules.get_batch_step(step_index, settings)
+        return (self._get_repeated_batch if step_index < rules.REPEATED_STEPS.stop else self._get_later_batch)(
+            step_index
+        )
+
     def _sample_shared_batch(self, step_index: int) -> IntegerArray:
         count = rules.count_shared_sequences(self.model, self.training)
         if step_index == 0:
             count = max(count, rules.get_micro_batch_size(self.model, self.training))
-        seed = b"shared/%d/%d" % (self.training.seed, step_index)
-        return self.dataset.sample_batch(seed, count, self.model.sequence_length)
+        request = b"shared/%d/%d" % (self.training.seed, step_index), count, self.model.sequence_length
+        if self._batch_cache and step_index < rules.REPEATED_STEPS.stop:
+            return self._batch_cache.load_batch(step_index, request, lambda: self.dataset.sample_batch(*request))
+        return self.dataset.sample_batch(*request)
 
     def _sample_task_batches(self, task: Task) -> list[IntegerArray]:
         """Return the batch of each local step."""
@@ -196,11 +210,11 @@ class SketchLearner:
         tokens = dataset.sample_task_batch(task.batch_seed, task.first_sequence_index, task.group, *shape)
         return np.array_split(tokens[:count], min(count, step_count))
 
-    def _add_first_factors(self, checkpoint: Checkpoint) -> Checkpoint:
+    def _add_first_factors(self, checkpoint: Checkpoint, settings: EpochSettings) -> Checkpoint:
         """A checkpoint is created without training data, so it lacks its factors until its first step."""
         if checkpoint.tensors["step_count"].item():
             return checkpoint
-        tensors = {**checkpoint.tensors, **self.refresh_factors(checkpoint)}
+        tensors = {**checkpoint.tensors, **self.refresh_factors(checkpoint, settings)}
         for matrix in self._matrices:
             tensors[f"{matrix.name}/forecasts"] = np.stack([create_forecast(tensors, matrix)] * self.pipeline_depth)
         return Checkpoint(checkpoint.epoch, tensors)

@@ -7,6 +7,7 @@ from threadpoolctl import threadpool_limits
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.exact.backends import select_backend
+from loom_mesh.learning.data.batch_cache import BatchCache
 from loom_mesh.learning.data.config import DataConfig, DataError, DataUnavailableError
 from loom_mesh.learning.data.dataset import DataLocations, StoredLocations, list_overrides, open_dataset
 from loom_mesh.learning.data.sampling import Dataset
@@ -64,6 +65,7 @@ def create_learner(
         except (DataError, OSError) as error:
             raise DataUnavailableError(f"cannot use the run's new data: {error}", NEW_DATA_RETRY_SECONDS) from error
 
+    may_use_mirror = config.data.source == "shards"
     return SketchLearner(
         config.model,
         config.training,
@@ -74,4 +76,5 @@ def create_learner(
         thread_count=min(cpu_thread_count, MAX_LEARNER_THREAD_COUNT),
         load_initial_weights=load_weights,
         open_task_data=open_task_data,
+        batch_cache=BatchCache(cache_directory, config.data) if cache_directory and may_use_mirror else None,
     )

@@ -130,8 +130,9 @@ class Trainer:
                 current.cancellation.set()
         if not self._is_prefetching:
             self._is_prefetching = True
+            settings = tip.state.assignments[0].settings
             self._outbox.submit_job(
-                JobQueue.DATA, lambda: self._learner.prefetch_batches(tip.checkpoint), self._handle_prefetch
+                JobQueue.DATA, lambda: self._learner.prefetch_batches(tip.checkpoint, settings), self._handle_prefetch
             )
 
     def add_tentative_tip(self, tip: Tip) -> None:

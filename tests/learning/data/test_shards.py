@@ -26,9 +26,12 @@ from loom_mesh.learning.data.dataset import (
     pin_data_config,
 )
 from loom_mesh.learning.data.prepare import prepare_shards
+from loom_mesh.learning.epoch_settings import EpochSettings, RateSchedule
 from loom_mesh.learning.export import hash_weights_file, write_weights_file
+from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.model import initialize_weights
 from loom_mesh.learning.model_config import MODEL_PRESETS, split_llama_tensors
+from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.node.learner_setup import create_learner
 
 SHARD_BYTES = 600_000  # More than one block of hashes, and not a multiple of the block size.
@@ -283,6 +286,58 @@ def test_cache_serves_a_restart_during_an_outage_and_its_damage_is_a_miss(config
     for path in (tmp_path / "cache").iterdir():
         path.write_bytes(b"damaged")
     assert np.array_equal(read_window(), expected_window)
+
+
+def test_shared_batches_outlast_their_cached_blocks_for_a_restart_in_an_outage(config, mirror, tmp_path):
+    run, cache_path = RunConfig(model=MODEL_PRESETS["tiny"], data=config), tmp_path / "cache"
+    settings = EpochSettings(1, 1, 1000, 0, 0, 8, final_epoch=RateSchedule(None, 0))
+
+    def compute_factors(run):
+        learner = create_learner(run, mirror.url, "cpu", cache_directory=cache_path)
+        tensors = {**learner.create_initial_checkpoint().tensors, "step_count": np.array([1000])}
+        learner.prefetch_batches(checkpoint := Checkpoint(1000, tensors), settings)
+        return {name: tensor.tobytes() for name, tensor in learner.refresh_factors(checkpoint, settings).items()}
+
+    expected_factors = compute_factors(run)
+    (cache_path / "blocks-v1").unlink()
+    mirror.transform_response = lambda *_: (503, {}, b"")
+    assert compute_factors(run) == expected_factors
+    mirror.transform_response = lambda *response: response
+    for path in cache_path.glob("batch-*"):
+        path.write_bytes(path.read_bytes()[:-4] + bytes(4))
+    assert compute_factors(run) == expected_factors
+    assert compute_factors(msgspec.structs.replace(run, training=TrainingConfig(seed=1))) != expected_factors
+
+
+def measure_reads(clock, read_seconds, failing_index=None):
+    """Return the seconds that 1,000 reads spend at each mirror."""
+    store, totals = file_store.ReplicatedStore(["http://127.0.0.1/0", "http://127.0.0.1/1"]), [0, 0]
+
+    def read_data(mirror):
+        index = int(mirror.location[-1])
+        totals[index] += read_seconds[index]
+        clock.sleep(read_seconds[index])
+        if index == failing_index:
+            raise DataUnavailableError("timeout", is_temporary=True)
+
+    for _ in range(1000):
+        store.read_verified(read_data)
+    return totals
+
+
+@pytest.mark.parametrize("fast_seconds", [0.1, 2])
+def test_slow_mirror_gives_way_to_a_faster_one(clock, fast_seconds):
+    slow_total, fast_total = measure_reads(clock, [15, fast_seconds])
+    assert 0 < slow_total <= 0.2 * fast_total
+
+
+def test_first_mirror_is_kept_while_it_is_fast(clock):
+    assert measure_reads(clock, [0.3, 0.1])[1] == 0
+
+
+def test_slow_mirror_rarely_gives_way_to_one_that_times_out(clock):
+    slow_total, failing_total = measure_reads(clock, [1, 20], failing_index=1)
+    assert failing_total <= 0.05 * slow_total
 
 
 def test_credentials_are_sent_but_neither_printed_nor_pinned(config, mirror):

@@ -25,6 +25,7 @@ MIN_HTTP_BYTES_PER_SECOND = 10_000
 MIN_BACKOFF_SECONDS = 0.25
 MAX_BACKOFF_SECONDS = 30.0
 MAX_RETRY_AFTER_SECONDS = 600.0
+SLOW_READ_SECONDS = 0.5  # After a longer read, the other mirrors get their turn.
 RETRY_TIMEOUT_SECONDS = 3.0  # A read starts no further attempt after this time.
 
 Result = TypeVar("Result")
@@ -101,12 +102,19 @@ class HttpStore:
 FileStore = DirectoryStore | HttpStore
 
 
+def _compute_demotion_end(start_time: float, end_time: float) -> float:
+    """A mirror that is slow or times out may take only a tenth of the time that the next one could use."""
+    return end_time + min(9 * (end_time - start_time), MAX_RETRY_AFTER_SECONDS)
+
+
 class _Backoff:
     """Exponential backoff with jitter for one mirror. Concurrent requests that fail together count once."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self.demotion_end_time = -math.inf  # Until then, the other mirrors are tried first.
+        self.slow_end_time = -math.inf  # The same after a slow read that succeeded.
+        self.failure_time = -math.inf  # Of the latest read, if it failed.
         self._delay_seconds, self._retry_time, self._message = 0.0, -math.inf, ""
         self._is_temporary = False
 
@@ -118,7 +126,9 @@ class _Backoff:
             except (OSError, DataError) as error:
                 self._record_failure(error, start_time)
             else:
-                self._delay_seconds = 0.0
+                self._delay_seconds, self.failure_time = 0.0, -math.inf
+                if (end_time := time.monotonic()) - start_time > SLOW_READ_SECONDS:
+                    self.slow_end_time = max(self.slow_end_time, _compute_demotion_end(start_time, end_time))
                 return result
         raise DataUnavailableError(self._message, max(0.0, self._retry_time - time.monotonic()), self._is_temporary)
 
@@ -130,8 +140,7 @@ class _Backoff:
             self._is_temporary = getattr(error, "is_temporary", False)
             requested_seconds = error.retry_after_seconds if isinstance(error, DataUnavailableError) else 0.0
             delay_seconds = max(self._delay_seconds * random.uniform(0.5, 1), requested_seconds)
-            # A mirror that times out may take only a tenth of the time that the next one could use.
-            self.demotion_end_time = end_time + min(9 * (end_time - start_time), MAX_RETRY_AFTER_SECONDS)
+            self.demotion_end_time, self.failure_time = _compute_demotion_end(start_time, end_time), end_time
             self._retry_time = max(self._retry_time, end_time + delay_seconds)
 
 
@@ -151,8 +160,7 @@ class ReplicatedStore:
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
         while True:
             errors = []
-            demoted = {store for store, item in self._backoffs.items() if time.monotonic() < item.demotion_end_time}
-            for store in sorted(self._stores, key=demoted.__contains__):
+            for store in self._sort_stores():
                 try:
                     backoff = self._backoffs.get(store)
                     return backoff.attempt_read(functools.partial(read_data, store)) if backoff else read_data(store)
@@ -165,6 +173,17 @@ class ReplicatedStore:
                     raise failure
                 logger.warning("%r; retrying for up to %.0f s", str(failure), end_time - time.monotonic())
             time.sleep(failure.retry_after_seconds)
+
+    def _sort_stores(self) -> list[FileStore]:
+        """A slow mirror precedes one that has failed within `MAX_RETRY_AFTER_SECONDS`, which may time out again."""
+        now = time.monotonic()
+        has_slow_mirror = any(now < item.slow_end_time for item in self._backoffs.values())
+        failure_seconds = MAX_RETRY_AFTER_SECONDS if has_slow_mirror else 0
+        ranks = {
+            store: (now < item.demotion_end_time, max(now, item.slow_end_time, item.failure_time + failure_seconds))
+            for store, item in self._backoffs.items()
+        }
+        return sorted(self._stores, key=lambda store: ranks.get(store, (False, now)))
 
 
 def combine_errors(errors: Sequence[Exception]) -> DataUnavailableError:

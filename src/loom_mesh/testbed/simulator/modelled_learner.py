@@ -48,10 +48,10 @@ class HashLearner:
         byte_count = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
         return _expand_hash(byte_count, "merge", inputs)
 
-    def prefetch_batches(self, checkpoint: Checkpoint) -> None:
+    def prefetch_batches(self, checkpoint: Checkpoint, settings: EpochSettings) -> None:
         """This learner reads no data."""
 
-    def refresh_factors(self, parent: Checkpoint) -> Arrays:
+    def refresh_factors(self, parent: Checkpoint, settings: EpochSettings) -> Arrays:
         return {}
 
     def apply_delta(

@@ -73,10 +73,10 @@ class SharedLearner:
         self.cost.seconds += self._config.merge_seconds
         return self._merge_slices(settings, tuple(inputs), is_last_round)
 
-    def prefetch_batches(self, checkpoint: Checkpoint) -> None:
+    def prefetch_batches(self, checkpoint: Checkpoint, settings: EpochSettings) -> None:
         """The simulated data is always available."""
 
-    def refresh_factors(self, parent: Checkpoint) -> Arrays:
+    def refresh_factors(self, parent: Checkpoint, settings: EpochSettings) -> Arrays:
         """`apply_delta` computes the factors, once for all nodes."""
         return {}
 
