@@ -26,6 +26,13 @@ def test_founders_with_empty_disks_do_not_finalize_epoch_one_again(node_count, r
         assert "--peer" in status.stall_reason and "--first-start" in status.stall_reason
 
 
+def test_founders_behind_symmetric_nats_vote_although_the_only_public_node_has_lost_its_disk(restart_with_empty_disk):
+    settings = {"outbound_only_fraction": 7 / 8, "symmetric_nat_fraction": 2 / 7, "stall_seconds": 400}
+    simulation = Simulation(create_small_config(node_count=8, **settings))
+    restart_with_empty_disk(simulation, *(host for host in simulation.hosts if not host.link.is_outbound_only))
+    assert simulation.run_to_epoch(3)
+
+
 def test_founder_whose_log_is_ahead_of_its_ledger_is_not_caught_up():
     simulation = Simulation(create_small_config(node_count=1))
     assert simulation.run_to_epoch(5)

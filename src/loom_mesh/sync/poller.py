@@ -275,7 +275,17 @@ class Poller:
         ledger, idle_seconds = self._ledger, self._outbox.time() - self._ledger_progress[1]
         is_downloading = idle_seconds < DOWNLOAD_TIMEOUT * self._local.timing.epoch_seconds
         latest_epoch = max(ledger.certified_epoch, ledger.reported_epoch if is_downloading else 0)
-        return latest_epoch > ledger.state.epoch + MAX_BASE_LAG_EPOCHS or not self._has_known_epochs()
+        is_known = self._has_known_epochs() or self._is_empty_ledger_witnessed()
+        return latest_epoch > ledger.state.epoch + MAX_BASE_LAG_EPOCHS or not is_known
+
+    def _is_empty_ledger_witnessed(self) -> bool:
+        """Return whether this node has no vote log, but founders that every quorum includes have no block either.
+
+        It must then answer polls, since it may be the only peer of the founders behind a symmetric NAT.
+        """
+        ledger, min_time = self._ledger, self._outbox.time() - get_lifetime_seconds(self._local)
+        is_empty = not (ledger.estimate_latest_epoch() or ledger.certified_epoch)
+        return is_empty and self._get_log_epoch() is None and not self._count_missing_witnesses(min_time)
 
     def _may_end_catch_up_unconfirmed(self) -> bool:
         """The vote log makes a vote on any ledger safe, so unreachable or lying peers must not prevent one."""
