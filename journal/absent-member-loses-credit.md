@@ -24,7 +24,7 @@ More never protected it, because a captured group can attest the true commitment
 per account, at least 256, and then drops the earliest. With 4,000 nodes and 30% of them crashing for good each hour, that is after
 three hours or more.
 
-**Still open.** That limit, and a node that returns only after the run has finished or was migrated.
+[A later fix](archived-credit.md) removes that limit, and covers a node that returns after the run has finished or was migrated.
 
 **Result.** On real processes, a killed node had credit 20 for 23 tasks, and 23 after it returned 80 epochs later.
 

@@ -7,7 +7,7 @@ restart ended a true one.
 
 **Fix.** The baseline is measured and stored. A first loss above the uniform one is compared with epoch 0; a margin of 20%
 there hid a divergence after an adoption, as a further tester found. An
-adoption starts a new baseline. Open: a newcomer misses an earlier mild rise, and its status calls that time unknown.
+adoption starts a new baseline. A newcomer [asks its peers](divergence-before-first-start.md) about earlier losses.
 
 **Test.** `test_first_loss_slightly_above_uniform_does_not_hide_a_divergence`,
 `test_high_first_loss_is_compared_with_the_initial_one`,

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from loom_mesh.api import monitor
 from loom_mesh.api.history import History
 from loom_mesh.api.http_client import fetch_json, stream_response
+from loom_mesh.api.loss_baseline import BASELINE_KEY
 from loom_mesh.api.metrics import format_metrics
 from loom_mesh.api.monitor import Monitor, limit_time_share
 from loom_mesh.api.status import NodeStatus
@@ -17,6 +18,7 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
 from loom_mesh.cli.main import main
 from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.network.messages import LossReport
 
 
 @pytest.fixture(autouse=True)
@@ -144,11 +146,21 @@ def test_mild_divergence_raises_the_alarm_after_a_restart(create_stored_chain, s
     assert [asyncio.run(evaluate_next_epoch()) for _ in range(2)] == [[], ["divergence"]]
 
 
-@pytest.mark.xfail(strict=True, reason="a node knows no loss from before its first evaluation")
-def test_newcomer_detects_an_earlier_mild_divergence(create_stored_chain, start_api, monkeypatch):
-    chain, losses = create_stored_chain().append_epochs(1), [2.0, 3.0]
-    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
-    assert measure_alarms(chain, start_api) == ["divergence"]
+@pytest.mark.parametrize(("peer_loss", "expected_alarms"), [(2.0, ["divergence"]), (2.9, [])])
+def test_newcomer_detects_an_earlier_mild_divergence(create_stored_chain, monkeypatch, peer_loss, expected_alarms):
+    chain = create_stored_chain().append_epochs(2)
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)
+
+    async def get_alarms(*surveys):
+        monitor = Monitor(chain, chain.learner, iter(surveys).__next__)
+        async with monitor.follow_tip(1), asyncio.timeout(60):
+            while not (monitor._losses and (chain.archive.read_value(BASELINE_KEY, dict) or {}).get("is_complete")):
+                await asyncio.sleep(0.01)
+            assert monitor.get_status().training.first_loss_epoch == 0
+            return list(monitor.get_status().training.alarms)
+
+    assert asyncio.run(get_alarms(None, [LossReport(0, peer_loss, 0)])) == expected_alarms
+    assert asyncio.run(get_alarms([])) == expected_alarms  # After a restart at which no peer answers.
 
 
 def test_nan_logits_raise_the_alarm(create_stored_chain, start_api, monkeypatch):

@@ -92,13 +92,3 @@ def test_key_proves_its_tasks_once_after_its_account_has_expired(chain):
         assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
     append_blocks(chain, retained_credit.CLAIM_BLOCK_COUNT)
     assert not chain.state.absentees and min(epoch for _, epoch in chain.state.merged_results) > 100
-
-
-@pytest.mark.xfail(strict=True, reason="no block follows the end of a run, so an absent member cannot prove its tasks")
-def test_run_finishes_without_unclaimed_tasks(create_chain):
-    chain = create_chain(final_epoch=6)
-    append_blocks(chain, 4)
-    chain.append_block(chain.create_departure(0))
-    while not chain.state.is_finished and chain.state.epoch < 100:
-        chain.append_block(is_empty=True)
-    assert chain.state.credits[0] or not retained_credit.get_retained_tasks(chain.state, 0)

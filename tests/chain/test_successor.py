@@ -16,9 +16,9 @@ from loom_mesh.migration.successor import inherit_current_run, replace_config
 
 EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "upgrade"}
 CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit_periods", "pending_steering"}
+CONVERTED_FIELDS |= {"merged_results", "absentees", "archived_tasks"}
 RESET_FIELDS = {
     "a successor starts with protocol 2": {"has_left_protocol_1"},
-    "the migration settles the credit periods": {"merged_results", "absentees"},
     "the successor is a new chain": {"epoch", "block_hash", "history_peaks", "beacon"},
     "its founders are a new registry": {
         "registry",

@@ -14,6 +14,7 @@ import msgspec
 from loom_mesh.api import views
 from loom_mesh.api.history import History, NodeView, RetiredRunView
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response
+from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.chain.state import ChainState
 from loom_mesh.learning.interface import Learner, count_checkpoint_bytes
 from loom_mesh.migration.released_archive import ReleasedArchive
@@ -69,7 +70,10 @@ class ChainRoutes:
                 return await self.run_job(lambda: self._read_blob(digest))
             case ["v1", "credits", epoch]:
                 old_state = await self._load_state(self._parse_epoch(epoch, state), state, resources)
+                old_state = await self.run_job(functools.partial(add_late_credit, self._node.archive, old_state))
                 return await self.run_job(lambda: create_json_response(views.describe_credits(old_state)))
+            case ["v1", "late-proofs"]:
+                return Response(msgspec.msgpack.encode(await self.run_job(self._node.archive.read_late_proofs)))
         return None
 
     def _parse_epoch(self, text: str, state: ChainState) -> int:

@@ -13,11 +13,12 @@ from numpy.typing import NDArray
 
 from loom_mesh.api.http_client import ApiError, fetch_json, stream_response
 from loom_mesh.api.views import CheckpointView, CreditsView, describe_checkpoint, describe_credits
+from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.light_client import decode_parent_state
-from loom_mesh.chain.records import Block, LedgerEntry
+from loom_mesh.chain.records import Block, LateProof, LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs
@@ -57,6 +58,10 @@ class RemoteArchive:
 
     def read_history_path(self, epoch: int) -> list[bytes]:
         return decode_value(self._fetch_bytes(epoch, "proof", MAX_PROOF_BYTES), list[bytes]) or []
+
+    def read_late_proofs(self) -> list[LateProof]:
+        data = b"".join(stream_response(self.url, "/v1/late-proofs", MAX_STATE_BYTES, WEIGHTS_TIMEOUT_SECONDS))
+        return decode_value(data, list[LateProof]) or []
 
     def _fetch_bytes(self, epoch: int, route: str, max_bytes: int) -> bytes:
         path = f"/v1/checkpoints/{epoch}/{route}"
@@ -137,7 +142,7 @@ class MeshClient:
 
     def fetch_credits(self) -> CreditsView:
         """Return the credit ledger of the latest verified state."""
-        return describe_credits(self._client.read_state(self.fetch_checkpoint().epoch))
+        return describe_credits(add_late_credit(self._archive, self._client.read_state(self.fetch_checkpoint().epoch)))
 
     def download_weights(self, path: str | Path, epoch: int | None = None) -> CheckpointView:
         """Stream a checkpoint to a safetensors file, which appears only if it matches the block's `weights_root`.

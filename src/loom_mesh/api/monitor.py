@@ -5,19 +5,20 @@ import contextlib
 import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.api.history import History, NodeView
+from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingStatus, describe_activity
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
+from loom_mesh.network.messages import LossReport
 
 SAMPLE_INTERVAL_SECONDS = 0.25
 RATE_SAMPLE_COUNT = 32
@@ -33,7 +34,7 @@ DIVERGENCE_RATIO = 1.2
 MAX_REPORTED_LOSS = 1e6  # Stands for a loss that is not finite, which JSON cannot hold.
 EMPTY_BLOCK_ALARM_COUNT = 6
 UNIFORM_LOSS_TOLERANCE = 1e-6
-BASELINE_KEY = "loss_baseline"
+SURVEY_INTERVAL_SECONDS = 0.5  # Or an epoch, if that is longer.
 
 
 class _Sample(NamedTuple):
@@ -41,14 +42,6 @@ class _Sample(NamedTuple):
     epoch: int
     token_count: int
     epoch_seconds: float
-
-
-class _LossBaseline(msgspec.Struct, frozen=True):
-    """What the divergence alarm compares with. It is stored, so that a restart does not end an alarm."""
-
-    first_epoch: int
-    lowest_loss: float
-    adoption_epoch: int  # Adopted weights may have a higher loss, so they start a new baseline.
 
 
 def select_loss_epochs(latest_epoch: int) -> range:
@@ -65,14 +58,17 @@ async def limit_time_share(share: float) -> AsyncIterator[None]:
 
 
 class Monitor:
-    def __init__(self, node: NodeView, learner: Learner) -> None:
-        self.node, self.learner = node, learner
+    def __init__(
+        self, node: NodeView, learner: Learner, survey_losses: Callable[[], list[LossReport] | None] = list
+    ) -> None:
+        """`survey_losses` asks further peers for their baselines, and returns None until it has their reports."""
+        self.node, self.learner, self._survey_losses = node, learner, survey_losses
         self._config = node.archive.rules.genesis.config
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="evaluation")
         self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._losses: dict[int, float] = {}
         self._uniform_loss = math.log(self._config.model.vocabulary_size)
-        self._baseline = node.archive.read_value(BASELINE_KEY, _LossBaseline)
+        self._baseline = node.archive.read_value(BASELINE_KEY, LossBaseline)
         self._probe_epoch, self._lowest_probe_loss = 0, self._uniform_loss
         self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
         self._error: str | None = None
@@ -97,7 +93,8 @@ class Monitor:
         loss_epoch = max(self._losses, default=None)
         loss = None if loss_epoch is None else self._losses[loss_epoch]
         alarms: dict[Alarm, str] = {}
-        lowest_loss = self._baseline.lowest_loss if self._baseline else math.inf
+        baseline = self._baseline.combine_losses() if self._baseline else None
+        lowest_loss = baseline.lowest_loss if baseline else math.inf
         if loss == MAX_REPORTED_LOSS:
             alarms["divergence"] = (
                 f"the model diverges: its outputs are not finite at epoch {loss_epoch}; tell the run's operator"
@@ -119,7 +116,7 @@ class Monitor:
             state.merged_token_count,
             merged_share=sum(merged_counts) / update_count if update_count else None,
             alarms=alarms,
-            first_loss_epoch=self._baseline.first_epoch if self._baseline else None,
+            first_loss_epoch=baseline.first_epoch if baseline else None,
         )
         if len(self._samples) > 1 and status.phase not in ("finished", "banned", "syncing"):
             first = self._samples[0]
@@ -156,6 +153,8 @@ class Monitor:
     async def _sample_tips(self, loss_interval_epochs: int) -> None:
         epoch, evaluation, probe = None, None, None
         async with asyncio.TaskGroup() as tasks:
+            if loss_interval_epochs:
+                tasks.create_task(self._complete_baseline(loss_interval_epochs))
             while True:
                 await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
                 if epoch == self.node.tip.state.epoch:
@@ -173,6 +172,15 @@ class Monitor:
                     evaluation = tasks.create_task(self._evaluate_within_time_share())
                 elif is_due and epoch >= self._probe_epoch + PROBE_INTERVAL_EPOCHS and (probe is None or probe.done()):
                     self._probe_epoch, probe = epoch, tasks.create_task(self._probe_divergence(self.node.tip))
+
+    async def _complete_baseline(self, loss_interval_epochs: int) -> None:
+        """The loss may have had its minimum while this node was not running."""
+        while not (self._losses and self._baseline):
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+        has_missed_epochs = min(self._losses) > self._baseline.adoption_epoch + loss_interval_epochs
+        while (reports := self._survey_losses() if has_missed_epochs else []) is None:
+            await asyncio.sleep(max(SURVEY_INTERVAL_SECONDS, self.node.get_status().epoch_seconds))
+        await self._store_baseline(self._baseline.add_reports(reports))
 
     def _add_sample(self, sample: _Sample) -> None:
         """A stall that has ended says nothing about the current rate."""
@@ -246,13 +254,20 @@ class Monitor:
             with contextlib.suppress(ChainError, OSError):  # The loss has either risen, or started even higher.
                 initial = await loop.run_in_executor(self._executor, archive.read_nearest_snapshot, self.learner, 0)
                 loss = min(loss, await self._compute_loss(initial, VALIDATION_TOKEN_COUNT) or loss)
-        previous, baseline = self._baseline, _LossBaseline(epoch, loss, adoption_epoch)
+        previous, baseline = self._baseline, LossBaseline(epoch, loss, adoption_epoch)
         if previous and previous.adoption_epoch == adoption_epoch:
-            baseline = _LossBaseline(min(epoch, previous.first_epoch), min(loss, previous.lowest_loss), adoption_epoch)
+            baseline = replace(
+                previous, first_epoch=min(epoch, previous.first_epoch), lowest_loss=min(loss, previous.lowest_loss)
+            )
+        elif previous:
+            baseline = replace(baseline, is_complete=previous.is_complete and bool(self._losses))
         if baseline != previous and not (previous and previous.adoption_epoch > adoption_epoch):
-            self._baseline, records = baseline, {BASELINE_KEY: msgspec.msgpack.encode(baseline)}
-            with contextlib.suppress(OSError):  # The node reports a failing disk itself.
-                await loop.run_in_executor(self._executor, archive.store.write_batch, records)
+            await self._store_baseline(baseline)
+
+    async def _store_baseline(self, baseline: LossBaseline) -> None:
+        self._baseline, write_values = baseline, self.node.archive.write_values
+        with contextlib.suppress(OSError):  # The node reports a failing disk itself.
+            await asyncio.get_running_loop().run_in_executor(self._executor, write_values, {BASELINE_KEY: baseline})
 
     async def _evaluate_tip(self, tip: Tip) -> None:
         if (loss := await self._compute_loss(tip, VALIDATION_TOKEN_COUNT)) is None:

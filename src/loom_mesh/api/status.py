@@ -25,7 +25,9 @@ class TrainingStatus(Struct, frozen=True):
     merged_share: float | None = None  # Of the updates of the latest epochs.
     remaining_seconds: float | None = None
     alarms: dict[Alarm, str] = {}
-    first_loss_epoch: int | None = None  # Of this node's first evaluation. An earlier rise of the loss is unknown.
+    first_loss_epoch: int | None = (
+        None  # Of the first evaluation by this node or its peers. Earlier losses are unknown.
+    )
 
 
 class NodeStatus(Struct, frozen=True):

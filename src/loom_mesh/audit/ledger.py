@@ -7,7 +7,7 @@ from typing import Protocol, TypeAlias
 from loom_mesh.audit.delta_restorer import DeltaRestorer
 from loom_mesh.audit.light_client import LedgerSource, LightClient
 from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
-from loom_mesh.chain.records import AdoptWeights, LedgerEntry, list_part_digests
+from loom_mesh.chain.records import AdoptWeights, LateProof, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Checkpoint, Learner
@@ -21,6 +21,8 @@ class ChainSource(LedgerSource, Protocol):
     """An `Archive` or a `RemoteArchive`."""
 
     def read_latest_epoch(self) -> int: ...
+
+    def read_late_proofs(self) -> list[LateProof]: ...
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         """Return the bytes that hash to `digest`."""
@@ -43,6 +45,13 @@ def iterate_ledger(
 
 def load_verified_state(source: ChainSource, epoch: int) -> ChainState:
     return LightClient(source).read_state(epoch)
+
+
+def add_late_credit(source: ChainSource, state: ChainState) -> ChainState:
+    """Verify and credit the proofs that `source` has received since the end of the run, if `state` is its last."""
+    if not (state.is_finished and state.has_protocol_2):
+        return state
+    return source.rules.apply_late_proofs(state, source.read_late_proofs())[0]
 
 
 def iterate_checkpoints(

@@ -13,11 +13,13 @@ from loom_mesh.chain.planner import Plan, create_plan, validate_group_count
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, Reachability
 from loom_mesh.chain.records import (
     AdoptWeights,
+    ArchivedTasks,
     Authority,
     Digest,
     ExpiredAccount,
     Identity,
     Index,
+    KeyHash,
     NodeAddress,
     Profile,
     PublicKey,
@@ -62,6 +64,7 @@ class InheritedState(Struct, frozen=True, forbid_unknown_fields=True):
     first_sequence_index: int = 0
     merged_token_count: int = 0
     is_finished: bool = False
+    archived_tasks: tuple[tuple[KeyHash, tuple[ArchivedTasks, ...]], ...] | UnsetType = UNSET
 
 
 def create_default_inheritance(config: RunConfig, admission_key: bytes) -> InheritedState:

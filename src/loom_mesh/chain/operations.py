@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import WITNESS_COUNT
+from loom_mesh.chain.archived_credit import remove_proved_tasks
 from loom_mesh.chain.audit_cases import JURY_SIZE, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.credit import apply_receipt
@@ -27,6 +28,7 @@ from loom_mesh.chain.records import (
     Forgery,
     Join,
     Kind,
+    LateProof,
     Operation,
     PaceDeclaration,
     Presence,
@@ -65,6 +67,7 @@ MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Absence: 2 * WITNESS_COUNT,
     Receipt: 16,
     ResultProof: 64,
+    LateProof: 64,
     Equivocation: 4,
     FalseResult: 16,
     Verdict: JURY_SIZE,
@@ -118,6 +121,17 @@ class StateEditor:
         state = replace(self._state, credit_periods=periods, audits=self._audits, pending_steering=tuple(pending))
         return self._registry.build_state(state, leader)
 
+    def apply_late_proof(self, proof: LateProof) -> bool:
+        if (result := remove_proved_tasks(self._state, proof)) is None:
+            return False
+        self._state, task_count = result
+        self._registry.add_key_credit(proof.key_hash, task_count)
+        return True
+
+    def build_credit_state(self) -> ChainState:
+        """Return the state with the effects of `apply_late_proof` alone."""
+        return self._registry.copy_credit(self._state)
+
     def _dispatch_operation(self, operation: Operation) -> bool:
         match operation:
             case Join():
@@ -134,6 +148,8 @@ class StateEditor:
                 return self._apply_receipt(operation)
             case ResultProof():
                 return self._apply_result_proof(operation)
+            case LateProof():
+                return self.apply_late_proof(operation)
             case Equivocation():
                 return self._apply_equivocation(operation)
             case FalseResult():

@@ -21,6 +21,7 @@ COMMITMENT_BYTES = 8
 PROOF_NODE_BYTES = 16
 KEY_HASH_BYTES = 16
 INVITATION_ID_BYTES = 8
+RUN_PREFIX_BYTES = 8
 MAX_PERIOD_EPOCHS = 40
 MAX_TALLY_LENGTH = 24
 MAX_STEERING_KEY_COUNT = 7
@@ -205,6 +206,25 @@ class ResultProof(Record, frozen=True, tag=61):
     signature: Ed25519Signature
 
 
+class ArchivedTasks(Record, frozen=True):
+    """One key's uncredited tasks in one group. Each affects the results of the later ones."""
+
+    run_prefix: bytes  # Of the id of the run that assigned them.
+    group: Index
+    first_epoch: Index
+    entries: bytes  # See `chain.archived_credit`.
+
+
+class LateProof(Record, frozen=True, tag=62):
+    """Like a `ResultProof`, for `ArchivedTasks`."""
+
+    key_hash: KeyHash
+    epoch: Index
+    group: Index
+    key: Digest
+    signature: Ed25519Signature
+
+
 class Equivocation(Record, frozen=True, tag=4):
     node_id: Index
     topic: Topic
@@ -328,6 +348,7 @@ Operation: TypeAlias = (
     | ProvenJoin
     | Receipt
     | ResultProof
+    | LateProof
     | Equivocation
     | FalseResult
     | Verdict

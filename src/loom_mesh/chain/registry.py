@@ -142,6 +142,17 @@ class RegistryEditor:
         if node_id not in self.banned:
             self._credits[node_id] += update_count
 
+    def add_key_credit(self, key_hash: bytes, update_count: int) -> None:
+        """The key's account may have expired."""
+        if (node_id := self._find_account(key_hash)) is not None:
+            self.add_credit(node_id, update_count)
+        for account in self._expired_accounts.get(key_hash[0], ()):
+            if account.key_hash == key_hash and not account.is_banned:
+                self._replace_expired_account(key_hash, replace(account, credit=account.credit + update_count))
+
+    def copy_credit(self, state: ChainState) -> ChainState:
+        return replace(state, credits=tuple(self._credits), expired_accounts=self._expired_accounts)
+
     def ban_nodes(self, node_ids: Iterable[int], offence: Offence) -> bool:
         bans = {node_id: Ban(offence, self._state.epoch + 1) for node_id in node_ids if node_id not in self.banned}
         self.banned |= bans
@@ -149,9 +160,8 @@ class RegistryEditor:
 
     def ban_key(self, key_hash: bytes) -> None:
         """Ban the key's account. A key without one can then never join, whatever its ticket."""
-        hashes = [hash_public_key(account.identity.public_key) for account in self._accounts]
-        if key_hash in hashes:
-            self.ban_nodes([hashes.index(key_hash)], "removal")
+        if (node_id := self._find_account(key_hash)) is not None:
+            self.ban_nodes([node_id], "removal")
         else:
             bucket = self._expired_accounts.get(key_hash[0], ())
             credit = sum(account.credit for account in bucket if account.key_hash == key_hash)
@@ -194,6 +204,10 @@ class RegistryEditor:
             credits=tuple(self._credits),
         )
         return self.absences.build_state(state, leader)
+
+    def _find_account(self, key_hash: bytes) -> int | None:
+        hashes = (hash_public_key(account.identity.public_key) for account in self._accounts)
+        return next((node_id for node_id, item in enumerate(hashes) if item == key_hash), None)
 
     def _can_register(self, profile: Profile) -> bool:
         if profile.lacks_history and not self._state.has_history_quorum(len(self._registry) + 1):

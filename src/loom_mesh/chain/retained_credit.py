@@ -4,6 +4,7 @@ They are stored by key hash, so they outlive the node's account. See journal/abs
 """
 
 import functools
+import itertools
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Absentee, ChainState, Cred
 ABSENCE_MISS_COUNT = 3  # A shorter absence leaves enough of a period's attempts.
 CLAIM_BLOCK_COUNT = 48  # A retained task expires once its owner has been present at this many blocks.
 MAX_RETAINED_TASK_COUNT = 128  # Per key. One crash leaves at most a period, its attempts and the tasks until eviction.
-MIN_ABSENTEE_LIMIT = 256  # The state holds this many absentees, or one per account, and then deletes the earliest.
+MIN_ABSENTEE_LIMIT = 256  # The state holds this many absentees, or one per account, and then archives the earliest.
 
 _hash_public_key = functools.lru_cache(maxsize=2**16)(hash_public_key)
 
@@ -55,6 +56,10 @@ def _iterate_expired_tasks(
                 yield node_id, RetainedTask(epoch, period.group, CLAIM_BLOCK_COUNT, is_credited)
 
 
+def _find_first_open_epoch(state: ChainState, periods: tuple[CreditPeriod, ...]) -> int:
+    return min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in periods)])
+
+
 def advance_absentees(
     parent: ChainState, state: ChainState, periods: tuple[CreditPeriod, ...]
 ) -> dict[bytes, Absentee]:
@@ -78,6 +83,13 @@ def advance_absentees(
         owner = absentees.get(key_hash := get_key_hash(state, node_id), Absentee(0))
         if task.epoch <= owner.last_epoch or task.is_credited:  # No other state would show that credit.
             absentees[key_hash] = replace(owner, tasks=(*owner.tasks, task)[-MAX_RETAINED_TASK_COUNT:])
-    first_open_epoch = min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in periods)])
-    items = [(key, item) for key, item in absentees.items() if item.tasks or item.last_epoch >= first_open_epoch]
-    return dict(items[-max(MIN_ABSENTEE_LIMIT, len(state.accounts)) :])
+    first_open_epoch = _find_first_open_epoch(state, periods)
+    return {key: item for key, item in absentees.items() if item.tasks or item.last_epoch >= first_open_epoch}
+
+
+def list_displaced_keys(state: ChainState) -> list[bytes]:
+    """Return the earliest absentees beyond the limit, except those with tasks in periods that have not expired."""
+    excess_count = len(state.absentees) - max(MIN_ABSENTEE_LIMIT, len(state.accounts))
+    first_open_epoch = _find_first_open_epoch(state, state.credit_periods)
+    earliest = itertools.islice(state.absentees.items(), max(0, excess_count))
+    return [key_hash for key_hash, item in earliest if item.last_epoch < first_open_epoch]

@@ -11,6 +11,7 @@ from loom_mesh.chain.planner import ExchangePlan
 from loom_mesh.chain.reachability import PeerEntry, PeerTable, is_public
 from loom_mesh.chain.records import (
     AdoptWeights,
+    ArchivedTasks,
     Authority,
     Commitment,
     ExpiredAccount,
@@ -321,6 +322,7 @@ class ChainState(Record, frozen=True, dict=True):
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
     merged_results: dict[tuple[int, int], MergedResult] = msgspec.field(default_factory=dict)  # By group and epoch.
     absentees: dict[bytes, Absentee] = msgspec.field(default_factory=dict)  # By key hash, the earliest absence first.
+    archived_tasks: dict[bytes, tuple[ArchivedTasks, ...]] = msgspec.field(default_factory=dict)  # By key hash.
 
     @property
     def has_protocol_2(self) -> bool:

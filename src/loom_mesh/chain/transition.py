@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
+from loom_mesh.chain.archived_credit import archive_displaced_absentees, archive_open_tasks
 from loom_mesh.chain.assignment import (
     advance_candidates,
     append_assignment,
@@ -25,6 +26,7 @@ from loom_mesh.chain.records import (
     Body,
     ExpiredAccount,
     Kind,
+    LateProof,
     LedgerEntry,
     Manifest,
     Topic,
@@ -132,6 +134,7 @@ class ChainRules:
             pending_steering=inherited_state.pending_steering,
             is_finished=inherited_state.is_finished,
             has_left_protocol_1=upgrade.protocol_version >= 2,
+            archived_tasks=dict(inherited_state.archived_tasks or ()),
         )
         state = replace(state, candidates=state.roster)
         depth = genesis.config.mesh.pipeline_depth
@@ -179,6 +182,12 @@ class ChainRules:
             state = self._apply_operations(state, body, 0).inherit_caches(state)
         return state
 
+    def apply_late_proofs(self, state: ChainState, proofs: Iterable[LateProof]) -> tuple[ChainState, list[LateProof]]:
+        """Return a finished state with the credit of `proofs`, and those that added any. No block commits to it."""
+        editor = StateEditor(self.genesis, self.scheme, archive_open_tasks(self.genesis.run_id, state))
+        accepted = list(filter(editor.apply_late_proof, proofs))
+        return editor.build_credit_state(), accepted
+
     def apply_entry(self, parent: ChainState, entry: LedgerEntry) -> ChainState:
         """Return the state after a verified entry."""
         return self.apply_block(parent, BlockContent(entry.block, entry.body, entry.manifest))
@@ -207,6 +216,7 @@ class ChainRules:
         periods = advance_periods(state.credit_periods, merged.assignment, merged_groups, state.has_protocol_2)
         if state.has_protocol_2:
             state = replace(state, absentees=advance_absentees(parent, state, periods))
+            state = archive_displaced_absentees(self.genesis.run_id, state)
             state = replace(state, merged_results=advance_results(state, periods, merged))
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)

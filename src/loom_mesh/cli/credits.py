@@ -6,6 +6,7 @@ import re
 import sys
 
 from loom_mesh.api.views import describe_credits
+from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.formatting import escape_text
@@ -31,7 +32,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         last_epoch = select_epoch(source, arguments.last_epoch)
         if first_epoch and first_epoch > last_epoch:
             raise ValueError(f"{first_epoch=} is after {last_epoch=}")
-        state = client.read_state(last_epoch)
+        state = add_late_credit(source, client.read_state(last_epoch))
         earlier_accounts = describe_credits(client.read_state(first_epoch - 1)).nodes if first_epoch else []
     earlier_credits = {account.key_hash: account.credit for account in earlier_accounts}
     accounts = describe_credits(state).nodes

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from loom_mesh.audit.ledger import load_verified_state, load_verified_tip
+from loom_mesh.audit.ledger import add_late_credit, load_verified_state, load_verified_tip
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis, Member, Predecessor, create_genesis
 from loom_mesh.chain.planner import check_window_fits
@@ -35,7 +35,7 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     if isinstance(run, ReleasedRun):
         inheritance = inherit_released_run(run.genesis, run.load_ledger(epoch))
     else:
-        inheritance = inherit_current_run(run.rules.genesis, load_verified_state(run, epoch))
+        inheritance = inherit_current_run(run.rules.genesis, add_late_credit(run, load_verified_state(run, epoch)))
     members = inheritance.members
     if not epoch and isinstance(run, Archive) and run.rules.genesis.predecessor:
         members = list(run.rules.genesis.members)  # The previous migration has chosen them.

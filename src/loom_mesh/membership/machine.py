@@ -27,6 +27,7 @@ from loom_mesh.chain.records import (
     FalseResult,
     Forgery,
     Join,
+    LateProof,
     Operation,
     Presence,
     QuorumOperation,
@@ -36,10 +37,11 @@ from loom_mesh.chain.records import (
     Verdict,
 )
 from loom_mesh.chain.registry import count_valid_epochs, verify_departure
-from loom_mesh.chain.retained_credit import get_retained_tasks
+from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
+from loom_mesh.membership.late_proofs import list_archived_epochs
 from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
 from loom_mesh.membership.proofs import estimate_prover_count, has_pending_credit, iterate_due_proofs
 from loom_mesh.membership.registration import (
@@ -100,6 +102,13 @@ class TrainingEnded(Effect):
     """This node is about to exit, so it could not claim the credit of a further task."""
 
 
+def _is_forwarded(state: ChainState, operation: Operation, sender: int) -> bool:
+    """Return whether a relay passes `operation` to the leaders that `sender` cannot reach."""
+    if isinstance(operation, LateProof):
+        return operation.key_hash == get_key_hash(state, sender)
+    return isinstance(operation, ResultProof | Verdict) and operation.node_id == sender
+
+
 class Membership:
     def __init__(self, outbox: Outbox, local: LocalState, applicant: Applicant, log: MembershipLog) -> None:
         self._outbox, self._local, self._applicant, self._log = outbox, local, applicant, log
@@ -125,6 +134,10 @@ class Membership:
     @property
     def is_leaving(self) -> bool:
         return self._is_leaving
+
+    @property
+    def results(self) -> dict[int, TaskResult]:
+        return self._log.results
 
     def update_profile(self, **changes: int) -> None:
         self._applicant = self._applicant._replace(profile=replace(self._applicant.profile, **changes))
@@ -248,6 +261,7 @@ class Membership:
         state = self._local.state
         first_epoch = min([state.epoch - RECENT_EPOCH_COUNT, *(period.first_epoch for period in state.credit_periods)])
         retained = {task.epoch for task in get_retained_tasks(state, self._local.node_id)}
+        retained |= list_archived_epochs(self._local, state)
         results = {key: result for key, result in self._log.results.items() if key >= first_epoch or key in retained}
         self._write_log(replace(self._log, results=results | {epoch: TaskResult(group, change_hash)}))
         if epoch <= state.epoch:
@@ -303,9 +317,9 @@ class Membership:
                 if isinstance(operation, Join | Presence):
                     self._forward_registration(sender_key, operation)
                 elif (
-                    isinstance(operation, ResultProof | Verdict)
-                    and operation.node_id == sender
-                    and self._local.node_id in list_forwarders(state, operation.node_id, self._list_leaders())
+                    sender is not None
+                    and _is_forwarded(state, operation, sender)
+                    and self._local.node_id in list_forwarders(state, sender, self._list_leaders())
                 ):
                     self._held[type(operation), sender] = state.epoch + 1, operation
                     self._timers.schedule("forward", self._local.timing.hop_seconds, self._send_held_operations)
@@ -349,8 +363,8 @@ class Membership:
         """Return the receivers of `operation`, and mark it as sent."""
         self._sent[operation] = None
         backups = self._list_backup_leaders() * isinstance(operation, QuorumOperation)
-        if isinstance(operation, ResultProof | Verdict) and operation.node_id == self._local.node_id:
-            backups = list_forwarders(state, operation.node_id, self._list_leaders(state))[-1:]
+        if (node_id := self._local.node_id) is not None and _is_forwarded(self._local.state, operation, node_id):
+            backups = list_forwarders(state, node_id, self._list_leaders(state))[-1:]
         return self._list_leaders(state) + backups + select_witnesses(self._local, state, operation)
 
     def _write_log(self, log: MembershipLog) -> None:

@@ -20,6 +20,7 @@ from loom_mesh.chain.records import (
     Body,
     Departure,
     Join,
+    LateProof,
     Operation,
     PaceDeclaration,
     Presence,
@@ -39,7 +40,15 @@ MAX_SENDER_COUNT = 1024
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
 ARRAY_HEADER_BYTES = 5
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
-_KIND_RANKS: dict[type, int] = {Attendance: 0, Departure: 1, Absence: 2, Steering: 3, Receipt: 4, ResultProof: 6}
+_KIND_RANKS: dict[type, int] = {
+    Attendance: 0,
+    Departure: 1,
+    Absence: 2,
+    Steering: 3,
+    Receipt: 4,
+    ResultProof: 6,
+    LateProof: 7,
+}
 _DEFAULT_RANK = 5
 
 AnyOperation = TypeVar("AnyOperation", bound=Operation)

@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.accounts import list_all_accounts
+from loom_mesh.chain.archived_credit import archive_open_tasks
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.credit import locate_attempt
 from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, ExpiredAccount, Identity, Upgrade, hash_public_key
+from loom_mesh.chain.retained_credit import get_key_hash, list_uncredited_epochs
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.crypto.hashing import DIGEST_BYTES
@@ -60,7 +62,9 @@ def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
 
     No block of the successor can name an old epoch, so the migration itself performs an upcoming adoption.
     """
-    open_credits = _count_open_credits(state)
+    settled_tasks = _list_settled_tasks(state)
+    open_credits = Counter(node_id for node_id, _, _ in settled_tasks)
+    settled = {(get_key_hash(state, node_id), group, epoch) for node_id, group, epoch in settled_tasks}
     credits = tuple(credit + open_credits[node_id] for node_id, credit in enumerate(state.credits))
     predecessor = Predecessor(
         genesis.run_id,
@@ -86,6 +90,7 @@ def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
         state.assignments[0].first_sequence_index,
         state.merged_token_count,
         state.is_finished,
+        tuple(archive_open_tasks(genesis.run_id, state, settled).archived_tasks.items()) or msgspec.UNSET,
     )
     return Inheritance(replace(genesis.config, initial_weights_hash=None), inherited_state, [], predecessor)
 
@@ -141,20 +146,20 @@ def _relocate_steered_data(state: InheritedState, old: DataConfig, new: DataConf
     return replace(state, controls=controls, pending_steering=pending_steering)
 
 
-def _count_open_credits(state: ChainState) -> Counter[int]:
-    """Return by node id the merged updates whose receipts the old run can no longer finalize.
+def _list_settled_tasks(state: ChainState) -> list[tuple[int, int, int]]:
+    """Return the node id, group and epoch of the merged tasks whose receipts the old run can no longer finalize.
 
-    Nobody can prove them now. They go to the members of their groups, except those that all recent receipts omit.
+    They are credited without a proof, except to the members that all recent receipts omit. Those must prove theirs.
     """
     has_credit: dict[int, bool] = {}
     for period in state.credit_periods:
         for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
             if epoch_mask or (period.key and locate_attempt(period, state.epoch)[0] > 0):
                 has_credit[node_id] = has_credit.get(node_id) or epoch_mask > 0
-    credits: Counter[int] = Counter()
+    tasks: list[tuple[int, int, int]] = []
     for period in () if state.is_finished else state.credit_periods:
         if not period.key or locate_attempt(period, state.epoch)[0] < 1:
-            for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
+            for node_id in period.members:
                 if has_credit.get(node_id, True) and node_id not in state.banned:
-                    credits[node_id] += (period.epoch_mask & ~epoch_mask).bit_count()
-    return credits
+                    tasks += ((node_id, period.group, epoch) for epoch in list_uncredited_epochs(period, node_id))
+    return tasks

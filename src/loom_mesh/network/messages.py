@@ -15,6 +15,7 @@ from loom_mesh.chain.records import (
     EpochMask,
     Index,
     InvitationProof,
+    LateProof,
     Operation,
     OptionalDigest,
     OptionalSignature,
@@ -28,6 +29,8 @@ from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkAction, 
 
 FINGERPRINT_BYTES = 4
 CLAIM_PROOF_BYTES = 8
+LATE_DIGEST_BYTES = 8
+MAX_REPORTED_PROOF_COUNT = 8
 MAX_EPOCH_RANGE_COUNT = 16
 MAX_REPORTED_VOTE_COUNT = 4
 
@@ -96,6 +99,26 @@ class Claim(Record, frozen=True, tag=91):
     epoch_mask: EpochMask
     proof: Annotated[bytes, Meta(max_length=CLAIM_PROOF_BYTES)]
     vote: OptionalSignature  # On the period's key, from an attester that has all results.
+
+
+class LateProofReport(Record, frozen=True, tag=62):
+    """Between the nodes of a finished run. `digest` covers the tasks for which the sender knows no proof."""
+
+    digest: Annotated[bytes, Meta(max_length=LATE_DIGEST_BYTES)]
+    proofs: Annotated[tuple[LateProof, ...], Meta(max_length=MAX_REPORTED_PROOF_COUNT)]
+    remaining_reply_count: Annotated[int, Meta(ge=0, le=2)]
+
+
+class LossQuery(Record, frozen=True, tag=63):
+    """Asks for a `LossReport`."""
+
+
+class LossReport(Record, frozen=True, tag=64):
+    """The lowest validation loss that the sender knows of, from `first_epoch` on."""
+
+    first_epoch: Index
+    lowest_loss: Annotated[float, Meta(ge=0)]
+    adoption_epoch: Index  # Of the latest adoption of weights.
 
 
 class Poll(Record, frozen=True, tag=9):
@@ -250,6 +273,9 @@ Message: TypeAlias = (
     | Poll
     | PollReply
     | SlowdownRequest
+    | LateProofReport
+    | LossQuery
+    | LossReport
     | InvitationQuery
     | InvitationReport
     | UnloggedPollReply
@@ -269,7 +295,7 @@ def get_throttled_account(message: Message | None) -> TrafficAccount | None:
     match message:
         case RetiredRunMessage():
             return get_throttled_account(message.message)
-        case Poll() | ChainComparison() | ViewStatus():
+        case Poll() | ChainComparison() | ViewStatus() | LateProofReport() | LossQuery():
             return TrafficAccount.POLLING
         case Submission() | LeaveRequest() | Claim() | CustodyQuery():
             return TrafficAccount.MEMBERSHIP

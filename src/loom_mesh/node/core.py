@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from loom_mesh.api.history import RetiredRunView
+from loom_mesh.api.loss_baseline import LossSurvey
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.auditor import Auditor
 from loom_mesh.chain.checkpoints import Tip
@@ -47,6 +48,7 @@ from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
+from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.machine import Membership, MembershipLog, TrainingEnded, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.budget import TrafficAccount
@@ -57,6 +59,9 @@ from loom_mesh.network.messages import (
     ConsensusMessage,
     CustodyMessage,
     InvitationQuery,
+    LateProofReport,
+    LossQuery,
+    LossReport,
     MembershipMessage,
     Poll,
     PollReply,
@@ -161,6 +166,13 @@ class NodeCore:
         applicant = Applicant(settings.name, settings.ticket, profile)
         membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
         self.membership = Membership(self.outbox, local, applicant, membership_log)
+        self._retired_logs = {
+            run_id: log
+            for run_id, archive in environment.retired_archives.items()
+            if (log := archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog))
+        }
+        self._late_proofs: LateProofExchange | None = None  # Once the run has finished.
+        self._loss_survey = LossSurvey(self.outbox, self.archive)
         self._trainer = Trainer(self.outbox, local, environment.learner, self.archive, self._is_base_current)
         self._auditor = Auditor(self.outbox, local, environment.learner, self.archive)
         self._reporter = StatusReporter(self.outbox, local, self.transport, settings, self.ledger, self._votes)
@@ -232,6 +244,11 @@ class NodeCore:
         may_wait = history.extend_client_wait(epoch, self.local.timing.epoch_seconds)
         return may_wait and self.ledger.state.registry != (self.local.node_id,)
 
+    def survey_losses(self) -> list[LossReport] | None:
+        reports = self._loss_survey.continue_survey(self.local)
+        self.apply_effects()
+        return reports
+
     def get_status(self) -> NodeStatus:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
         idle_seconds = self.outbox.time() - self._finalization_time
@@ -271,6 +288,8 @@ class NodeCore:
                 self._trainer.stop()
             case WriteMembershipLog(log):
                 self._writer.write_values({MEMBERSHIP_LOG_KEY: log})
+            case LateCreditChanged(state):
+                self._reporter.record_credit(state)
             case WriteValues(values, blobs, on_synced):
                 self._writer.write_values(values, blobs, on_synced)
             case EpochClaimed(transport_key, epoch):
@@ -462,6 +481,12 @@ class NodeCore:
             case _ if isinstance(message, CustodyMessage):
                 if self._tickets.is_admitted(peer.transport_key):
                     self._sync.handle_custody_message(peer.transport_key, message)
+            case LateProofReport():
+                if self._late_proofs and self._tickets.is_admitted(peer.transport_key):
+                    self._late_proofs.handle_report(peer, message)
+            case LossQuery() | LossReport():
+                if self._tickets.is_admitted(peer.transport_key):
+                    self._loss_survey.handle_message(peer, message, self.local.timing.epoch_seconds)
             case RetiredRunMessage():
                 if self._tickets.is_admitted(peer.transport_key):
                     self._sync.handle_retired_message(peer.transport_key, message)
@@ -679,6 +704,8 @@ class NodeCore:
         self._assembler, self._is_finalizing = None, False
         if state.is_finished:
             self.cancel_jobs()
+            self._late_proofs = LateProofExchange(self.outbox, self.local, self.transport.list_contacts)
+            self._late_proofs.start(self.archive.read_late_proofs(), self._get_results_by_run())
             return
         is_latest = self.ledger.state.epoch == state.epoch
         if is_latest:
@@ -709,7 +736,12 @@ class NodeCore:
         operations = self._auditor.handle_finalization(
             self.local, previous.list_training_attestations() if previous else []
         )
+        operations += iterate_late_proofs(self.tip.state, self.local.key.public_key, self._get_results_by_run())
         self.membership.submit_operations(operations + self.exchange.list_evidence())
+
+    def _get_results_by_run(self) -> ResultsByRun:
+        results = {run_id: log.results for run_id, log in self._retired_logs.items()}
+        return results | {self.local.run_id: self.membership.results}
 
     def _submit_registration(self, state: ChainState) -> None:
         if reachability := self.transport.get_reachability():

@@ -220,7 +220,7 @@ class _NodeProcess:
 
     async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:
-            api_url, monitor = None, Monitor(self._core, environment.learner)
+            api_url, monitor = None, Monitor(self._core, environment.learner, self._core.survey_losses)
             await cleanup.enter_async_context(monitor.follow_tip(self._options.loss_interval_epochs))
             if self._options.api_address is not None:
                 server = serve_api(monitor, self._options.api_address, self._create_learner)

@@ -3,9 +3,11 @@
 from loom_mesh.api.status import DATA_ADVICE, STALL_EPOCH_COUNT, NodeStatus, Phase
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.records import hash_public_key
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.learning.interface import Update
+from loom_mesh.membership.late_proofs import list_archived_epochs
 from loom_mesh.membership.registration import explain_refused_admission
 from loom_mesh.network.interface import Transport
 from loom_mesh.node.credit_log import CreditLog
@@ -38,12 +40,20 @@ class StatusReporter:
         self._credit_log = CreditLog(local.state, local.node_id, local.config.pipeline_depth)
         if log_epoch := votes.get_log_epoch():
             self._credit_log.limit_earlier_tasks(max(ledger.state.epoch, log_epoch))
+        self._credit_state = local.state
+        self._late_epochs: set[int] = set()  # Late proofs have credited them.
         self._refusal_epoch: int | None = None  # The ledger's epoch when a peer last refused this key.
         self._sync_start = self._outbox.time(), local.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
 
     def record_task(self, epoch: int, update: Update | None) -> None:
         self._credit_log.record_result(epoch, create_commitment(update) if update else None)
+
+    def record_credit(self, state: ChainState) -> None:
+        self._late_epochs |= list_archived_epochs(self.local, self._credit_state) - list_archived_epochs(
+            self.local, state
+        )
+        self._credit_state = state
 
     def record_storage_error(self, error: Exception) -> None:
         self._storage_error = str(error)
@@ -55,6 +65,7 @@ class StatusReporter:
     def handle_finalization(self, local: LocalState, is_live: bool) -> None:
         self.local, self._storage_error = local, None
         tip_epoch = self.local.state.epoch
+        self.record_credit(local.state)
         self._credit_log.handle_finalization(self.local.state, self.local.node_id)
         if is_live:
             self._credit_log.record_live_epoch(tip_epoch)
@@ -80,6 +91,7 @@ class StatusReporter:
         vote_count, quorum = consensus.count_votes() if consensus else 0, compute_quorum(len(state.registry))
         if stall_reason and vote_count >= quorum and not (consensus and consensus.commit_certificate):
             vote_count = 0  # That quorum completed an earlier phase than the stalled one.
+        refusals = {key: reason for key, reason in self._credit_log.refusals.items() if key not in self._late_epochs}
         return NodeStatus(
             name=self._settings.name if node_id is None else state.accounts[node_id].identity.name,
             node_id=node_id,
@@ -107,7 +119,7 @@ class StatusReporter:
             payload_bytes=payload_bytes,
             credit=self._get_credit(),
             network=self._transport.get_network_status(),
-            credit_refusals={} if phase == "syncing" else dict(self._credit_log.refusals),
+            credit_refusals={} if phase == "syncing" else refusals,
             first_listed_epoch=None if phase == "syncing" else self._credit_log.first_epoch,
             unknown_credit_epochs=list(self._credit_log.unknown_epochs),
             is_window_extended=state.is_finished or self._transport.budget.is_extended(),
@@ -120,8 +132,8 @@ class StatusReporter:
 
     def _get_credit(self) -> int:
         if self.local.node_id is not None:
-            return self.local.state.credits[self.local.node_id]
-        account = self.local.state.find_expired_account(hash_public_key(self.local.key.public_key))
+            return self._credit_state.credits[self.local.node_id]
+        account = self._credit_state.find_expired_account(hash_public_key(self.local.key.public_key))
         return account.credit if account else 0
 
     def _get_phase(self, consensus: Consensus | None, is_training: bool) -> Phase:

@@ -11,7 +11,7 @@ import msgspec
 from loom_mesh.chain.audit_cases import list_audit_base_epochs
 from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
 from loom_mesh.chain.light_client import decode_parent_state
-from loom_mesh.chain.records import AdoptWeights, Block, LedgerEntry, list_part_digests
+from loom_mesh.chain.records import AdoptWeights, Block, LateProof, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.chain.transition import ChainError, ChainRules
@@ -23,6 +23,7 @@ from loom_mesh.storage.interface import Store
 from loom_mesh.storage.layout import StorageLayout
 
 MAX_REQUESTED_SNAPSHOT_COUNT = 2  # Older snapshots that are retained while peers download them.
+LATE_PROOFS_KEY = "late_proofs"
 
 Value = TypeVar("Value")
 
@@ -73,6 +74,10 @@ class Archive:
     def read_first_epoch(self) -> int:
         """Return the epoch to which the ledger last skipped. Earlier entries are stored only in part."""
         return self.read_value("first_epoch", int) or 0
+
+    def read_late_proofs(self) -> list[LateProof]:
+        """Return the proofs that arrived after the run had finished."""
+        return self.read_value(LATE_PROOFS_KEY, list[LateProof]) or []
 
     def encode_entry(
         self, parent: ChainState, entry: LedgerEntry, state: ChainState, is_latest: bool = True

@@ -1,0 +1,32 @@
+"""Every interface adds the valid proofs that a node has received after the end of its run."""
+
+from msgspec.structs import replace
+
+from loom_mesh.api.client import MeshClient
+from loom_mesh.api.http_client import fetch_json
+from loom_mesh.api.views import CreditsView
+from loom_mesh.chain import transition
+from loom_mesh.chain.records import hash_public_key
+from loom_mesh.cli.main import main
+from loom_mesh.membership.claims import TaskResult
+from loom_mesh.membership.late_proofs import iterate_late_proofs
+from loom_mesh.storage.archive import LATE_PROOFS_KEY
+
+
+def test_interfaces_credit_valid_late_proofs_once(create_stored_chain, start_api, capsys, monkeypatch):
+    chain = create_stored_chain(final_epoch=2, era_epochs=64, audit_fraction=0.0).append_epochs(2)
+    group, other_hash = chain.tip.state.assignments[0].find_group(0), hash_public_key(chain.keys[1].public_key)
+    monkeypatch.setattr(transition, "is_settled", lambda *_: True)  # The run ends without any receipt.
+    while not chain.tip.state.is_finished:
+        chain.append_epoch(contributors=[(), ()])
+    results = {chain.genesis.run_id: {2: TaskResult(group, chain.updates[2][group].change_hash)}}
+    state, _ = chain.archive.rules.apply_late_proofs(chain.tip.state, ())
+    (proof,) = iterate_late_proofs(state, chain.keys[0].public_key, results)
+    chain.archive.write_values({LATE_PROOFS_KEY: [replace(proof, key_hash=other_hash), proof, proof]})
+    url = start_api(chain)
+    for view in (fetch_json(url, "/v1/credits", CreditsView), MeshClient(url, chain.run_id).fetch_credits()):
+        assert [node.credit for node in view.nodes] == [2, 0, 0, 0]
+    assert fetch_json(url, "/v1/overview", dict)["leaderboard"][0]["credit"] == 2
+    for source in (url, str(chain.directory.path)):
+        assert main(["credits", source]) == 0
+        assert [row.split(",")[3] for row in capsys.readouterr().out.splitlines()[1:]] == ["2", "0", "0", "0"]

@@ -1,0 +1,129 @@
+"""The tasks of an absent key stay provable after later absences, migrations and the end of the run."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain import retained_credit
+from loom_mesh.chain.accounts import list_all_accounts
+from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
+from loom_mesh.chain.records import RemoveKey, hash_public_key
+from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
+from loom_mesh.chain.state import ChainState
+from loom_mesh.learning.interface import Update
+from loom_mesh.membership.claims import TaskResult
+from loom_mesh.membership.late_proofs import iterate_late_proofs
+from tests.chain.test_result_proofs import append_blocks, create_proof
+from tests.chain.test_successor import migrate_chain, steer_chain
+
+TASK_COUNT = 3
+
+
+def start_chain(create_chain, **settings):
+    """Node 0 computes `TASK_COUNT` tasks, and is removed later. Return its public key and its results too."""
+    chain = create_chain(6, group_count=1, **settings)
+    chain.create_commitment = lambda *task: create_commitment(
+        Update(chain.get_change_hash(*task), (), None, create_commitment_salt(*task))
+    )
+    chain.append_block()
+    chain.append_block(omitted_groups=(0,))
+    append_blocks(chain, 2)
+    chain.append_block(chain.create_departure(0))
+    results = {epoch: TaskResult(0, chain.get_change_hash(epoch, 0)) for epoch in range(1, TASK_COUNT + 1)}
+    return chain, chain.keys[0].public_key, {chain.genesis.run_id: results}
+
+
+def get_credit(state, public_key):
+    return next(item.credit for item in list_all_accounts(state) if item.key_hash == hash_public_key(public_key))
+
+
+def assert_proof_credits_once(chain, public_key, results):
+    (proof,), credit = iterate_late_proofs(chain.state, public_key, results), get_credit(chain.state, public_key)
+    for _ in range(2):
+        state = chain.append_block(proof, proof)
+        assert get_credit(state, public_key) == credit + TASK_COUNT
+        assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
+    assert not any(iterate_late_proofs(chain.state, public_key, results))
+
+
+def finish_chain(chain):
+    while not chain.state.is_finished:
+        chain.append_block(is_empty=not chain.state.assignments[0].has_task)
+    return chain.state
+
+
+def test_later_absentees_do_not_displace_open_credit(create_chain, monkeypatch):
+    monkeypatch.setattr(retained_credit, "MIN_ABSENTEE_LIMIT", 0)
+    chain, public_key, results = start_chain(create_chain, era_epochs=4)
+    for index in range(7):
+        append_blocks(chain, 8 + EXPIRY_MARGIN_EPOCHS)
+        assert chain.append_block(chain.create_join(f"visitor{index}")).registry[0] == 0
+        chain.keys[0] = chain.create_key(f"visitor{index}")
+        append_blocks(chain, 3)
+        chain.append_block(chain.create_departure(0))
+    assert len(chain.state.absentees) == 6 and hash_public_key(public_key) not in chain.state.absentees
+    assert_proof_credits_once(chain, public_key, results)
+
+
+@pytest.mark.parametrize("migration_count", [1, 2])
+@pytest.mark.parametrize("first_founder", [0, 1])
+def test_successor_credits_the_tasks_of_an_absent_key(create_chain, migration_count, first_founder):
+    chain, public_key, results = start_chain(create_chain)
+    append_blocks(chain, 30)
+    founders = chain.keys[first_founder:]
+    for _ in range(migration_count):
+        migrate_chain(chain, founders)
+    assert_proof_credits_once(chain, public_key, results)
+
+
+def test_task_that_a_migration_has_credited_cannot_be_proved_again(create_chain):
+    chain, public_key, results = start_chain(create_chain)
+    migrate_chain(chain)
+    assert get_credit(chain.state, public_key) >= TASK_COUNT
+    assert not any(iterate_late_proofs(chain.state, public_key, results))
+
+
+def test_finished_run_credits_a_late_proof_once_across_a_migration(create_chain):
+    chain, public_key, results = start_chain(create_chain, final_epoch=8)
+    state, _ = chain.rules.apply_late_proofs(finish_chain(chain), ())
+    (proof,) = iterate_late_proofs(state, public_key, results)
+    assert get_credit(state, public_key) == 0
+    chain.state, accepted = chain.rules.apply_late_proofs(chain.state, [proof, proof])
+    assert accepted == [proof] and sum(chain.state.credits) == get_credit(chain.state, public_key) == TASK_COUNT
+    migrate_chain(chain)
+    state, accepted = chain.rules.apply_late_proofs(chain.state, [proof])
+    assert not accepted and get_credit(state, public_key) == TASK_COUNT
+
+
+def test_task_with_a_result_proof_is_not_archived(create_chain):
+    chain, public_key, results = start_chain(create_chain)
+    append_blocks(chain, 30)
+    assert chain.append_block(create_proof(chain, 0, TASK_COUNT)).credits[0] == TASK_COUNT
+    migrate_chain(chain)
+    assert not any(iterate_late_proofs(chain.state, public_key, results))
+
+
+def test_late_proof_needs_the_change_hash_and_an_unbanned_owner(create_chain):
+    chain, public_key, results = start_chain(create_chain)
+    chain.append_block(chain.create_departure(1))
+    append_blocks(chain, 30)
+    migrate_chain(chain)
+    (proof,), other_hash = (
+        iterate_late_proofs(chain.state, public_key, results),
+        hash_public_key(chain.keys[1].public_key),
+    )
+    false_results = {run_id: {TASK_COUNT: TaskResult(0, bytes(32))} for run_id in results}
+    assert other_hash in chain.state.archived_tasks and not any(
+        iterate_late_proofs(chain.state, public_key, false_results)
+    )
+    changes = [
+        {"key_hash": other_hash},
+        {"epoch": 2},
+        {"epoch": 4},
+        {"group": 1},
+        {"key": bytes(32)},
+        {"signature": b""},
+    ]
+    assert chain.is_accepted(proof) and not any(chain.is_accepted(replace(proof, **change)) for change in changes)
+    chain.append_block(steer_chain(chain, RemoveKey(proof.key_hash)))
+    assert get_credit(chain.append_block(proof), public_key) == 0

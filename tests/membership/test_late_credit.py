@@ -1,0 +1,76 @@
+"""A member that is absent at the end of a run, or at its migration, gets its credit when it returns."""
+
+import functools
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.audit.ledger import add_late_credit
+from loom_mesh.chain import credit
+from loom_mesh.chain.genesis import create_genesis
+from loom_mesh.migration.successor import inherit_current_run
+from loom_mesh.testbed.simulator import mesh
+from loom_mesh.testbed.simulator.modelled_learner import HashLearner
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+from tests.sync.test_old_epochs import store_initial_weights
+
+
+def start_simulation(final_epoch=None, **settings):
+    mesh_settings = {"group_count": 1, "era_epochs": 256, "final_epoch": final_epoch}
+    return Simulation(create_small_config(mesh_settings, node_count=6, **settings))
+
+
+def crash_hosts(simulation, hosts):
+    """Return the number of tasks that each has computed."""
+    assert simulation.run_to_epoch(10)
+    for host in hosts:
+        simulation.stop_process(host)
+    events = [event for event in simulation.monitor.records.events if event.name == "task_finished"]
+    return [sum(event.host_index == host.index for event in events) for host in hosts]
+
+
+def read_credit(host, owner):
+    core = host.process.core
+    return add_late_credit(core.archive, core.tip.state).credits[owner.index]
+
+
+@pytest.mark.parametrize(("final_epoch", "outbound_only_fraction"), [(14, 0), (40, 0.5)])
+def test_node_that_returns_after_the_end_gets_all_credit(final_epoch, outbound_only_fraction):
+    simulation = start_simulation(final_epoch, outbound_only_fraction=outbound_only_fraction)
+    *others, offline, owner = simulation.hosts
+    (task_count,) = crash_hosts(simulation, [owner])
+    assert simulation.run_until(lambda: all(host.process.core.tip.state.is_finished for host in (*others, offline)))
+    assert simulation.get_credit(owner) < task_count
+    simulation.stop_process(offline)
+    simulation.start_process(owner)
+    assert simulation.run_until(lambda: all(read_credit(host, owner) == task_count for host in others), 300)
+    assert owner.process.core.get_status().credit == task_count
+    simulation.stop_process(owner)
+    for host in others:
+        simulation.restart_process(host, "intact")
+    simulation.start_process(offline)
+    assert simulation.run_until(lambda: read_credit(offline, owner) == task_count, 300)
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize("period_epochs", [1, 12])
+def test_node_that_returns_after_a_migration_gets_all_credit(monkeypatch, period_epochs):
+    monkeypatch.setattr(credit, "count_period_epochs", lambda assignment: period_epochs)
+    old = start_simulation()
+    (task_count,) = crash_hosts(old, [old.hosts[0]])
+    assert old.run_to_epoch(50)
+    _, state, _, predecessor = inherit_current_run(old.genesis, old.monitor.latest_state)
+    learner = HashLearner(old.config.checkpoint_bytes)
+    weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
+    state = replace(state, controls=(replace(state.controls[-1], is_paused=True),))  # No new credit is earned.
+    predecessor = replace(predecessor, state=state, weights_root=weights_root)
+    monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
+    simulation = start_simulation()
+    old.start_process(old.hosts[0])
+    for old_host, host in zip(old.hosts, simulation.hosts, strict=True):
+        host.retired_archives = {old.genesis.run_id: old_host.process.core.archive}
+        store_initial_weights(simulation, learner, host)
+    assert simulation.get_credit(simulation.hosts[0]) < task_count
+    assert simulation.run_to_epoch(12)
+    assert simulation.get_credit(simulation.hosts[0]) == task_count
