@@ -9,7 +9,7 @@ two public nodes.
 backlog too. With 16 s tasks and no other change, all six failing seeds passed.
 
 **Fix.** If such a server has seen a download last 12 epochs, it asks the registry to delay its commit votes. Epochs then grow
-to the time of four deltas on the planned uplink, and to at least 1 s. Each voter limits the slow epochs with a token bucket. On
+to the time of four deltas on the planned uplink, and to at least 1 s. Each voter limits the slow epochs with [a token bucket per server](hostile-slowdown.md). On
 real processes, three newcomers registered in 39 epochs instead of 117 (one run each, on a loaded machine).
 
 **Cost.** A mesh with short tasks runs up to four times slower during such a download. A peer that never catches up, or a hostile

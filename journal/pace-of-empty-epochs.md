@@ -10,6 +10,6 @@ once in four epochs, so for about 20 epochs the evidence for a base had expired 
 **Fix.** Until the chain has three declarations, an epoch without a task gets none. Later, a leader of an epoch with a task declares at
 least half of its own task time. The pace of seed 200002 then reached 160 s in epoch 6.
 
-**Open.** From the code, the pace recovers just as slowly after a steered pause or a much larger task.
+[A much larger task](pace-after-larger-task.md) had the same effect.
 
 **Test.** `tests/sync/test_pace_of_long_tasks.py`.

@@ -21,11 +21,19 @@ def get_pace_seconds(state: ChainState) -> float:
     return statistics.median_low(declarations) / 1000 if declarations else 0.0
 
 
+def _has_task_grown(state: ChainState) -> bool:
+    """Return whether a recent epoch had no task, or a far smaller one than the next epoch."""
+    assignments = *(merged.assignment for merged in state.recent), state.assignments[0]
+    sizes = [item.has_task * item.settings.sequence_count for item in assignments]
+    return sizes[-1] > MAX_PACE_RATIO * min(sizes)
+
+
 def append_declaration(state: ChainState, declaration: PaceDeclaration) -> tuple[int, ...]:
     milliseconds = declaration.milliseconds
     if len(state.pace_declarations) >= MIN_DECLARATION_COUNT:
         pace = round(1000 * get_pace_seconds(state))
-        milliseconds = min(max(milliseconds, pace // MAX_PACE_RATIO), pace * MAX_PACE_RATIO)
+        max_milliseconds = MAX_PACE_MILLISECONDS if _has_task_grown(state) else pace * MAX_PACE_RATIO
+        milliseconds = min(max(milliseconds, pace // MAX_PACE_RATIO), max_milliseconds)
     return (*state.pace_declarations, milliseconds)[-DECLARATION_COUNT:]
 
 

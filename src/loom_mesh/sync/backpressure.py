@@ -5,6 +5,7 @@ ask the registry to delay its commit votes.
 """
 
 import math
+from dataclasses import dataclass
 
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
 from loom_mesh.chain.reachability import OUTBOUND_ONLY
@@ -26,9 +27,16 @@ REQUEST_LIFETIME_EPOCHS = 6
 MAX_EPOCH_GROWTH = 1.75  # Of the usual epoch. Nodes treat a longer one as overdue.
 TRANSFER_COUNT = 4  # A slow epoch lets the planned uplink send this many deltas and entries...
 MIN_SLOW_EPOCH_SECONDS = 1.0  # ...and a follower make the round trips that one of them takes.
-# Slow epochs are limited by a token bucket, since a peer may never catch up. It holds those of one snapshot, and these.
+# A peer may never catch up, and a server may lie. So each server has a token bucket of slow epochs, which holds
+# those of one snapshot, and these.
 EXTRA_TOKEN_COUNT = 64
 TOKENS_PER_EPOCH = 1 / 8
+
+
+@dataclass
+class _Slowdown:
+    token_count: float
+    end_epoch: int = 0
 
 
 def _is_scarce_server(state: ChainState, node_id: int | None) -> bool:
@@ -51,31 +59,39 @@ class Backpressure:
     def __init__(self, outbox: Outbox, layout: StorageLayout) -> None:
         self._outbox, self._layout = outbox, layout
         self._downloads: dict[bytes, tuple[int, int]] = {}  # By peer, the epochs of its first and latest request.
-        self._end_epoch = 0  # Of the slowdown.
+        self._slowdowns: dict[int, _Slowdown] = {}  # By the server that has requested it.
         self._max_token_count = EXTRA_TOKEN_COUNT + layout.snapshot_bytes / layout.epoch_bytes
-        self._token_count = self._max_token_count
 
     def record_chunk_request(self, local: LocalState, peer: bytes, request: ChunkRequest) -> None:
         """`peer` has an account or a ticket."""
         state = local.state
-        if not (_is_scarce_server(state, local.node_id) and _is_dependent_download(state, peer, request)):
+        if local.node_id is None or not (
+            _is_scarce_server(state, local.node_id) and _is_dependent_download(state, peer, request)
+        ):
             return
         first_epoch, latest_epoch = self._downloads.get(peer, (state.epoch, state.epoch))
         first_epoch = first_epoch if state.epoch - latest_epoch <= MAX_IDLE_EPOCHS else state.epoch
         insert_bounded(self._downloads, peer, (first_epoch, state.epoch), MAX_RESPONSIVE_PEERS)
-        is_expiring = self._end_epoch - state.epoch <= REQUEST_LIFETIME_EPOCHS // 2
+        own = self._slowdowns.get(local.node_id)
+        is_expiring = own is None or own.end_epoch - state.epoch <= REQUEST_LIFETIME_EPOCHS // 2
         if is_expiring and state.epoch - first_epoch >= MIN_DOWNLOAD_EPOCHS:
-            self._end_epoch = state.epoch + REQUEST_LIFETIME_EPOCHS
+            self.handle_slowdown_request(state, local.node_id)
             self._outbox.send_message(state.registry, SlowdownRequest(), TrafficAccount.POLLING)
 
     def handle_slowdown_request(self, state: ChainState, sender: int) -> None:
         if _is_scarce_server(state, sender):
-            self._end_epoch = state.epoch + REQUEST_LIFETIME_EPOCHS
+            slowdown = self._slowdowns.get(sender) or _Slowdown(self._max_token_count)
+            slowdown.end_epoch = state.epoch + REQUEST_LIFETIME_EPOCHS
+            insert_bounded(self._slowdowns, sender, slowdown, MAX_NODE_COUNT)
 
     def open_epoch(self, local: LocalState) -> float:
         """Return the earliest time for a commit vote in the epoch after `local.state`."""
-        is_slow = local.state.epoch < self._end_epoch and self._token_count >= 1
-        self._token_count = min(self._max_token_count, self._token_count + TOKENS_PER_EPOCH - is_slow)
+        is_slow = False
+        for server, slowdown in self._slowdowns.items():
+            is_charged = local.state.epoch < slowdown.end_epoch and slowdown.token_count >= 1
+            refill = TOKENS_PER_EPOCH * _is_scarce_server(local.state, server)  # Colluders could otherwise take turns.
+            slowdown.token_count = min(self._max_token_count, slowdown.token_count + refill - is_charged)
+            is_slow |= is_charged
         if not is_slow:
             return -math.inf
         transfer_seconds = TRANSFER_COUNT * self._layout.epoch_bytes / local.plan.uplink_bytes_per_second

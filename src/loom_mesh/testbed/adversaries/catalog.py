@@ -49,8 +49,11 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "drain_leases": traffic.DrainLeases,
     "delay_data": consensus.DelayData,
     "fill_block_bodies": traffic.FillBlockBodies,
+    "request_slowdown": traffic.RequestSlowdown,
 }
 BEHAVIOR_NAMES = tuple(BEHAVIORS)
+# Campaigns draw from these, so a change of the list would give every recorded seed another scenario.
+DRAWN_BEHAVIOR_NAMES = BEHAVIOR_NAMES[: BEHAVIOR_NAMES.index("request_slowdown")]
 
 
 def _find_behaviors(config: AdversaryConfig) -> dict[str, type[Behavior]]:

@@ -34,6 +34,7 @@ from loom_mesh.network.messages import (
     Message,
     Poll,
     PollReply,
+    SlowdownRequest,
     Submission,
     ViewStatus,
 )
@@ -67,6 +68,17 @@ class MisreportEpoch(Behavior):
         epoch = message.latest_epoch + self.context.random.choice((0, 1, 10**6))
         self.context.send_to_peer(peer, PollReply(message.nonce, epoch, 0))
         return False
+
+
+class RequestSlowdown(Behavior):
+    """Asks the registry in every epoch to delay its commit votes, although nobody downloads."""
+
+    _requested_epoch = -1
+
+    def handle_tick(self) -> None:
+        if self._requested_epoch < (state := self.context.state).epoch:
+            self._requested_epoch = state.epoch
+            self.context.send_message(state.registry, SlowdownRequest())
 
 
 class SendMalformed(Behavior):

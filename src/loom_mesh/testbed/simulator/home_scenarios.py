@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import get_args
 
 from loom_mesh.chain.config import MeshConfig
-from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
+from loom_mesh.testbed.adversaries.catalog import DRAWN_BEHAVIOR_NAMES
 from loom_mesh.testbed.scenario import ChurnConfig, CpuConfig, Fault, FaultKind, HostileConfig, NetworkConfig, Scenario
 
 HOSTILE_SHARE = 0.1
@@ -58,7 +58,9 @@ def draw_home_scenario(seed: int, group_counts: Sequence[int], task_durations: S
             unforwarded_port_share=generator.choice((0, 0, 0.05)),
         ),
         cpu=CpuConfig(tokens_per_second=256, task_seconds=task_seconds, slowdown_sigma=0.5),
-        hostile=HostileConfig(HOSTILE_SHARE, tuple(generator.sample(BEHAVIOR_NAMES, 3)), is_mixed=True, is_public=True),
+        hostile=HostileConfig(
+            HOSTILE_SHARE, tuple(generator.sample(DRAWN_BEHAVIOR_NAMES, 3)), is_mixed=True, is_public=True
+        ),
         churn=ChurnConfig(rate_per_hour=0.3),
         faults=tuple(_draw_fault(generator, node_count, epoch, task_seconds) for epoch in fault_epochs),
     )

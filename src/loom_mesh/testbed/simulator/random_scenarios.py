@@ -7,7 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.testbed.adversaries.catalog import BEHAVIOR_NAMES
+from loom_mesh.testbed.adversaries.catalog import DRAWN_BEHAVIOR_NAMES
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import DiskState, Fault, FaultAction, SimulationConfig
 from loom_mesh.testbed.simulator.home_scenarios import draw_home_scenario
@@ -93,7 +93,7 @@ def draw_recovery_scenario(seed: int) -> SimulationConfig:
         uplink_sigma=0.5,
         outbound_only_fraction=generator.choice((0.0, 0.25)),
         hostile_fraction=0.1,
-        adversary=AdversaryConfig(tuple(generator.sample(BEHAVIOR_NAMES, 2)), seed),
+        adversary=AdversaryConfig(tuple(generator.sample(DRAWN_BEHAVIOR_NAMES, 2)), seed),
         faults=(*_draw_faults(generator, node_count, (*FAULT_ACTIONS, "full_disk")), *disk_losses),
     )
 
@@ -137,7 +137,7 @@ def draw_mixed_scenario(seed: int, training_seconds: float = 2.0) -> SimulationC
         training_seconds=training_seconds,
         apply_seconds=training_seconds / 40,
         hostile_fraction=hostile_fraction,
-        adversary=AdversaryConfig(tuple(generator.sample(BEHAVIOR_NAMES, generator.randint(1, 2))), seed),
+        adversary=AdversaryConfig(tuple(generator.sample(DRAWN_BEHAVIOR_NAMES, generator.randint(1, 2))), seed),
         replenish_hostile=True,
         churn_per_hour=generator.choice((0.0, 0.3)),
         faults=tuple(faults),
