@@ -1,12 +1,20 @@
 """Commands on the directory of a node that joined after a migration."""
 
+import contextlib
 import shutil
+import sqlite3
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from loom_mesh.cli.files import write_json
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.retired_archives import open_retired_archives
+from loom_mesh.storage.disk import DATABASE_NAME
+from loom_mesh.storage.retired_store import RetiredStore
+from loom_mesh.sync.run_summary import SUMMARY_KEY, create_summary
 
 
 @pytest.mark.parametrize("command", ["verify ada", "export ada --output-directory model", "credits ada"])
@@ -20,3 +28,52 @@ def test_retired_run_without_a_store_is_no_mismatch(run_loom, create_stored_chai
     result = run_loom(f"{command} --run-id {chain.genesis.run_id.hex()}")
     assert result.exit_status == 2 and "use the URL" in result.stderr
     assert run_loom(f"{command} --run-id {'0' * 64}").exit_status == 1
+
+
+def replace_store_by_downloads(directory, missing_key=None):
+    """Store the predecessor as the repair does. Return its run id."""
+    predecessor = read_genesis(directory).predecessor
+    retired_run = DataDirectory(directory.path, predecessor.run_id)
+    with contextlib.ExitStack() as resources:
+        summary = create_summary(open_retired_archives(directory, resources)[predecessor.run_id], predecessor)
+        database = resources.enter_context(contextlib.closing(sqlite3.connect(retired_run.store_path / DATABASE_NAME)))
+        rows = database.execute("SELECT key, value FROM records WHERE key LIKE 'entry/%' OR key LIKE 'state/%'")
+        records = {key: value for key, value in rows if key != missing_key}
+        blobs = [blob for (blob,) in database.execute("SELECT value FROM blobs")]
+        store = RetiredStore(predecessor.run_id, resources.enter_context(directory.open_store()), {})
+        store.write_batch(records | {SUMMARY_KEY: msgspec.msgpack.encode(summary)}, blobs)
+    shutil.rmtree(retired_run.store_path)
+    retired_run.genesis_path.unlink()
+    return predecessor.run_id.hex()
+
+
+@pytest.fixture(params=["current", "released"])
+def migrated(request, run_loom, create_stored_chain):
+    if request.param == "current":
+        chain = create_stored_chain().append_epochs(3)
+        write_json(Path("0.json"), chain.genesis.members[0])
+        source, options = chain.directory.path, "--members 0.json"
+    else:
+        source, options = Path(__file__).parent / "released_runs/one_group", ""
+    directory = DataDirectory(shutil.copytree(source, Path("ada")))
+    directory.key_path.unlink(missing_ok=True)
+    assert run_loom(f"migrate --device numpy ada {options}").exit_status == 0
+    return directory
+
+
+def test_downloaded_run_opens_as_a_directory(run_loom, migrated):
+    options = f"ada --device numpy --run-id {(predecessor := read_genesis(migrated).predecessor).run_id.hex()}"
+    assert run_loom(f"export {options} --output-directory expected").exit_status == 0
+    replace_store_by_downloads(migrated)
+    result = run_loom(f"verify {options} --workers 1")
+    assert result.exit_status == 0 and predecessor.block_hash.hex() in result.stdout, result.stderr
+    assert run_loom(f"export {options} --output-directory actual").exit_status == 0
+    assert Path("actual/model.safetensors").read_bytes() == Path("expected/model.safetensors").read_bytes()
+
+
+def test_partly_downloaded_run_is_neither_invalid_nor_shorter(run_loom, migrated):
+    options = f"ada --device numpy --run-id {replace_store_by_downloads(migrated, missing_key='entry/3')}"
+    for command in (f"verify {options} --workers 1", f"export {options} --output-directory model"):
+        result = run_loom(command)
+        assert result.exit_status == 2 and "lacks the data of epoch 3" in result.stderr, result.stderr
+    assert run_loom(f"verify {options} --workers 1 --last-epoch 2").exit_status == 0

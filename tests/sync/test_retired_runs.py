@@ -9,16 +9,19 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Predecessor, create_genesis
-from loom_mesh.chain.records import Profile
+from loom_mesh.chain.records import ExpiredAccount, Profile, hash_public_key
 from loom_mesh.cli.sources import open_any_source, open_stored_run
-from loom_mesh.migration.released_archive import ReleasedArchive, ReleasedLedger
+from loom_mesh.migration import records, released_archive
+from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.migration.released_run import ReleasedReplayer
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.storage.memory import MemoryStore
-from loom_mesh.sync import run_summary
+from loom_mesh.sync import released_ledger, run_summary
 from loom_mesh.sync.handover import Handover
+from loom_mesh.sync.pieces import PieceKey
 from loom_mesh.sync.service import SyncService
+from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -131,39 +134,100 @@ def test_summary_with_an_altered_field_is_refused(field):
 def read_released_archive(tmp_path, successor_rules):
     source = Path(__file__).parents[1] / "cli/released_runs/direct_exchange"
     with open_stored_run(DataDirectory(shutil.copytree(source, tmp_path / "node"))) as run:
-        entries = tuple(map(run.read_entry, range(1, run.read_latest_epoch() + 1)))
-        archive = ReleasedArchive(successor_rules, MemoryStore(), ReleasedLedger(run.genesis, entries))
-        for entry in map(archive.read_entry, range(1, len(entries) + 1)):
-            archive.write_values({}, [run.store.read_blob(item.digest) for item in entry.manifest])
+        ledger = run.load_ledger(run.read_latest_epoch())
+        end = Predecessor(ledger.run_id, ledger.epoch, ledger.block_hash, bytes(32), ())
+        archive = ReleasedArchive(successor_rules, MemoryStore(), run.genesis, end)
+        for epoch in range(1, ledger.epoch + 1):
+            archive.write_values({f"entry/{epoch}": run.read_entry(epoch)})
+            archive.write_values({}, [run.store.read_blob(item.digest) for item in archive.read_entry(epoch).manifest])
     return archive
 
 
-def test_run_of_genesis_version_2_is_handed_over_and_served(monkeypatch, tmp_path, create_stored_chain, start_api):
+def continue_released_run(monkeypatch, tmp_path, holder_count):
+    """Return the successor, and the old archive of each holder."""
     old = start_mesh(1)
-    ledger = (archive := read_released_archive(tmp_path, old.rules)).ledger
-    run_id, epoch = ledger.genesis.run_id, len(ledger.entries)
-    predecessor = replace(create_predecessor(old, 1), run_id=run_id, epoch=epoch, block_hash=ledger.compute_last_hash())
-    forged_entries = replace(ledger.entries[0], certificate=ledger.entries[1].certificate), *ledger.entries[1:]
-    forged_summary = msgspec.msgpack.encode(replace(ledger, entries=forged_entries))
-    assert not run_summary.is_valid_summary(forged_summary, predecessor)
+    archives = [read_released_archive(tmp_path / str(index), old.rules) for index in range(holder_count)]
+    run_id, epoch, block_hash = archives[0].released_genesis.run_id, archives[0].last_epoch, archives[0].last_hash
+    predecessor = replace(create_predecessor(old, 1), run_id=run_id, epoch=epoch, block_hash=block_hash)
     monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
     simulation = start_mesh(0)
-    leaver, *others = simulation.hosts
-    leaver.retired_archives = {run_id: archive}
+    for host, archive in zip(simulation.hosts, archives, strict=False):
+        host.retired_archives = {run_id: archive}
     for host in simulation.hosts:
         store_initial_weights(simulation, HashLearner(old.config.checkpoint_bytes), host)
+    return simulation, archives
+
+
+def find_released_copy(host, original):
+    """Return the host's view of the run, if that has the entries of `original` and their deltas."""
+    run, epochs = (
+        host.process.core.find_retired_run(original.released_genesis.run_id),
+        range(1, original.last_epoch + 1),
+    )
+    if run and all(run.archive.find_released_entry(epoch) == original.find_released_entry(epoch) for epoch in epochs):
+        return None if any(map(run.archive.list_missing_parts, map(original.read_entry, epochs))) else run
+    return None
+
+
+@pytest.mark.parametrize("max_summary_blob_count", [run_summary.MAX_SUMMARY_BLOB_COUNT, 2], ids=["short", "long"])
+def test_run_of_genesis_version_2_is_handed_over_and_served(
+    monkeypatch, tmp_path, create_stored_chain, start_api, max_summary_blob_count
+):
+    """With the lower limits, the ledger exceeds a summary, a step of the download and a page of the API."""
+    monkeypatch.setattr(run_summary, "MAX_SUMMARY_BLOB_COUNT", max_summary_blob_count)
+    if max_summary_blob_count == 2:
+        monkeypatch.setattr(released_ledger, "EPOCHS_PER_STEP", 3)
+        monkeypatch.setattr(released_archive, "PAGE_ENTRY_COUNT", 3)
+    simulation, (archive,) = continue_released_run(monkeypatch, tmp_path, holder_count=1)
+    leaver, *others = simulation.hosts
     assert simulation.run_to_epoch(2)
     simulation.request_leave(leaver)
     assert simulation.run_until(lambda: not leaver.is_running)
-    entries = list(map(archive.read_entry, range(1, epoch + 1)))
-    runs = filter(None, (host.process.core.find_retired_run(run_id) for host in others))
-    holders = [run for run in runs if not any(map(run.archive.list_missing_parts, entries))]
+    holders = list(filter(None, (find_released_copy(host, archive) for host in others)))
     assert len(holders) >= 2
     chain = create_stored_chain()
     chain.archive.rules, chain.find_retired_run = simulation.rules, lambda _: holders[0]
-    with open_any_source(start_api(chain), run_id.hex()) as run:
+    with open_any_source(start_api(chain), archive.released_genesis.run_id.hex()) as run:
         *_, last = ReleasedReplayer(run, None, "numpy").replay_epochs(run.read_latest_epoch())
-    assert last.block_hash == predecessor.block_hash
+    assert last.block_hash == archive.last_hash
+
+
+@pytest.mark.parametrize("field", ["certificate", "block", "body"])
+def test_forged_entries_of_genesis_version_2_are_replaced(monkeypatch, tmp_path, field):
+    simulation, (forged, honest) = continue_released_run(monkeypatch, tmp_path, holder_count=2)
+    entries = list(map(honest.read_released_entry, range(1, honest.last_epoch + 1)))
+    for entry in entries[:-1]:
+        values = {
+            "certificate": replace(entry.certificate, aggregate=entries[-1].certificate.aggregate),
+            "block": replace(entry.block, view=entry.block.view + 1),
+            "body": (*entry.body, records.Attendance(1, (b"", b""))),
+        }
+        forged.write_values({f"entry/{entry.block.epoch}": replace(entry, **{field: values[field]})})
+    late_holder, *others = simulation.hosts[1:]
+    retired_archives, late_holder.retired_archives = late_holder.retired_archives, {}
+    simulation.restart_process(late_holder, "intact")
+    assert simulation.run_to_epoch(12)
+    for host in others:
+        archive = host.process.core.find_retired_run(honest.released_genesis.run_id).archive
+        assert archive.find_entry(1) is None and host.process.core.get_status().lacks_history
+    late_holder.retired_archives = retired_archives
+    simulation.restart_process(late_holder, "intact")
+    assert simulation.run_until(lambda: all(find_released_copy(host, honest) for host in others))
+
+
+def test_damaged_entry_of_genesis_version_2_is_fetched_again(monkeypatch, tmp_path):
+    simulation, (damaged, intact) = continue_released_run(monkeypatch, tmp_path, holder_count=2)
+    assert simulation.run_to_epoch(4)
+    del damaged.store.records["entry/2"]
+    assert simulation.run_until(lambda: find_released_copy(simulation.hosts[0], intact))
+
+
+def test_summary_of_genesis_version_2_cannot_add_settings(tmp_path):
+    genesis = read_released_archive(tmp_path, start_mesh(0).rules).released_genesis
+    forged = replace(genesis, config=replace(genesis.config, model=replace(genesis.config.model, rotary_base=5.0)))
+    predecessor = Predecessor(genesis.run_id, 0, genesis.run_id, bytes(32), ())
+    assert run_summary.verify_released_summary(msgspec.msgpack.encode(forged), predecessor) == genesis
+    assert not run_summary.is_valid_summary(msgspec.msgpack.encode(replace(genesis, seed=b"other")), predecessor)
 
 
 def test_retired_run_with_larger_parts_than_its_successor_is_handed_over(monkeypatch):
@@ -179,8 +243,55 @@ def test_retired_run_with_larger_parts_than_its_successor_is_handed_over(monkeyp
     assert count_min_holders(others, old) >= 2
 
 
-@pytest.mark.xfail(strict=True, reason="a ledger of genesis version 2 travels as one document of limited size")
-def test_long_run_of_genesis_version_2_has_a_summary(monkeypatch, tmp_path):
-    monkeypatch.setattr(run_summary, "MAX_SUMMARY_BLOB_COUNT", 2)
-    old = start_mesh(1)
-    assert run_summary.create_summary(read_released_archive(tmp_path, old.rules), create_predecessor(old, 1))
+def continue_run_with_huge_parts(monkeypatch, holder_count):
+    """Each part exceeds a quarter of the cap of the successor."""
+    monkeypatch.setitem(globals(), "LAST_EPOCH", 2)
+    settings = {"snapshot_interval_epochs": 2, "group_count": 1, "traffic_fraction": 1.0, "payload_bytes": 44_000}
+    config = create_small_config(settings | {"uplink_bits_per_second": 1e6}, node_count=4, checkpoint_bytes=30_000)
+    old = Simulation(config)
+    assert old.run_to_epoch(LAST_EPOCH)
+    simulation = migrate_mesh(monkeypatch, old, holder_count)
+    assert max(map(len, old.hosts[0].disk.blobs.values())) > simulation.genesis.plan.traffic_cap_bytes // 4
+    return simulation, old
+
+
+def test_retired_run_with_parts_above_a_quarter_of_the_cap_is_handed_over(monkeypatch):
+    simulation, old = continue_run_with_huge_parts(monkeypatch, holder_count=1)
+    leaver, *others = simulation.hosts
+    simulation.request_leave(leaver)
+    assert simulation.run_until(lambda: not leaver.is_running)
+    assert count_min_holders(others, old) >= 2
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_part_in_pieces_arrives_although_a_source_forges_pieces(monkeypatch, is_silent):
+    """A silent source sends only the first piece, so that an honest one completes the invalid part."""
+    simulation, old = continue_run_with_huge_parts(monkeypatch, holder_count=2)
+    forger, holder, *others = simulation.hosts
+    servers = [host.process.core._sync._retired_run.epochs.server._server for host in (forger, holder)]
+    read_chunk, read_honest_chunk = (server._read_chunk for server in servers)
+    forged_keys = []
+
+    def read_forged_chunk(peer, key):
+        if (data := read_chunk(peer, key)) is None or key.stream != Stream.HISTORY:
+            return data
+        forged_keys.append(key)
+        return None if is_silent and isinstance(key, PieceKey) else data[::-1]
+
+    servers[0]._read_chunk, servers[1]._read_chunk = read_forged_chunk, lambda *_: None
+    assert simulation.run_until(lambda: any(isinstance(key, PieceKey) for key in forged_keys))
+    servers[1]._read_chunk = read_honest_chunk
+    assert simulation.run_until(lambda: count_min_holders(others, old) == 2)
+
+
+def test_summary_may_grow_with_the_accounts(monkeypatch):
+    monkeypatch.setattr(run_summary, "MAX_SUMMARY_BLOB_COUNT", 0)
+    monkeypatch.setitem(globals(), "LAST_EPOCH", 2)
+    accounts = tuple(ExpiredAccount(hash_public_key(bytes([index])), 1, False) for index in range(64))
+    create_empty_predecessor = create_predecessor
+    monkeypatch.setitem(
+        globals(), "create_predecessor", lambda old: replace(create_empty_predecessor(old), accounts=accounts)
+    )
+    simulation = migrate_mesh(monkeypatch, old := start_mesh(LAST_EPOCH), holder_count=1)
+    assert simulation.run_until(lambda: count_min_holders(simulation.hosts, old) == 4)

@@ -43,10 +43,12 @@ class ChainRoutes:
         state = self._node.state if isinstance(self._node, RetiredRunView) else self._node.tip.state
         if isinstance(archive := self._node.archive, ReleasedArchive) and "parts" not in route:
             if route == ["v1", "genesis"]:
-                return await self.run_job(lambda: create_json_response(archive.ledger.genesis))
-            if route != ["v1", "ledger"]:
+                return await self.run_job(lambda: create_json_response(archive.released_genesis))
+            if route[:-1] != ["v1", "ledger"]:
                 return None
-            return await self.run_job(lambda: Response(msgspec.msgpack.encode(archive.ledger)))
+            first_epoch = self._parse_epoch(route[-1], state)
+            page = await self.history.read_restored(first_epoch, functools.partial(archive.read_page, first_epoch))
+            return await self.run_job(lambda: Response(msgspec.msgpack.encode(page)))
         match route:
             case ["v1", "genesis"]:
                 return await self.run_job(lambda: create_json_response(self._genesis))

@@ -13,6 +13,7 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import hash_block
 from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.cli.downloaded_run import DownloadedStore, open_downloaded_run
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.remote_released_run import RemoteReleasedRun
@@ -64,6 +65,8 @@ def _is_absent(run: Archive | ReleasedRun, error: MissingBlobError | MissingReco
     """Return whether an intact directory can lack the data."""
     if isinstance(error, MissingBlobError):
         return not run.store.has_blob(error.digest)
+    if isinstance(run.store, DownloadedStore):
+        return error.epoch not in run.store.own_epochs
     return isinstance(run, Archive) and not run.read_first_epoch() < error.epoch <= run.read_latest_epoch()
 
 
@@ -190,20 +193,26 @@ def _open_directory(
         earlier_directory = predecessor
         if run_id or earlier_run.read_latest_epoch():
             directory, run = earlier_directory, earlier_run
-    if run_id and run_id.lower() != get_run_id(run).hex():
-        _reject_downloaded_run(directory, run_id.lower())
+    if run_id:
+        run = _add_downloads(resources, DataDirectory(directory.path), run, run_id.lower())
     return run, is_local_store(directory, directory.store_path)
 
 
-def _reject_downloaded_run(earliest_run: DataDirectory, run_id: str) -> None:
-    """Raise FileNotFoundError if `run_id`, which has no store in the directory, is an ancestor of its runs."""
-    for run in (earliest_run, DataDirectory(earliest_run.path)):
-        header = run.read_genesis_header().predecessor
-        if header and run_id in map(bytes.hex, (header.run_id, *header.earlier_run_ids)):
-            raise FileNotFoundError(
-                f"{run.path} has no store of the retired run {run_id=}, only the epochs that its node downloaded; "
-                "use the URL of the running node, or the directory of a node that took part in that run"
-            )
+def _add_downloads(
+    resources: contextlib.ExitStack, directory: DataDirectory, stored_run: Archive | ReleasedRun, run_id: str
+) -> Archive | ReleasedRun:
+    """Return the retired run `run_id` with the epochs that the node has downloaded, or else `stored_run`."""
+    header = directory.read_genesis_header().predecessor
+    if not header or run_id not in map(bytes.hex, (header.run_id, *header.earlier_run_ids)):
+        return stored_run
+    if run := open_downloaded_run(resources, directory, run_id):
+        return run
+    if get_run_id(stored_run).hex() != run_id:
+        raise FileNotFoundError(
+            f"{directory.path} has no store of the retired run {run_id=}, and its node has not downloaded it; "
+            "use the URL of a running node, or the directory of a node that took part in that run"
+        )
+    return stored_run
 
 
 def _open_continued_run(

@@ -97,17 +97,22 @@ class Ledger:
             self._assign_epoch(epoch, era, b"")
 
     def append_entry(self, entry: records.LedgerEntry) -> None:
+        self.verify_entry(entry)
+        self.apply_entry(entry)
+
+    def verify_entry(self, entry: records.LedgerEntry) -> None:
         """Raise ChainError unless a quorum of the registry finalized `entry` as the next block."""
         block, certificate, epoch = entry.block, entry.certificate, self.epoch + 1
         if (block.epoch, block.parent_hash) != (epoch, self.block_hash):
             raise ChainError(epoch, f"the block does not extend parent {self.block_hash.hex()}")
-        digests = hash_record(entry.body) if entry.body else b"", hash_record(entry.manifest)
-        if digests != (block.body_digest, block.manifest_digest):
+        if not records.has_valid_digests(entry):
             raise ChainError(epoch, "the body or manifest does not match its digest in the block")
         is_commit = (*certificate.topic[:2], certificate.digest) == (records.COMMIT, epoch, hash_record(block))
         if not (is_commit and self._verify_certificate(certificate, self.registry, compute_quorum(len(self.registry)))):
             raise ChainError(epoch, "the certificate is not a quorum's commit signature of this block")
 
+    def apply_entry(self, entry: records.LedgerEntry) -> None:
+        block, certificate, epoch = entry.block, entry.certificate, self.epoch + 1
         self._start_block()
         for operation in entry.body:
             self._apply_operation(operation)

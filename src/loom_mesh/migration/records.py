@@ -221,6 +221,20 @@ def hash_record(record: object) -> bytes:
     return hash_bytes(msgspec.msgpack.encode(record))
 
 
+def has_valid_digests(entry: LedgerEntry) -> bool:
+    digests = hash_record(entry.body) if entry.body else b"", hash_record(entry.manifest)
+    return digests == (entry.block.body_digest, entry.block.manifest_digest)
+
+
+def reset_unhashed_fields(genesis: Genesis) -> Genesis:
+    """Give the settings that later releases have added their defaults. `run_id` does not cover them."""
+    sections = {}
+    for section, names in _SHARED_CONFIG_FIELDS.items():
+        settings = getattr(genesis.config, section)
+        sections[section] = type(settings)(**{name: getattr(settings, name) for name in names})
+    return msgspec.structs.replace(genesis, config=msgspec.structs.replace(genesis.config, **sections))
+
+
 def is_valid_address(address: Address) -> bool:
     with contextlib.suppress(ValueError):
         host = ipaddress.ip_address(address[0] if address else "::1")

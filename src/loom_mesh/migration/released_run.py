@@ -24,7 +24,7 @@ from loom_mesh.migration.learner.learner import SketchLearner, Update
 from loom_mesh.migration.learner.overflow_backend import OverflowBackend
 from loom_mesh.migration.ledger import Ledger
 from loom_mesh.migration.records import Commitment, Genesis, LedgerEntry
-from loom_mesh.storage.archive import MissingBlobError, find_latest_epoch
+from loom_mesh.storage.archive import MissingBlobError, MissingRecordError, find_latest_epoch
 from loom_mesh.storage.interface import Store
 
 Result = TypeVar("Result")
@@ -49,7 +49,7 @@ class ReleasedRun:
         try:
             return msgspec.msgpack.decode(self.store.read_record(f"entry/{epoch}") or b"", type=LedgerEntry)
         except msgspec.DecodeError:
-            raise ChainError(epoch, "the block or its certificate is missing or corrupt") from None
+            raise MissingRecordError(epoch, "the block or its certificate is missing or corrupt") from None
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
         if (blob := self.store.read_blob(digest)) is None:

@@ -248,11 +248,18 @@ CustodyMessage: TypeAlias = CustodyQuery | CustodyReport
 HistoryMessage: TypeAlias = ChunkRequest | ChunkStatus | Chunk | CustodyMessage
 
 
+class PieceMessage(Record, frozen=True, tag=95):
+    """Concerns a later piece of the chunk that `message` names. See sync/pieces.py."""
+
+    piece_index: Index
+    message: ChunkRequest | ChunkStatus | Chunk
+
+
 class RetiredRunMessage(Record, frozen=True, tag=85):
     """Concerns a run that this one continues. `index` is 0 for the direct predecessor."""
 
     index: Index
-    message: HistoryMessage
+    message: HistoryMessage | PieceMessage
 
 
 MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | AdmissionRefusal
@@ -290,10 +297,10 @@ Message: TypeAlias = (
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
 
-def get_throttled_account(message: Message | None) -> TrafficAccount | None:
+def get_throttled_account(message: Message | PieceMessage | None) -> TrafficAccount | None:
     """Return the receiver's account that must be open for `message`. Votes, replies and pushes need none."""
     match message:
-        case RetiredRunMessage():
+        case RetiredRunMessage() | PieceMessage():
             return get_throttled_account(message.message)
         case Poll() | ChainComparison() | ViewStatus() | LateProofReport() | LossQuery():
             return TrafficAccount.POLLING

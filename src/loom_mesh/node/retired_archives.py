@@ -1,14 +1,13 @@
 """Opens the runs that migrations have left in a data directory, so that the node serves them."""
 
 import contextlib
-import itertools
 import logging
 
 import msgspec
 
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.migration import records
-from loom_mesh.migration.released_archive import ReleasedArchive, ReleasedLedger
+from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.storage.archive import Archive
@@ -21,9 +20,7 @@ def _open_archive(directory: DataDirectory, store: Store) -> tuple[bytes, Archiv
     if directory.read_genesis_header().version != records.RELEASED_VERSION:
         return (genesis := read_genesis(directory)).run_id, Archive(ChainRules(genesis), store)
     released = msgspec.json.decode(directory.genesis_path.read_text(encoding="utf-8-sig"), type=records.Genesis)
-    values = itertools.takewhile(bool, (store.read_record(f"entry/{epoch}") or b"" for epoch in itertools.count(1)))
-    ledger = ReleasedLedger(released, tuple(msgspec.msgpack.decode(item, type=records.LedgerEntry) for item in values))
-    return released.run_id, ReleasedArchive(ChainRules(read_genesis(DataDirectory(directory.path))), store, ledger)
+    return released.run_id, ReleasedArchive(ChainRules(read_genesis(DataDirectory(directory.path))), store, released)
 
 
 def open_retired_archives(directory: DataDirectory, resources: contextlib.ExitStack) -> dict[bytes, Archive]:

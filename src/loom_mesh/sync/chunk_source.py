@@ -10,6 +10,7 @@ from loom_mesh.chain.state import STATE_CHUNK_BYTES
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, split_chunks
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.compression import compress_blob
@@ -49,6 +50,8 @@ class ChunkSource:
         if key.stream == Stream.BLOCK:
             entry = archive.read_entry(epoch)
             return msgspec.msgpack.encode(CertifiedBlock(entry.block, entry.certificate))
+        if not key.digest and isinstance(archive, ReleasedArchive):
+            return msgspec.msgpack.encode(archive.read_released_entry(epoch))
         if not key.digest:
             return pack_entry(archive.read_entry(epoch))
         is_state_chunk = key.stream == Stream.STATE and not archive.store.has_blob(key.digest)

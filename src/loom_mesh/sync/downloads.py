@@ -28,6 +28,7 @@ class Channel:
         self._sources: list[bytes] = []  # The resolver holds this list, so an update reaches the open fetches.
         self._candidates: Sequence[bytes] = ()
         self._excluded: deque[bytes] = deque(maxlen=MAX_EXCLUDED_SOURCE_COUNT)
+        self.on_progress: Callable[[], None] = lambda: None  # For a step of a download that yields no record yet.
 
     def set_sources(self, candidates: Sequence[bytes]) -> None:
         self._candidates, excluded = candidates, set(self._excluded)
@@ -42,8 +43,16 @@ class Channel:
         self.set_sources(self._candidates)
 
     def fetch_chunk(self, epoch: int, digest: bytes, max_bytes: int, accept: Callable[[bytes, bytes], bool]) -> None:
-        key = ChunkKey(self._stream, epoch, digest)
+        self._fetch_key(ChunkKey(self._stream, epoch, digest), max_bytes, self._sources, accept, not digest)
 
+    def _fetch_key(
+        self,
+        key: ChunkKey,
+        max_bytes: int,
+        sources: Sequence[bytes],
+        accept: Callable[[bytes, bytes], bool],
+        needs_request: bool,
+    ) -> None:
         def accept_chunk(source: bytes, data: bytes) -> bool:
             del self._fetches[key]
             if not (is_valid := accept(source, data)):
@@ -52,7 +61,7 @@ class Channel:
 
         self._fetches[key] = None
         self.resolver.cancel_fetch(key)
-        self.resolver.fetch_chunk(key, max_bytes, self._sources, accept_chunk, needs_request=not digest)
+        self.resolver.fetch_chunk(key, max_bytes, sources, accept_chunk, needs_request=needs_request)
 
     def fetch_blob(self, epoch: int, digest: bytes, max_bytes: int, on_received: Callable[[bytes], None]) -> None:
         def accept_blob(source: bytes, data: bytes) -> bool:

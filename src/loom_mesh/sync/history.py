@@ -12,6 +12,7 @@ from typing import Protocol
 
 from loom_mesh.chain.records import Block
 from loom_mesh.chain.state import ChainState
+from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import CustodyQuery
@@ -23,6 +24,7 @@ from loom_mesh.sync.history_scan import Content, Holding, MissingBlobs, MissingD
 from loom_mesh.sync.history_server import HANDOVER_RATE_FACTOR
 from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.peers import insert_bounded
+from loom_mesh.sync.released_ledger import ReleasedLedgerDownload
 from loom_mesh.sync.replicas import sort_holders
 from loom_mesh.sync.state_sync import StateSync
 from loom_mesh.sync.streams import Stream
@@ -67,6 +69,12 @@ class History:
         self._layout, self._inventory, self._keeps_history = archive.layout, inventory, keeps_history
         self._channels = {stream: channels[stream] for stream in (Stream.OLD_LEDGER, Stream.HISTORY)}
         self._entries = EntryDownload(channels[Stream.OLD_LEDGER], archive.rules, self._store_entries)
+        self._released_ledger = None
+        if isinstance(archive, ReleasedArchive):
+            channel = channels[Stream.OLD_LEDGER]
+            self._released_ledger = ReleasedLedgerDownload(outbox, archive, channel, self._end_download)
+        for channel in self._channels.values():
+            channel.on_progress = self._record_progress
         self._sources: list[bytes] = []
         self._requests: deque[Holding] = deque()
         self._client_waits: dict[int, tuple[float, float]] = {}  # By epoch: the times of the first and last request.
@@ -173,6 +181,8 @@ class History:
             return
         if self._state_sync:
             self._state_sync.cancel()
+        if self._released_ledger:
+            self._released_ledger.cancel()
         self._entries.request_entries(self._ledger.state, 0)
         for channel in self._channels.values():
             channel.cancel_fetches()
@@ -312,6 +322,8 @@ class History:
             self._state_sync = StateSync(self._outbox, archive, channel, channel, epoch, self._store_state, str(epoch))
             self._state_sync.on_progress = self._record_progress
             self._state_sync.start_from_block(missing)
+        elif self._released_ledger:
+            self._released_ledger.start()
         else:
             self._parent = missing
             self._store_entries()

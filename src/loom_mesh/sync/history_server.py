@@ -1,7 +1,9 @@
 """Serves old epochs to the nodes that repair them, and limits the traffic of repair in both directions."""
 
+import sys
 from collections import Counter
 
+from loom_mesh.chain.planner import Plan
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Peer, Priority, Transport
@@ -11,6 +13,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.chunk_source import ChunkSource
 from loom_mesh.sync.custody import compute_custody_proof
 from loom_mesh.sync.peers import insert_bounded
+from loom_mesh.sync.pieces import count_piece_bytes, select_piece
 from loom_mesh.sync.streams import Stream
 
 # Shares of the uplink that do not wait for idle link time. The ledger cannot be recomputed.
@@ -23,9 +26,18 @@ WINDOW_EPOCHS = 1.5  # In a longer epoch, failed views need the rest of the budg
 
 
 class HistoryServer:
-    def __init__(self, outbox: Outbox, transport: Transport, archive: Archive, transport_key: bytes) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        transport: Transport,
+        archive: Archive,
+        transport_key: bytes,
+        successor_plan: Plan | None = None,
+    ) -> None:
+        """`successor_plan` is that of the node's own run, if `archive` holds a retired one."""
         self._outbox, self._transport, self._archive, self._transport_key = outbox, transport, archive, transport_key
-        self._plan, self._chunks = archive.rules.genesis.plan, ChunkSource(archive)
+        self._plan, self._chunks = successor_plan or archive.rules.genesis.plan, ChunkSource(archive)
+        self._piece_bytes = count_piece_bytes(successor_plan) if successor_plan else sys.maxsize
         self._server = ChunkServer(outbox, transport, TrafficAccount.SYNC, Peer, self._read_chunk, self._get_priority)
         self._server.estimate_size = self._estimate_affordable_size
         self._server.max_peer_bytes, self._rate_factor = 0, 1
@@ -74,13 +86,15 @@ class HistoryServer:
                 self._outbox.send_to_peer(Peer(peer), Chunk(key, proof), TrafficAccount.SYNC)
 
     def _read_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
-        return self._chunks.read_chunk(_convert_key(key))
+        data = self._chunks.read_chunk(_convert_key(key))
+        return data and select_piece(data, key, self._piece_bytes)
 
     def _estimate_affordable_size(self, peer: bytes, key: ChunkKey) -> int | None:
         """Half a delta stays available for voters that are behind."""
         if (size := self._chunks.estimate_size(_convert_key(key))) is None:
             return None
-        needed_bytes = size + self.count_reserved_bytes(key) + self._archive.layout.delta_bytes // 2
+        size = min(size, self._piece_bytes)
+        needed_bytes = size + self.count_reserved_bytes(key) + self._plan.exchange.delta_bytes // 2
         is_affordable = needed_bytes <= self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
         if is_affordable and self._peer_bytes[peer] < self._rate_factor * self._plan.history_peer_bytes:
             return size

@@ -17,12 +17,12 @@ from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.network.messages import CustodyQuery, CustodyReport, HistoryMessage, RetiredRunMessage
+from loom_mesh.network.messages import CustodyQuery, CustodyReport, HistoryMessage, PieceMessage, RetiredRunMessage
 from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.overlay.effects import CancelMessages, Effect, JobQueue, Outbox, RecordEvent, SendMessage, WriteValues
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
-from loom_mesh.storage.archive import Archive, decode_value
+from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.retired_store import RetiredStore, get_retired_key
 from loom_mesh.sync.custody_server import CustodyServer, send_affordable_messages
@@ -32,18 +32,20 @@ from loom_mesh.sync.history import History
 from loom_mesh.sync.history_server import HistoryServer
 from loom_mesh.sync.inventory import EpochSet, Inventory
 from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.pieces import PieceChannel, PieceKey, count_piece_bytes
 from loom_mesh.sync.run_summary import (
+    SUMMARY_KEY,
     SUMMARY_STREAM,
     SummaryDownload,
     create_summary,
-    decode_released_ledger,
     is_valid_summary,
+    read_summary,
     split_summary,
+    verify_released_summary,
     verify_summary,
 )
 from loom_mesh.sync.streams import Stream
 
-SUMMARY_KEY = "summary"
 SUMMARY_TIMEOUT_TICKS = 8  # Without progress for this long, another peer is asked for the root.
 SUMMARY_ATTEMPT_COUNT = 3  # After so many, the run counts as unobtainable.
 SUMMARY_RETRY_TICKS = 64  # Between later attempts.
@@ -68,6 +70,19 @@ class CurrentRun:
     keeps_history: bool
 
 
+def _encode_piece_key(message: HistoryMessage) -> HistoryMessage | PieceMessage:
+    if isinstance(message, ChunkRequest | ChunkStatus | Chunk) and isinstance(key := message.key, PieceKey):
+        return PieceMessage(key.piece_index, replace(message, key=ChunkKey(key.stream, key.index, key.digest)))
+    return message
+
+
+def _decode_piece_key(message: HistoryMessage | PieceMessage) -> HistoryMessage:
+    if not isinstance(message, PieceMessage):
+        return message
+    key = message.message.key
+    return replace(message.message, key=PieceKey(key.stream, key.index, key.digest, message.piece_index))
+
+
 class _RetiredOutbox(Outbox):
     """Separates the messages, records and events of one retired run from those of the others."""
 
@@ -78,7 +93,7 @@ class _RetiredOutbox(Outbox):
     def emit(self, effect: Effect) -> None:
         match effect:
             case SendMessage(message=message, tag=tag) if isinstance(message, HistoryMessage):
-                envelope = RetiredRunMessage(self._index, message)
+                envelope = RetiredRunMessage(self._index, _encode_piece_key(message))
                 effect = dataclasses.replace(effect, message=envelope, tag=tag and (self._run_id, tag))
             case CancelMessages(tag):
                 effect = CancelMessages((self._run_id, tag))
@@ -118,12 +133,9 @@ class RetiredEpochs:
         channels: Mapping[Stream, Channel],
     ) -> None:
         key, budget, inventory = current.local.key.transport_key, current.transport.budget, Inventory(outbox, archive)
-        self.archive, self.ledger, genesis = archive, ledger, archive.rules.genesis
-        chunk_bytes = genesis.plan.chunk_bytes if genesis.predecessor else 0  # Of its initial weights.
-        max_bytes = max(archive.layout.part_bytes, genesis.plan.entry_bytes, chunk_bytes)
-        self.is_transferable = max_bytes <= count_max_blob_bytes(current.local.plan, is_successor=True)
+        self.archive, self.ledger = archive, ledger
         self.history = History(outbox, key, archive, ledger, inventory, channels, current.keeps_history)
-        self.server = HistoryServer(outbox, current.transport, archive, key)
+        self.server = HistoryServer(outbox, current.transport, archive, key, current.local.plan)
         self.custody_server = CustodyServer(outbox, budget, ledger, inventory, self.history)
         self.handover = Handover(outbox, budget, current.local, archive, ledger, inventory, current.list_successors)
 
@@ -136,19 +148,19 @@ class RetiredRun:
         archives, transport, account = current.original_archives, current.transport, TrafficAccount.SYNC
         original, stores = archives.get(self.run_id), {run_id: archive.store for run_id, archive in archives.items()}
         self._store = RetiredStore(self.run_id, current.store, stores)
-        self.channels: dict[Stream, Channel] = {}
+        self.channels: dict[Stream, PieceChannel] = {}
         for stream in (SUMMARY_STREAM, Stream.OLD_LEDGER, Stream.HISTORY):
             resolver = Resolver(outbox, transport, account, Peer, current.local.timing, self._count_reserved_bytes)
-            self.channels[stream] = Channel(resolver, stream)
+            self.channels[stream] = PieceChannel(resolver, stream, count_piece_bytes(current.local.plan))
         self._summary_chunks: dict[ChunkKey, bytes] = {}
         self._summary_server = ChunkServer(
             outbox, transport, account, Peer, lambda _, key: self._summary_chunks.get(key), lambda _: Priority.BULK
         )
-        self._download = SummaryDownload(self.channels[SUMMARY_STREAM], self._verify_download)
+        self._download = SummaryDownload(self.channels[SUMMARY_STREAM], predecessor, self._verify_download)
         self._has_started_download = self._is_verifying = self._is_leaving = False
         self.epochs: RetiredEpochs | None = None
         self.earlier_run: RetiredRun | None = None
-        if not self._open_run(decode_value(self._store.read_record(SUMMARY_KEY) or b"", bytes) or b"") and original:
+        if not self._open_run(read_summary(self._store)) and original:
             self._store_summary(create_summary(original, predecessor) or b"")
 
     @property
@@ -163,7 +175,9 @@ class RetiredRun:
         self._download.cancel()
         if self.epochs:
             self.epochs.custody_server.is_leaving = True
-            if self.epochs.is_transferable:
+            # Peers can verify no entry of genesis version 2 without the last one.
+            archive = self.epochs.archive
+            if not isinstance(archive, ReleasedArchive) or archive.find_entry(archive.last_epoch):
                 self.epochs.handover.start()
 
     def start_window(self) -> None:
@@ -176,6 +190,8 @@ class RetiredRun:
     def continue_repair(self, sources: list[bytes], responsive_peers: list[bytes]) -> None:
         """Call about once per epoch while the ledger is current."""
         if self.epochs:
+            for channel in self.channels.values():
+                channel.handle_tick()
             self.epochs.history.responsive_peers = responsive_peers
             self.epochs.history.handle_tick(sources)
         elif not (self._is_leaving or self._is_verifying):
@@ -188,9 +204,9 @@ class RetiredRun:
                 self._download.start()
             self._download.idle_tick_count, self._has_started_download = idle_count + 1, True
 
-    def handle_message(self, sender: bytes, message: HistoryMessage) -> None:
+    def handle_message(self, sender: bytes, content: HistoryMessage | PieceMessage) -> None:
         """The sender has an account or a ticket."""
-        epochs = self.epochs
+        epochs, message = self.epochs, _decode_piece_key(content)
         match message:
             case Chunk(key) | ChunkStatus(key) if key.stream in self.channels:
                 if epochs and isinstance(message, Chunk):
@@ -198,7 +214,7 @@ class RetiredRun:
                 self.channels[Stream(key.stream)].resolver.handle_message(sender, message)
             case ChunkRequest(key) if key.stream == SUMMARY_STREAM:
                 self._summary_server.handle_request(sender, message)
-            case ChunkRequest(key) if epochs and epochs.is_transferable and key.stream in self.channels:
+            case ChunkRequest(key) if epochs and key.stream in self.channels:
                 epochs.server.handle_request(sender, message)
             case CustodyQuery() if epochs:
                 epochs.handover.handle_message(sender, message)
@@ -238,8 +254,8 @@ class RetiredRun:
         current = self._current
         if verified := verify_summary(summary, self._predecessor):
             archive = Archive(ChainRules(verified[0], current.local.rules.scheme), self._store)
-        elif released := decode_released_ledger(summary, self._predecessor):
-            archive = ReleasedArchive(current.local.rules, self._store, released)
+        elif released := verify_released_summary(summary, self._predecessor):
+            archive = ReleasedArchive(current.local.rules, self._store, released, self._predecessor)
         else:
             return False
         genesis, history_peaks = archive.rules.genesis, verified[1] if verified else ()

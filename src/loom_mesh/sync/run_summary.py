@@ -15,15 +15,19 @@ from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf, hash_peaks
-from loom_mesh.migration.released_archive import ReleasedArchive, ReleasedLedger
+from loom_mesh.migration import records
+from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.storage.archive import Archive, decode_value
+from loom_mesh.storage.interface import Store
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.streams import Stream
 
 SUMMARY_STREAM = Stream.BLOCK
-MAX_SUMMARY_BLOB_COUNT = 2048  # Enough for a genesis with 20,000 founders, or about 10,000 entries of version 2.
+MAX_SUMMARY_BLOB_COUNT = 2048  # Besides those for the members and accounts of its genesis.
+MAX_ACCOUNT_BYTES = 512  # As both a founder and an inherited account.
+SUMMARY_KEY = "summary"
 
 
 class _RunSummary(Record, frozen=True):
@@ -35,8 +39,7 @@ class _RunSummary(Record, frozen=True):
 def create_summary(archive: Archive, predecessor: Predecessor) -> bytes | None:
     """Return None if `archive` lacks the epoch that the successor continues."""
     if isinstance(archive, ReleasedArchive):
-        data = msgspec.msgpack.encode(replace(archive.ledger, entries=archive.ledger.entries[: predecessor.epoch]))
-        return data if len(split_summary(data)) <= MAX_SUMMARY_BLOB_COUNT else None
+        return msgspec.msgpack.encode(archive.released_genesis)
     summary = _RunSummary(msgspec.msgpack.encode(archive.rules.genesis, order="deterministic"), None, ())
     with contextlib.suppress(ChainError):
         if epoch := predecessor.epoch:
@@ -60,17 +63,18 @@ def verify_summary(data: bytes, predecessor: Predecessor) -> tuple[Genesis, tupl
     return (genesis, append_leaf(peaks, block.epoch, predecessor.block_hash)) if is_valid else None
 
 
-def decode_released_ledger(data: bytes, predecessor: Predecessor) -> ReleasedLedger | None:
-    """The summary of genesis version 2 is the ledger. This checks only its first and last hash."""
-    ledger = decode_value(data, ReleasedLedger)
-    hashes = ledger and (ledger.genesis.run_id, ledger.compute_last_hash())
-    return ledger if hashes == (predecessor.run_id, predecessor.block_hash) else None
+def verify_released_summary(data: bytes, predecessor: Predecessor) -> records.Genesis | None:
+    """The summary of genesis version 2 is the genesis."""
+    genesis = decode_value(data, records.Genesis)
+    return records.reset_unhashed_fields(genesis) if genesis and genesis.run_id == predecessor.run_id else None
 
 
 def is_valid_summary(data: bytes, predecessor: Predecessor) -> bool:
-    """It can take a minute."""
-    ledger = decode_released_ledger(data, predecessor)
-    return ledger.verify_entries() if ledger else verify_summary(data, predecessor) is not None
+    return bool(verify_released_summary(data, predecessor) or verify_summary(data, predecessor))
+
+
+def read_summary(store: Store) -> bytes:
+    return decode_value(store.read_record(SUMMARY_KEY) or b"", bytes) or b""
 
 
 def split_summary(data: bytes) -> dict[ChunkKey, bytes]:
@@ -83,8 +87,11 @@ def split_summary(data: bytes) -> dict[ChunkKey, bytes]:
 class SummaryDownload:
     """One peer names the root, so the download is bounded. The owner verifies the result."""
 
-    def __init__(self, channel: Channel, on_done: Callable[[bytes], None]) -> None:
+    def __init__(self, channel: Channel, predecessor: Predecessor, on_done: Callable[[bytes], None]) -> None:
         self._channel, self._on_done = channel, on_done
+        self._max_blob_count = (
+            MAX_SUMMARY_BLOB_COUNT + len(predecessor.accounts) * MAX_ACCOUNT_BYTES // STATE_CHUNK_BYTES
+        )
         self._blobs: dict[bytes, bytes] = {}
         self._source = self._failed_source = self._root = b""
         self.idle_tick_count = 0  # The owner increments it.
@@ -117,7 +124,7 @@ class SummaryDownload:
         read_counts = itertools.count(1)
 
         def read_blob(digest: bytes) -> bytes:
-            if next(read_counts) > MAX_SUMMARY_BLOB_COUNT or not self._blobs[digest]:
+            if next(read_counts) > self._max_blob_count or not self._blobs[digest]:
                 raise ValueError("the tree is too large, or has an empty blob")
             return self._blobs[digest]
 
