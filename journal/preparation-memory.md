@@ -13,3 +13,14 @@ to 64 MiB.
 **Cost.** A tokenizer whose tokens span words can give other ids at a cut. The text is the same.
 
 **Tests.** `test_large_source_file_is_one_document_in_bounded_memory` and `test_oversized_record_is_refused` in `tests/learning/data/test_prepare.py`.
+
+## Text with several tokens per character
+
+**Found by** a later independent tester of the connectors: 60 MB of Chinese documents took 4.0 GB.
+
+**Cause.** Batches were counted in characters, and the tokenizer held the encodings of four whole batches. A chunk was also decoded whole.
+
+**Fix.** Batches are counted in UTF-8 bytes, and each call of the tokenizer gets about 256K bytes or tokens. Two batches are
+encoded at a time. The same input now takes under 0.7 GB, and gives the same shards.
+
+**Test.** `test_tokenizer_calls_are_bounded_for_text_with_several_tokens_per_character`.

@@ -360,3 +360,25 @@ def test_parquet_reader_holds_few_long_rows_at_once(tmp_path):
         assert tracemalloc.get_traced_memory()[1] < 8 * row_length
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize("document_count", [1, 400])
+def test_tokenizer_calls_are_bounded_for_text_with_several_tokens_per_character(tmp_path, monkeypatch, document_count):
+    texts = [f"{index}" + "\u4e2d\u6587" * (400_000 // document_count) for index in range(document_count)]
+    (tmp_path / "input.jsonl").write_text("".join(json.dumps({"text": text}) + "\n" for text in texts))
+    token_counts = []
+
+    class CountingTokenizer(prepare.ByteTokenizer):
+        def encode_texts(self, texts, is_continuation):
+            encodings = super().encode_texts(texts, is_continuation)
+            token_counts.append(sum(map(len, encodings)))
+            return encodings
+
+        def decode_tokens(self, tokens, is_continuation):
+            token_counts.append(len(tokens))
+            return super().decode_tokens(tokens, is_continuation)
+
+    monkeypatch.setattr(prepare, "ByteTokenizer", CountingTokenizer)
+    tokens, summary = prepare_tokens(tmp_path / "input.jsonl", tmp_path / "output")
+    assert (bytes(tokens), summary.altered_document_count) == ("".join(text + "\0" for text in texts).encode(), 0)
+    assert max(token_counts) <= 2**19

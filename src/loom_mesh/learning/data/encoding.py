@@ -1,11 +1,12 @@
 """Encoding documents as one token stream, with separators and fill-in-the-middle."""
 
+import itertools
 import os
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,9 +14,12 @@ from numpy.typing import NDArray
 from loom_mesh.learning.data.shard_format import compute_token_width
 from loom_mesh.learning.data.tokenizer import Tokenizer
 
-MAX_PIECE_LENGTH = 2**16  # A tokenizer needs about 130 bytes for each character of a text that it encodes.
+MAX_PIECE_LENGTH = 2**16
+CALL_SIZE = 2**18  # UTF-8 bytes or tokens per call of a tokenizer, which needs over 200 bytes of memory for each.
 _EXCERPT_LENGTH = 12
 _WORD_BOUNDARY = re.compile(r"(?<=\w) \w")
+
+Item = TypeVar("Item")
 
 
 class Document(NamedTuple):
@@ -44,6 +48,19 @@ class EncodedBatch(NamedTuple):
     alterations: list[Alteration]
 
 
+def batch_items(items: Iterable[Item], get_size: Callable[[Item], int], batch_size: int) -> Iterator[list[Item]]:
+    """End each batch with the item that raises its total size to `batch_size`."""
+    batch, size = [], 0
+    for item in items:
+        batch.append(item)
+        size += get_size(item)
+        if size >= batch_size:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch
+
+
 def _split_document(document: Document, fill_in_middle_rate: float) -> list[str]:
     """Return the whole text, or its prefix, middle and suffix, cut at two random characters."""
     text, digest = document.text, document.digest
@@ -66,10 +83,17 @@ def _cut_pieces(text: str) -> Iterator[str]:
         start = stop
 
 
+def _encode_pieces(
+    tokenizer: Tokenizer, pieces: list[str], is_continuation: bool, dtype: np.dtype[Any]
+) -> Iterator[NDArray[Any]]:
+    for batch in batch_items(pieces, lambda piece: len(piece.encode()), CALL_SIZE):
+        yield from [tokens.astype(dtype) for tokens in tokenizer.encode_texts(batch, is_continuation)]
+
+
 def _encode_splits(
     tokenizer: Tokenizer, documents: Sequence[Document], splits: Sequence[list[str]], dtype: np.dtype[Any]
-) -> list[list[NDArray[Any]]]:
-    """Return the tokens of each text in `splits`. Only the first piece of a document gets an implicit space."""
+) -> list[list[list[NDArray[Any]]]]:
+    """Return the tokens by document, text and piece. Only the first piece of a document gets an implicit space."""
     pieces: dict[bool, list[str]] = {False: [], True: []}
     flag_lists: list[list[bool]] = []  # By text and piece: whether it is a continuation.
     for document, texts in zip(documents, splits, strict=True):
@@ -80,17 +104,17 @@ def _encode_splits(
                 pieces[is_continuation].append(piece)
                 flag_lists[-1].append(is_continuation)
                 is_continuation = True
-    encodings = {flag: iter(tokenizer.encode_texts(texts, flag)) for flag, texts in pieces.items() if texts}
-    empty = np.empty(0, dtype)
-    results = (
-        np.concatenate([empty, *(next(encodings[flag]) for flag in flags)], dtype=dtype, casting="unsafe")
-        for flags in flag_lists
-    )
+    encodings = {flag: _encode_pieces(tokenizer, texts, flag, dtype) for flag, texts in pieces.items()}
+    results = ([next(encodings[flag]) for flag in flags] for flags in flag_lists)
     return [[next(results) for _ in texts] for texts in splits]
 
 
-def _find_alteration(tokenizer: Tokenizer, document: Document, encodings: list[NDArray[Any]]) -> Alteration | None:
-    text, decoded = document.text, tokenizer.decode_tokens(np.concatenate(encodings), not document.is_first_chunk)
+def _find_alteration(tokenizer: Tokenizer, document: Document, pieces: Iterable[NDArray[Any]]) -> Alteration | None:
+    text = document.text
+    decoded = "".join(
+        tokenizer.decode_tokens(np.concatenate(batch), index > 0 or not document.is_first_chunk)
+        for index, batch in enumerate(batch_items(pieces, len, CALL_SIZE))
+    )
     if decoded == text:
         return None
     index = len(os.path.commonprefix([text, decoded]))  # noqa: RUF071
@@ -111,13 +135,13 @@ def encode_documents(tokenizer: Tokenizer, fill_in_middle_rate: float, documents
     for document, encodings in zip(documents, encoded_splits, strict=True):
         first_index = len(parts)
         if len(encodings) == 1:
-            parts += encodings
+            parts += encodings[0]
         else:
             prefix, middle, suffix = encodings
-            parts += (markers[0], prefix, markers[1], suffix, markers[2], middle)
+            parts += (markers[0], *prefix, markers[1], *suffix, markers[2], *middle)
         parts += [separator] * document.is_last_chunk
         lengths.append(sum(map(len, parts[first_index:])))
-        special_counts.append(len(parts) - first_index - len(encodings))
+        special_counts.append(len(parts) - first_index - sum(map(len, encodings)))
     tokens = np.concatenate(parts, dtype=dtype, casting="unsafe")
 
     is_reserved = np.zeros(tokenizer.vocabulary_size, np.bool_)
@@ -134,6 +158,8 @@ def encode_documents(tokenizer: Tokenizer, fill_in_middle_rate: float, documents
         if tokenizer.unknown_id is None or is_reserved[tokenizer.unknown_id]
         else int(np.count_nonzero(tokens == tokenizer.unknown_id))
     )
-    kept_indices = np.flatnonzero(is_kept).tolist()
-    alterations = (_find_alteration(tokenizer, documents[index], encoded_splits[index]) for index in kept_indices)
+    alterations = (
+        _find_alteration(tokenizer, documents[index], itertools.chain(*encoded_splits[index]))
+        for index in np.flatnonzero(is_kept).tolist()
+    )
     return EncodedBatch(tokens.tobytes(), unknown_count, dropped_documents, list(filter(None, alterations)))

@@ -23,7 +23,7 @@ from loom_mesh.learning.data.documents import (
     UnusableFileError,
     read_documents,
 )
-from loom_mesh.learning.data.encoding import Document, EncodedBatch, encode_documents
+from loom_mesh.learning.data.encoding import Document, EncodedBatch, batch_items, encode_documents
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest
 from loom_mesh.learning.data.shard_writer import ShardWriter
@@ -32,8 +32,8 @@ from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenize
 
 BATCH_BYTES = 2**22
 DOCUMENT_OVERHEAD_BYTES = 256  # It bounds the objects in a batch of very short documents.
-CONCURRENT_BATCH_COUNT = 4  # Reading, writing and a batch's longest document then leave no core idle.
-PENDING_ITEMS_PER_THREAD = 4
+CONCURRENT_BATCH_COUNT = 2  # Each needs up to 300 MB for a chunk of characters that take four tokens.
+PENDING_ITEMS_PER_THREAD = 1
 MAX_LISTED_ALTERATION_COUNT = 100
 _SPECIAL_TOKEN_REASON = "the text encodes to a special token, such as the separator"
 
@@ -218,15 +218,7 @@ def _iterate_chunks(document: Document, read_chunks: ChunkReader, chunk_count: i
 
 
 def _batch_documents(documents: Iterable[Document]) -> Iterator[list[Document]]:
-    batch, character_count = [], 0
-    for document in documents:
-        batch.append(document)
-        character_count += len(document.text) + DOCUMENT_OVERHEAD_BYTES
-        if character_count >= BATCH_BYTES:
-            yield batch
-            batch, character_count = [], 0
-    if batch:
-        yield batch
+    return batch_items(documents, lambda document: len(document.text.encode()) + DOCUMENT_OVERHEAD_BYTES, BATCH_BYTES)
 
 
 def _map_ahead(function: Callable[[Item], Result], items: Iterable[Item], thread_count: int) -> Iterator[Result]:
