@@ -19,7 +19,8 @@ See also [restores in place](in-place-restore.md) and [stale markers](stale-stor
 
 **Cost.** Moving over `f` whole directories at once, which is any node of a mesh of three, needs the command.
 
-**Open.** A snapshot of a disk or virtual machine keeps the markers, and a store that only 0.2.0 has run has none. No local check
-can reveal either, so [each start asks peers](disk-snapshots.md). For an initial log of 0.2.0, only file times are compared, which a copy without preserved times can pass.
+**Open.** A snapshot of a disk or virtual machine keeps the markers, and a store that only 0.2.0 has run has none. So
+[each start asks peers](disk-snapshots.md). File times could reveal a copy of a 0.2.0 store, but not whether it was moved or restored.
+That release allowed the first and forbade the second, so refusing both would halt stored runs that followed its guide. For an initial log of 0.2.0, only file times are compared, which a copy without preserved times can pass.
 
 **Test.** `tests/cli/test_restored_keys.py`.

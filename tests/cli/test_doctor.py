@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -49,3 +50,13 @@ def test_known_peers_replace_departed_founders(run_loom, create_stored_chain, mo
     chain.directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
     monkeypatch.setattr(doctor, "poll_peers", poll_known_peer)
     assert run_check("peers", chain).level == "ok"
+
+
+def test_disk_check_measures_the_disk_of_a_linked_store(run_loom, create_stored_chain, monkeypatch):
+    chain, target = create_stored_chain(), Path("full-disk").resolve()
+    store_path = chain.directory.store_path
+    shutil.move(store_path, target)
+    store_path.symlink_to(target)
+    assert run_check("disk", chain).level == "ok"
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=2**50 * (path.resolve() != target)))
+    assert run_check("disk", chain).level != "ok"

@@ -105,25 +105,34 @@ def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody
     assert "damaged" in run_loom(f"node --invitation {used[:-9]}").stderr
 
 
-@pytest.mark.parametrize("invitation_state", ["used", "revoked"])
+@pytest.mark.parametrize("invitation_state", ["used", "revoked", "rotated", "rotated ticket"])
 def test_doctor_fails_an_invitation_that_admits_no_key(run_loom, start_node, founder, invitation_state):
     def check_admission(name):
         """Return the first level that rests on a reply. A founder on a saturated machine can miss the timeout."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            output = run_loom(f"doctor --device numpy --data-directory {name} --invitation {invitation}").stdout
+            output = run_loom(f"doctor --device numpy --data-directory {name} {option}").stdout
             if not re.search("no peer has reported|unless it is revoked", output):
                 return re.findall(r"^(\w+) +admission ", output, re.MULTILINE)
 
     invitation = run_loom("invite --source ada").stdout.strip()
+    option, checked_name = f"--invitation {invitation}", "cyd"
+    if invitation_state == "rotated ticket":
+        assert run_loom("keygen --data-directory bob").exit_status == 0
+        assert run_loom("admit bob/member.json --source ada").exit_status == 0
+        option, checked_name = "--ticket bob/member.ticket.json", "bob"
     assert check_admission("bob") == ["ok"]
-    if invitation_state == "used":
+    if invitation_state.startswith("rotated"):
+        key = run_loom("steer keygen new.key").stdout.strip()
+        rotation = f"rotate --admission-key {key} --steering-keys {key} --threshold 1"
+        assert submit_change(run_loom, rotation).exit_status == 0
+    elif invitation_state == "used":
         shutil.copytree("bob", "backup")
         wait_for_log(start_node("bob", f"--invitation {invitation}"), "bob", "2 nodes")
         assert check_admission("backup") == ["ok"]
     else:
         assert submit_change(run_loom, f"revoke {invitation}").exit_status == 0
-    assert check_admission("cyd") == ["FAIL"]
+    assert check_admission(checked_name) == ["FAIL"]
 
 
 def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_node, founder):

@@ -4,7 +4,6 @@ import argparse
 import contextlib
 import functools
 import platform
-import shutil
 import statistics
 import sys
 import timeit
@@ -36,6 +35,7 @@ from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_add
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
+from loom_mesh.filesystem.directories import measure_free_disk_bytes
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.network.interface import Contact, NetworkStatus
@@ -149,36 +149,37 @@ class Doctor:
 
     def _check_admission(self, files: RunFiles, key: NodeKey) -> Finding:
         check_admission(files, key)
-        if files.ticket and (invitation := files.ticket.invitation) and not has_run_started(self._directory):
-            peers = [*self._list_peers(files), *map(Contact._make, files.genesis.founder_addresses.items())]
-            epochs = poll_peers(files.genesis, list(dict.fromkeys(peers))[:MAX_POLLED_PEER_COUNT])
-            text = f"the invitation is valid until epoch {invitation.expiry_epoch}"
-            if not epochs:
-                return Finding("warn", f"{text}, but no peer has reported the current epoch")
-            peers = [peer for peer in peers if peer.transport_key in epochs]
-            report = query_invitation(files.genesis, peers, InvitationQuery(invitation, key.public_key))
-            if report and report.has_account:
-                return Finding("ok", "this key has already joined, and needs no invitation")
-            if (epoch := statistics.median_high(epochs.values())) > invitation.expiry_epoch:
-                return Finding(
-                    "FAIL",
-                    f"the invitation expired after epoch {invitation.expiry_epoch}, and the run is at epoch {epoch}; "
-                    "unless this key has already joined, ask the operator for a new one",
-                )
-            if report and report.is_used:
-                return Finding(
-                    "FAIL", "the invitation was revoked, or another key has used it; ask the operator for a new one"
-                )
-            return Finding("ok", text if report else f"{text}, unless it is revoked or another key has used it")
-        return Finding("ok", f"the {'ticket' if files.ticket else 'genesis'} admits this key")
+        if not (ticket := files.ticket) or has_run_started(self._directory):
+            return Finding("ok", f"the {'ticket' if ticket else 'genesis'} admits this key")
+        invitation, name = ticket.invitation, "invitation" if ticket.invitation else "ticket"
+        text = f"the invitation is valid until epoch {invitation.expiry_epoch}" if invitation else "the ticket is valid"
+        peers = [*self._list_peers(files), *map(Contact._make, files.genesis.founder_addresses.items())]
+        epochs = poll_peers(files.genesis, list(dict.fromkeys(peers))[:MAX_POLLED_PEER_COUNT])
+        if invitation and not epochs:
+            return Finding("warn", f"{text}, but no peer has reported the current epoch")
+        query = InvitationQuery(invitation, key.public_key, key.transport_key, ticket.admission)
+        report = query_invitation(files.genesis, [peer for peer in peers if peer.transport_key in epochs], query)
+        if report and report.has_account:
+            return Finding("ok", f"this key has already joined, and needs no {name}")
+        if invitation and (epoch := statistics.median_high(epochs.values())) > invitation.expiry_epoch:
+            return Finding(
+                "FAIL",
+                f"the invitation expired after epoch {invitation.expiry_epoch}, and the run is at epoch {epoch}; "
+                "unless this key has already joined, ask the operator for a new one",
+            )
+        if not report:
+            return Finding("ok", f"{text}, unless it is revoked{' or another key has used it' * bool(invitation)}")
+        if report.is_admitted:
+            return Finding("ok", text)
+        cause = "another key has used it" if report.is_used else "the run or its admission key has changed"
+        return Finding("FAIL", f"the {name} was revoked, or {cause}; ask the operator for a new one")
 
     def _check_disk(self, genesis: Genesis) -> Finding:
-        path = next(path for path in (self._directory.path, *self._directory.path.parents) if path.exists())
-        stored_bytes = 0
-        for file in self._directory.store_path.rglob("*"):
+        store_path, stored_bytes = self._directory.store_path, 0
+        for file in store_path.rglob("*"):
             with contextlib.suppress(FileNotFoundError):  # A running node renames and deletes files.
                 stored_bytes += file.stat().st_size
-        usable_bytes = shutil.disk_usage(path).free + stored_bytes
+        usable_bytes = measure_free_disk_bytes(store_path) + stored_bytes
         epoch_count = resources.get_epoch_count(genesis.config)
         required_bytes = resources.estimate_disk_bytes(genesis.config, genesis.plan, epoch_count)
         text = f"{format_bytes(usable_bytes)} usable, {format_bytes(required_bytes)} needed for {epoch_count:,} epochs"

@@ -1,6 +1,7 @@
 """Directories that survive a power loss."""
 
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -30,3 +31,8 @@ def sync_tree(directory: Path) -> None:
             with path.open("r+b") as file:  # Windows syncs only files that are open for writing.
                 os.fsync(file.fileno())
     sync_directory(directory)
+
+
+def measure_free_disk_bytes(path: Path) -> int:
+    """Return the free space of the disk that holds `path`, or would hold it once created."""
+    return shutil.disk_usage(next(item for item in (path, *path.parents) if item.exists())).free

@@ -152,15 +152,18 @@ class AdmissionRefusal(Record, frozen=True, tag=92):
 
 
 class InvitationQuery(Record, frozen=True, tag=100):
-    """From `loom doctor`, under a one-time key. `public_key` is that of the node which it checks."""
+    """From `loom doctor`, under a one-time key. The fields are those of the node which it checks."""
 
-    invitation: InvitationProof
+    invitation: InvitationProof | None  # None for a ticket.
     public_key: PublicKey
+    transport_key: Digest
+    admission: OptionalSignature
 
 
 class InvitationReport(Record, frozen=True, tag=101):
     is_used: bool  # Or revoked.
     has_account: bool
+    is_admitted: bool
 
 
 class SlowdownRequest(Record, frozen=True, tag=93):

@@ -17,7 +17,7 @@ from pathlib import Path
 from threading import Lock
 from typing import Any, Self
 
-from loom_mesh.filesystem.directories import create_directory, sync_directory
+from loom_mesh.filesystem.directories import create_directory, measure_free_disk_bytes, sync_directory
 from loom_mesh.storage.files import open_atomic_file, sync_file, write_atomic_file
 from loom_mesh.storage.interface import VOTE_LOG_KEY, StorageError
 from loom_mesh.storage.record_mirror import read_mirror, write_mirror
@@ -243,7 +243,7 @@ class DiskStore:
             self.is_corrupt |= _is_corruption(error) or getattr(error, "sqlite_errorcode", 0) in _LOST_DATA_CODES
             message = f"cannot {action} the store in {self.directory}: {error}"
             with contextlib.suppress(OSError):  # SQLite reports some writes to a full disk as a plain I/O error.
-                message += f" ({shutil.disk_usage(self.directory.parent).free >> 20} MiB free)"
+                message += f" ({measure_free_disk_bytes(self.directory) >> 20} MiB free)"
             raise StorageError(message) from error
 
     def _open_read_only(self) -> None:

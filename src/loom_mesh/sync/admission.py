@@ -84,13 +84,8 @@ class TicketExchange:
                 self._outbox.send_to_peer(peer, self._proof, TrafficAccount.RESYNC)
 
     def handle_proof(self, peer: Peer, proof: TicketProof) -> None:
-        local, key, second = self.local, peer.transport_key, int(self._outbox.time())
-        if self.is_admitted(key):
-            return
-        if second != self._verification_second:
-            self._verification_second, self._verification_count = second, 0
-        self._verification_count += 1
-        if self._verification_count > MAX_VERIFICATIONS_PER_SECOND:
+        local, key = self.local, peer.transport_key
+        if self.is_admitted(key) or not self._try_count_verification():
             return
         rules, identity = local.rules, Identity(proof.public_key, key, "")
         if expired := local.state.find_expired_account(hash_public_key(proof.public_key)):
@@ -110,6 +105,12 @@ class TicketExchange:
             holder = _Holder(key, proof, issuer, credential, self._outbox.time())
             insert_bounded(self._holders, key[:KEY_PREFIX_BYTES], holder, MAX_PEER_COUNT)
 
+    def _try_count_verification(self) -> bool:
+        if (second := int(self._outbox.time())) != self._verification_second:
+            self._verification_second, self._verification_count = second, 0
+        self._verification_count += 1
+        return self._verification_count <= MAX_VERIFICATIONS_PER_SECOND
+
     def _try_free_slot(self, credential: bytes) -> bool:
         """Each key gets a peer's quota, so one is replaced only after a whole epoch of silence."""
         holders = [holder for holder in self._holders.values() if holder.credential == credential]
@@ -122,10 +123,17 @@ class TicketExchange:
         return True
 
     def handle_query(self, peer: Peer, query: InvitationQuery) -> None:
-        state, key = self.local.state, query.public_key
+        if not self._try_count_verification():
+            return
+        state, rules, key, invitation = self.local.state, self.local.rules, query.public_key, query.invitation
         expired = state.find_expired_account(hash_public_key(key))  # A key can be banned before it joins.
         has_account = not expired.is_banned if expired else state.has_public_key(key)
-        self._send_reply(peer, InvitationReport(query.invitation.invitation_id in state.used_invitations, has_account))
+        is_used = invitation is not None and invitation.invitation_id in state.used_invitations
+        identity = Identity(key, query.transport_key, "")
+        is_admitted = not expired and verify_admission(
+            rules.genesis, rules.scheme, state, identity, query.admission, invitation
+        )
+        self._send_reply(peer, InvitationReport(is_used, has_account, is_admitted))
 
     def send_refusal(self, peer: Peer) -> None:
         self._send_reply(peer, AdmissionRefusal())
