@@ -93,6 +93,24 @@ def test_departed_auditor_is_replaced_before_the_deadline():
     assert (state.audits.pending, state.audits.dropped_count) == ((), 0) and state.epoch < case.deadline_epoch
 
 
+def test_stopped_auditor_that_the_smallest_registry_retains_is_replaced():
+    settings = {"audit_fraction": 1.0, "final_epoch": 10, "era_epochs": 256}
+    simulation = Simulation(create_small_config(settings, node_count=4))
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.audits.pending)
+    case = simulation.monitor.latest_state.audits.pending[0]
+    simulation.stop_process(simulation.hosts[case.auditors[0]])
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.is_finished, 600)
+    state = simulation.monitor.latest_state
+    assert case.auditors[0] in state.registry and (state.audits.pending, state.audits.dropped_count) == ((), 0)
+
+
+def test_stopped_member_of_the_smallest_registry_gets_no_new_case():
+    simulation = Simulation(create_small_config({"audit_fraction": 1.0, "era_epochs": 4}, node_count=4))
+    simulation.stop_process(simulation.hosts[0])
+    assert simulation.run_to_epoch(40)
+    assert not any(0 in case.auditors for case in simulation.monitor.latest_state.audits.pending)
+
+
 def test_case_with_unreadable_data_raises_an_alarm_and_blocks_no_later_case(monkeypatch):
     replay_case = auditor.replay_case
 

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.assignment import select_candidates
 from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
 from loom_mesh.chain.config import MeshConfig
@@ -51,8 +52,14 @@ def list_false_accusers(audits: AuditState) -> list[int]:
     ]
 
 
+def _select_running_nodes(state: ChainState) -> set[int]:
+    """The smallest registry cannot evict a node that has stopped."""
+    return {node_id for node_id in state.registry if state.missed_heartbeats.get(node_id, 0) < EVICTION_MISS_COUNT}
+
+
 def _order_auditors(case: AuditCase, state: ChainState, is_jury: bool) -> list[int]:
-    candidates, registry = select_candidates(state).nodes, set(state.registry)
+    candidates = select_candidates(state).nodes
+    registry = _select_running_nodes(state) if state.has_protocol_2 and not is_jury else set(state.registry)
     outsiders = sorted(set(candidates) - set(case.members))
     eligible = candidates if registry.isdisjoint(outsiders) else outsiders
     order = list(shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.group))
@@ -90,8 +97,8 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
 
 
 def _continue_case(case: AuditCase, state: ChainState, config: MeshConfig) -> AuditCase:
-    """Replace departed auditors, and allow for the short duration of blocks without a task."""
-    remaining = tuple(node_id for node_id in case.auditors if node_id not in state.removal_epochs)
+    """Replace departed and stopped auditors, and allow for the short duration of blocks without a task."""
+    remaining = tuple(filter(_select_running_nodes(state).__contains__, case.auditors))
     if remaining != case.auditors and not case.is_jury:
         auditors = tuple(dict.fromkeys((*remaining, *_order_auditors(case, state, is_jury=False))))
         case = replace(case, auditors=auditors[: len(case.auditors)])
