@@ -10,7 +10,7 @@ from loom_mesh.network.messages import LossReport, decode_message
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
-OWN_BASELINE = LossBaseline(50, 3.0, 0)
+OWN_BASELINE = LossBaseline(50, 3.0, 0, 50)
 
 
 def complete_survey(simulation, host):
@@ -31,12 +31,17 @@ def test_newcomer_learns_the_lowest_loss_of_most_peers_and_passes_it_on():
     first.process.core.archive.write_values({BASELINE_KEY: baseline})
     for host in others:
         simulation.stop_process(host)
-    assert complete_survey(simulation, second) == baseline
+    assert complete_survey(simulation, second).combine_losses() == baseline.combine_losses()
 
 
 @pytest.mark.parametrize("reports", [[], [LossReport(0, 0.1, 0), LossReport(50, 3.0, 0)], [LossReport(7, 2.0, 7)]])
 def test_reports_of_a_minority_or_of_other_weights_are_ignored(reports):
     assert OWN_BASELINE.add_reports(reports).combine_losses() == OWN_BASELINE.combine_losses()
+
+
+def test_lower_loss_of_a_later_epoch_does_not_count():
+    baseline = OWN_BASELINE.add_reports([LossReport(0, 2.0, 0, 58)])
+    assert [baseline.combine_losses(epoch).lowest_loss for epoch in (49, 50, 58)] == [math.inf, 3.0, 2.0]
 
 
 @pytest.mark.parametrize("loss", [math.nan, -1.0])

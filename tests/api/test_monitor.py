@@ -4,19 +4,21 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api import monitor
 from loom_mesh.api.history import History
 from loom_mesh.api.http_client import fetch_json, stream_response
-from loom_mesh.api.loss_baseline import BASELINE_KEY
+from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.api.metrics import format_metrics
 from loom_mesh.api.monitor import Monitor, limit_time_share
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
 from loom_mesh.cli.main import main
+from loom_mesh.cli.successor_genesis import derive_genesis
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.network.messages import LossReport
 
@@ -159,7 +161,7 @@ def test_newcomer_detects_an_earlier_mild_divergence(create_stored_chain, monkey
             assert monitor.get_status().training.first_loss_epoch == 0
             return list(monitor.get_status().training.alarms)
 
-    assert asyncio.run(get_alarms(None, [LossReport(0, peer_loss, 0)])) == expected_alarms
+    assert asyncio.run(get_alarms(None, [LossReport(0, peer_loss, 0, 1)])) == expected_alarms
     assert asyncio.run(get_alarms([])) == expected_alarms  # After a restart at which no peer answers.
 
 
@@ -262,3 +264,39 @@ def test_rising_loss_after_a_change_of_data_names_both_causes(create_stored_chai
     monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: losses.pop())
     training = wait_for_training(start_api(chain, loss_interval_epochs=1), lambda training: training.loss)
     assert "or forgets the original data" in training.alarms["divergence"]
+
+
+def test_falling_loss_raises_no_alarm_while_its_baseline_is_written(create_stored_chain, monkeypatch):
+    chain, losses, alarms = create_stored_chain().append_epochs(2), {1: 5.0, 2: 3.0}, []
+    monkeypatch.setattr(Monitor, "_compute_loss", AsyncMock(side_effect=lambda tip, _: losses[tip.state.epoch]))
+
+    async def evaluate_tips(*epochs):
+        async with Monitor(chain, chain.learner).follow_tip(0) as monitor:
+            for epoch in epochs:
+                evaluation = asyncio.create_task(monitor._evaluate_tip(chain.tips[epoch]))
+                while not evaluation.done():
+                    await asyncio.sleep(0)
+                    alarms.extend(monitor.get_status().training.alarms)
+
+    asyncio.run(evaluate_tips(1, 2))
+    asyncio.run(evaluate_tips(1))  # After a restart, the tip can precede the lowest loss.
+    assert alarms == []
+
+
+@pytest.mark.parametrize(("has_new_data", "adoption_epoch"), [(False, 0), (True, 0), (False, 1)])
+def test_successor_keeps_the_alarm_for_the_same_data_and_weights(
+    create_stored_chain, start_api, monkeypatch, has_new_data, adoption_epoch
+):
+    old = create_stored_chain().append_epochs(1)
+    old.archive.write_values({BASELINE_KEY: LossBaseline(0, 2.0, adoption_epoch)})
+    config = replace(old.genesis.config, data=DataConfig(seed=9)) if has_new_data else old.genesis.config
+    monkeypatch.setattr("loom_mesh.cli.successor_genesis._read_config", lambda *arguments: config)
+    paths = [old.directory.path / f"{member.identity.name}.json" for member in old.genesis.members]
+    for path, member in zip(paths, old.genesis.members, strict=True):
+        path.write_bytes(msgspec.json.encode(member))
+    arguments = SimpleNamespace(members=paths, config="run.toml", training_data=())
+    predecessor = derive_genesis(old.archive, arguments, None).predecessor
+    chain = create_stored_chain()
+    chain.archive.rules.genesis = replace(chain.genesis, predecessor=predecessor)
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)
+    assert measure_alarms(chain, start_api) == ["divergence"] * (not has_new_data and not adoption_epoch)

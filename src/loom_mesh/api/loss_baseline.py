@@ -10,6 +10,7 @@ import statistics
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import LossQuery, LossReport
@@ -30,22 +31,44 @@ class LossBaseline(msgspec.Struct, frozen=True):
     first_epoch: int
     lowest_loss: float  # Of this node's own evaluations.
     adoption_epoch: int  # Adopted weights may have a higher loss, so they start a new baseline.
-    peer_report: LossReport | None = None  # The median of the latest survey that had an answer.
+    lowest_epoch: int = 0  # That of `lowest_loss`.
+    peer_reports: tuple[LossReport, ...] = ()  # Of the latest survey that had an answer.
     is_complete: bool = False  # This node has either missed no epoch, or surveyed its peers.
 
-    def combine_losses(self) -> LossReport:
-        report = LossReport(self.first_epoch, self.lowest_loss, self.adoption_epoch)
-        peers = self.peer_report or report
-        first_epoch, lowest_loss = min(self.first_epoch, peers.first_epoch), min(self.lowest_loss, peers.lowest_loss)
-        return replace(report, first_epoch=first_epoch, lowest_loss=lowest_loss)
+    def combine_losses(self, last_epoch: float = math.inf) -> LossReport:
+        """Return the lowest loss up to `last_epoch`. Only the median of the peers counts."""
+
+        def get_loss(report: LossReport) -> float:
+            return report.lowest_loss if report.lowest_epoch <= last_epoch else math.inf
+
+        own = LossReport(self.first_epoch, self.lowest_loss, self.adoption_epoch, self.lowest_epoch)
+        reports = sorted(self.peer_reports or [own], key=get_loss)
+        lowest = min(own, reports[len(reports) // 2], key=get_loss)
+        first_epoch = min(self.first_epoch, statistics.median_high(item.first_epoch for item in reports))
+        return replace(lowest, first_epoch=first_epoch, lowest_loss=get_loss(lowest))
+
+    def add_loss(self, epoch: int, loss: float) -> "LossBaseline":
+        loss, lowest_epoch = min((loss, epoch), (self.lowest_loss, self.lowest_epoch))
+        return replace(self, first_epoch=min(epoch, self.first_epoch), lowest_loss=loss, lowest_epoch=lowest_epoch)
 
     def add_reports(self, reports: list[LossReport]) -> "LossBaseline":
-        """A loss counts only if more than half of `reports` are at most that high."""
-        if not (reports := [item for item in reports if item.adoption_epoch == self.adoption_epoch]):
-            return replace(self, is_complete=True)
-        first_epoch = statistics.median_high(item.first_epoch for item in reports)
-        lowest_loss = statistics.median_high(item.lowest_loss for item in reports)
-        return replace(self, peer_report=LossReport(first_epoch, lowest_loss, self.adoption_epoch), is_complete=True)
+        comparable = tuple(item for item in reports if item.adoption_epoch == self.adoption_epoch)
+        return replace(self, peer_reports=comparable or self.peer_reports, is_complete=True)
+
+
+def read_baseline(archive: Archive) -> LossBaseline | None:
+    """A successor run starts with the lowest loss of its predecessor."""
+    predecessor = archive.rules.genesis.predecessor
+    inherited = LossBaseline(0, predecessor.lowest_loss, 0) if predecessor and predecessor.lowest_loss else None
+    return archive.read_value(BASELINE_KEY, LossBaseline) or inherited
+
+
+def find_lowest_loss(archive: Archive, state: ChainState) -> float | None:
+    """Return the lowest known loss of the weights that `state` continues."""
+    if (baseline := read_baseline(archive)) is None or baseline.adoption_epoch != state.controls.adoption_epoch:
+        return None
+    loss = baseline.combine_losses(state.epoch).lowest_loss
+    return loss if math.isfinite(loss) else None
 
 
 class LossSurvey:
@@ -82,5 +105,5 @@ class LossSurvey:
         elif now - self._answer_times.get(key, -math.inf) > epoch_seconds:
             self._answer_times = {item: time for item, time in self._answer_times.items() if now - time < epoch_seconds}
             self._answer_times[key] = now
-            if (baseline := self._archive.read_value(BASELINE_KEY, LossBaseline)) and baseline.is_complete:
+            if (baseline := read_baseline(self._archive)) and baseline.is_complete:
                 self._outbox.send_to_peer(peer, baseline.combine_losses(), TrafficAccount.POLLING)

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.api.history import History, NodeView
-from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
+from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline, read_baseline
 from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingStatus, describe_activity
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.transition import ChainError
@@ -68,7 +68,7 @@ class Monitor:
         self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._losses: dict[int, float] = {}
         self._uniform_loss = math.log(self._config.model.vocabulary_size)
-        self._baseline = node.archive.read_value(BASELINE_KEY, LossBaseline)
+        self._baseline = read_baseline(node.archive)
         self._probe_epoch, self._lowest_probe_loss = 0, self._uniform_loss
         self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
         self._error: str | None = None
@@ -93,13 +93,13 @@ class Monitor:
         loss_epoch = max(self._losses, default=None)
         loss = None if loss_epoch is None else self._losses[loss_epoch]
         alarms: dict[Alarm, str] = {}
-        baseline = self._baseline.combine_losses() if self._baseline else None
+        baseline = self._baseline.combine_losses(loss_epoch or 0) if self._baseline else None
         lowest_loss = baseline.lowest_loss if baseline else math.inf
         if loss == MAX_REPORTED_LOSS:
             alarms["divergence"] = (
                 f"the model diverges: its outputs are not finite at epoch {loss_epoch}; tell the run's operator"
             )
-        elif loss is not None and loss_epoch and loss > DIVERGENCE_RATIO * lowest_loss:
+        elif loss is not None and loss > DIVERGENCE_RATIO * lowest_loss:
             cause = "diverges, or forgets the original data after a change" if state.controls.data else "diverges"
             alarms["divergence"] = (
                 f"the model {cause}: the validation loss rose from {lowest_loss:.3f} to {loss:.3f} at epoch "
@@ -254,11 +254,9 @@ class Monitor:
             with contextlib.suppress(ChainError, OSError):  # The loss has either risen, or started even higher.
                 initial = await loop.run_in_executor(self._executor, archive.read_nearest_snapshot, self.learner, 0)
                 loss = min(loss, await self._compute_loss(initial, VALIDATION_TOKEN_COUNT) or loss)
-        previous, baseline = self._baseline, LossBaseline(epoch, loss, adoption_epoch)
+        previous, baseline = self._baseline, LossBaseline(epoch, loss, adoption_epoch, epoch)
         if previous and previous.adoption_epoch == adoption_epoch:
-            baseline = replace(
-                previous, first_epoch=min(epoch, previous.first_epoch), lowest_loss=min(loss, previous.lowest_loss)
-            )
+            baseline = previous.add_loss(epoch, loss)
         elif previous:
             baseline = replace(baseline, is_complete=previous.is_complete and bool(self._losses))
         if baseline != previous and not (previous and previous.adoption_epoch > adoption_epoch):

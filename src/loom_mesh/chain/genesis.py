@@ -89,6 +89,7 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     state: InheritedState | UnsetType = UNSET
     earlier_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Its own predecessors, the latest first.
     adoption: AdoptWeights | UnsetType = UNSET  # If set, the weights are those of its epoch instead of `epoch`.
+    lowest_loss: float | UnsetType = UNSET  # As the migrating node knew it. Only the divergence alarm uses it.
 
 
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):

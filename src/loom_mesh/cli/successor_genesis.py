@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from loom_mesh.api.loss_baseline import find_lowest_loss
 from loom_mesh.audit.ledger import add_late_credit, load_verified_state, load_verified_tip
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis, Member, Predecessor, create_genesis
@@ -33,10 +34,11 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     """
     epoch = select_epoch(run, None)
     if isinstance(run, ReleasedRun):
-        inheritance = inherit_released_run(run.genesis, run.load_ledger(epoch))
+        inheritance, lowest_loss = inherit_released_run(run.genesis, run.load_ledger(epoch)), None
     else:
-        inheritance = inherit_current_run(run.rules.genesis, add_late_credit(run, load_verified_state(run, epoch)))
-    members = inheritance.members
+        last_state = add_late_credit(run, load_verified_state(run, epoch))
+        inheritance, lowest_loss = inherit_current_run(run.rules.genesis, last_state), find_lowest_loss(run, last_state)
+    members, old_data = inheritance.members, inheritance.config.data
     if not epoch and isinstance(run, Archive) and run.rules.genesis.predecessor:
         members = list(run.rules.genesis.members)  # The previous migration has chosen them.
     if arguments.members:
@@ -52,6 +54,8 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     if len(members) < len(old_members) and not arguments.config:  # Fewer founders may not fill the old groups.
         config = replace(config, mesh=replace(config.mesh, group_count=None))
     predecessor = replace(predecessor, state=state)
+    if lowest_loss and has_same_content(config.data, old_data) and not predecessor.adoption:
+        predecessor = replace(predecessor, lowest_loss=lowest_loss)
     genesis = create_genesis(config, state.authority.admission_key, members, b"", predecessor=predecessor)
     if arguments.config:  # A migration with the old settings ends a halt, so it is never refused.
         check_window_fits(genesis.plan)

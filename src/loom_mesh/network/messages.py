@@ -119,6 +119,7 @@ class LossReport(Record, frozen=True, tag=64):
     first_epoch: Index
     lowest_loss: Annotated[float, Meta(ge=0)]
     adoption_epoch: Index  # Of the latest adoption of weights.
+    lowest_epoch: Index = 0  # That of `lowest_loss`.
 
 
 class Poll(Record, frozen=True, tag=9):
