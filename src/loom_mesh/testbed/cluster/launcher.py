@@ -111,7 +111,7 @@ class Launcher:
         self._options.log(f"{self._history.get_time():7.1f} s  {text}")
 
     def log_epoch(self, suffix: str = "") -> None:
-        state, entry = self.observer.state, self.observer.entries[-1]
+        state, entry = self.observer.state, self.observer.read_entry(self.observer.state.epoch)
         update_count = len(list_merged_groups(entry.manifest))
         self.log_event(
             f"epoch {state.epoch:3}/{self._scenario.duration_epochs}  {state.block_hash.hex()[:12]}  "

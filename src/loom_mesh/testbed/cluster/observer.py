@@ -32,7 +32,8 @@ class Observer:
     def __init__(self, image: NodeImage, supervisor: Supervisor) -> None:
         self._image, self._supervisor, self._history = image, supervisor, image.history
         self._random = create_random(image.population.scenario, "observer")
-        self.entries: list[LedgerEntry] = []
+        # A restarted node inherits this process's heap, and decoded entries would count as its own memory.
+        self._encoded_entries: list[bytes] = []
         self.on_state: Callable[[ChainState], None] = lambda state: None
         self.max_registry_size = 0
         self.era_starts = [1]
@@ -66,8 +67,11 @@ class Observer:
                 self.fetch_status(self._random.choice(honest_nodes))
 
     def append_entry(self, entry: LedgerEntry) -> None:
-        self.entries.append(entry)
+        self._encoded_entries.append(msgspec.msgpack.encode(entry))
         self._set_state(self._image.rules.apply_entry(self.state, entry))
+
+    def read_entry(self, epoch: int) -> LedgerEntry:
+        return msgspec.msgpack.decode(self._encoded_entries[epoch - 1], type=LedgerEntry)
 
     def fetch_status(self, node: Node) -> NodeStatus | None:
         try:
@@ -83,7 +87,7 @@ class Observer:
         registered = {self.state.accounts[node_id].identity.name for node_id in self.state.registry}
         nodes = [node for node in self._supervisor.list_honest_nodes() if node.name in registered]
         nodes.sort(key=lambda node: node.start_epoch)
-        missing_counts = {entry.block.epoch: required_server_count for entry in self.entries}
+        missing_counts = dict.fromkeys(range(1, self.state.epoch + 1), required_server_count)
         holdings: list[tuple[list[int], list[int]]] = []
         with open_fork_pool(self, worker_count) as submit:
             while remaining_nodes := nodes[len(holdings) :]:
@@ -111,7 +115,7 @@ class Observer:
         self.fetch_status(node := self._supervisor.nodes[slot])
         stored_epochs, block_only_epochs = [], []
         for epoch in epochs:
-            if self._is_block_served(node, entry := self.entries[epoch - 1]):
+            if self._is_block_served(node, entry := self.read_entry(epoch)):
                 if self._probe_delta(node, entry, "/v1/blobs", FINAL_TIMEOUT_SECONDS):
                     stored_epochs.append(epoch)
                 else:
@@ -123,7 +127,7 @@ class Observer:
 
         def is_delivered(epoch: int) -> bool:
             route = f"/v1/checkpoints/{epoch}/parts"
-            return bool(self._probe_delta(node, self.entries[epoch - 1], route, RESTORATION_TIMEOUT_SECONDS))
+            return bool(self._probe_delta(node, self.read_entry(epoch), route, RESTORATION_TIMEOUT_SECONDS))
 
         return list(itertools.takewhile(is_delivered, epochs))
 

@@ -1,0 +1,28 @@
+import gc
+import sys
+from types import SimpleNamespace
+
+import msgspec
+
+from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.testbed.cluster.observer import Observer
+
+EPOCH_COUNT = 60
+
+
+def test_launcher_retains_few_objects_per_epoch_for_restarted_nodes_to_inherit(create_stored_chain):
+    archive = create_stored_chain().append_epochs(EPOCH_COUNT).archive
+    encodings = [msgspec.msgpack.encode(archive.read_entry(epoch)) for epoch in range(1, EPOCH_COUNT + 1)]
+    image = SimpleNamespace(
+        history=None, rules=archive.rules, population=SimpleNamespace(scenario=SimpleNamespace(seed=1))
+    )
+    observer = Observer(image, None)
+    for encoding in encodings:
+        observer.append_entry(msgspec.msgpack.decode(encoding, type=LedgerEntry))
+    assert observer.read_entry(7) == archive.read_entry(7)
+    state = observer.state
+    gc.collect()
+    block_count = sys.getallocatedblocks()
+    del observer
+    gc.collect()
+    assert block_count - sys.getallocatedblocks() < 3 * state.epoch
