@@ -25,3 +25,11 @@ largest rose from 42 to 59 MB. The median epoch grew from 0.28 s to between 0.38
 The cause was that [servers refused downloads](catch-up-refused-in-long-epochs.md). On an overloaded machine, the registry fell to 11
 by epoch 870 without that fix. With it, 18 to 21 nodes were registered in over 99% of the samples, and at least 16. That run was stopped after
 45 minutes, at epoch 2,309 and before the final checks. Its median memory rose from 34 to 43 MB.
+
+## Memory
+
+A census of every object that a simulated node's core and endpoint reach gave 576, 709 and 699 kB at epochs 100, 300 and 600 of this
+scenario. The growth is the audit window of 256 epochs. On real processes, the live allocations of a node that is never restarted
+were flat too. The median rose because the test bed forks each restarted node from the launcher, which kept every ledger entry decoded:
+about 100 objects per epoch, which the child then reported as its own. The launcher now keeps them encoded
+(`tests/testbed/cluster/test_observer.py`).
