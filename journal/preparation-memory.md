@@ -21,6 +21,10 @@ to 64 MiB.
 **Cause.** Batches were counted in characters, and the tokenizer held the encodings of four whole batches. A chunk was also decoded whole.
 
 **Fix.** Batches are counted in UTF-8 bytes, and each call of the tokenizer gets about 256K bytes or tokens. Two batches are
-encoded at a time. The same input now takes under 0.7 GB, and gives the same shards.
+encoded at a time, on four threads: with 32, the allocator retained another gigabyte. The same input now takes under 0.7 GB.
+Records of 16 MB with four tokens per character take 1,022 MiB.
+
+**Cost.** Tokenizing uses at most four cores, unless `RAYON_NUM_THREADS` is set. Text with several bytes per character is cut into
+shorter pieces.
 
 **Test.** `test_tokenizer_calls_are_bounded_for_text_with_several_tokens_per_character`.

@@ -76,8 +76,10 @@ def _cut_pieces(text: str) -> Iterator[str]:
     """Cut before a space between two words if possible, where most tokenizers start a new token anyway."""
     start = 0
     while start < len(text):
-        stop = start + MAX_PIECE_LENGTH
-        if stop < len(text) and (match := _WORD_BOUNDARY.search(text, start + MAX_PIECE_LENGTH // 2, stop)):
+        piece = text[start : start + MAX_PIECE_LENGTH]
+        length = MAX_PIECE_LENGTH // (len(piece.encode()) // len(piece))  # Memory depends on the bytes.
+        stop = start + length
+        if stop < len(text) and (match := _WORD_BOUNDARY.search(text, start + length // 2, stop)):
             stop = match.start()
         yield text[start:stop]
         start = stop

@@ -1,6 +1,7 @@
 """Tokenizers: one token per UTF-8 byte, or any Hugging Face tokenizer."""
 
 import json
+import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -13,6 +14,7 @@ from loom_mesh.learning.data.optional_dependency import import_data_dependency
 
 BYTE_VOCABULARY_SIZE = 256
 BYTE_SEPARATOR = "\0"
+MAX_THREAD_COUNT = 4  # The allocator retains up to 60 MB for each thread of the tokenizers library.
 END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>")
 # The spellings of the prefix, suffix and middle tokens. A tokenizer that has none gets the first.
 FILL_IN_MIDDLE_TOKENS = [
@@ -108,6 +110,7 @@ class HuggingFaceTokenizer:
     """
 
     def __init__(self, name: str | Path, separator_token: str | None, has_fill_in_middle: bool = False) -> None:
+        os.environ.setdefault("RAYON_NUM_THREADS", str(min(MAX_THREAD_COUNT, os.cpu_count() or 1)))
         self._name, self._library = str(name), import_data_dependency("tokenizers")
         self._is_compiled = hasattr(self._library, "CompiledTokenizer")
         document: dict[str, Any] = read_tokenizer_file(name) | {"truncation": None, "padding": None}
@@ -153,7 +156,7 @@ class HuggingFaceTokenizer:
         return tokenizer
 
     def encode_batch(self, texts: Sequence[str], is_continuation: bool = False) -> Any:
-        """Return the library's encodings. It runs on all cores."""
+        """Return the library's encodings."""
         tokenizer = self._continuation if is_continuation else self._tokenizer
         if self._is_compiled:
             return tokenizer.encode_batch(texts, add_special_tokens=False, encode_special_tokens=True)
