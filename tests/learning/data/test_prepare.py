@@ -1,4 +1,5 @@
 import codecs
+import contextlib
 import gzip
 import json
 import random
@@ -382,3 +383,14 @@ def test_tokenizer_calls_are_bounded_for_text_with_several_tokens_per_character(
     tokens, summary = prepare_tokens(tmp_path / "input.jsonl", tmp_path / "output")
     assert (bytes(tokens), summary.altered_document_count) == ("".join(text + "\0" for text in texts).encode(), 0)
     assert max(token_counts) <= 2**19
+
+
+@pytest.mark.parametrize(
+    ("content", "is_refused"),
+    [('{"body": "text"}\n' * 9, True), (json.dumps([{"body": "text"}] * 9), True), ('{"lock": [{}, {}]}', False)],
+)
+def test_json_records_without_a_text_field_stop_it_if_they_are_most_of_the_input(tmp_path, content, is_refused):
+    (tmp_path / "README.md").write_text("text")
+    (tmp_path / "train.json").write_text(content)
+    with pytest.raises(DataError, match=r"train\.json") if is_refused else contextlib.nullcontext():
+        assert len(prepare_shards([tmp_path], tmp_path / "output").skipped_file_errors) == 1

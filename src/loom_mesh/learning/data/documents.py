@@ -45,7 +45,11 @@ class UnusableFileError(DataError):
 
 
 class NoCorpusError(UnusableFileError):
-    """A JSON or Parquet file holds something else than documents. Source trees are full of files like package.json."""
+    """A JSON or Parquet file holds something else than documents."""
+
+
+class SingleValueError(NoCorpusError):
+    """A JSON file holds no sequence of objects. Source trees are full of files like package-lock.json."""
 
 
 def read_documents(path: Path, text_field: str | None) -> Iterator[tuple[ChunkReader, int]]:
@@ -197,7 +201,8 @@ def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None,
             if not isinstance(error, DataError):
                 message = f"{path}, line {reader.line_number}: expected one JSON object per record: {error}"
             is_corpus = has_records or _resembles_corpus(head, text_field, not isinstance(error, DataError))
-            raise (DataError if is_corpus else NoCorpusError)(message) from error
+            has_objects = not has_suffix(path.name, [".json"]) or re.search(rb"\}\s*\n\{|\A\s*\[\s*\{", head)
+            raise (DataError if is_corpus else NoCorpusError if has_objects else SingleValueError)(message) from error
         except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
             raise DataError(f"cannot read {path}: {error}") from error
 

@@ -20,6 +20,7 @@ from loom_mesh.learning.data.documents import (
     PARQUET_SUFFIX,
     ChunkReader,
     NoCorpusError,
+    SingleValueError,
     UnusableFileError,
     read_documents,
 )
@@ -171,7 +172,7 @@ def _read_files(
                         file_offset = end_offset
             except UnusableFileError as error:
                 if isinstance(error, NoCorpusError):
-                    skipped_bytes += 0 if has_suffix(path.name, [".json"]) else file_size
+                    skipped_bytes += 0 if isinstance(error, SingleValueError) else file_size
                     if path in named_paths or 2 * skipped_bytes > total_bytes:
                         raise DataError(f"{error}; if it is no corpus, leave it out with --suffixes") from error
                 summary.skipped_file_errors.append(str(error))
