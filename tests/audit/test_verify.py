@@ -1,3 +1,4 @@
+import functools
 import multiprocessing
 
 import msgspec
@@ -6,6 +7,7 @@ import pytest
 from loom_mesh.audit.ledger import iterate_ledger
 from loom_mesh.audit.verify import Verification, replay_update, verify_chain
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.learning.data.config import DataError
 
 
 @pytest.mark.parametrize(("pipeline_depth", "worker_count"), [(1, 1), (2, 1), (2, 2)])
@@ -112,3 +114,17 @@ def test_omitted_update_is_replayed_once_it_is_credited(create_stored_chain, for
     failures = verify_chain(*arguments, stop_at_failure=False).failures
     assert [failure[:2] for failure in failures if failure.epoch == 1] == expected_failures
     assert bool(failures) == bool(expected_failures)
+
+
+def create_learner_in_parent_only(create_learner):
+    if multiprocessing.parent_process():
+        raise DataError("the mirror answers 503")
+    return create_learner()
+
+
+def test_worker_that_cannot_open_the_data_reports_the_cause(create_stored_chain):
+    chain = create_stored_chain().append_epochs(2)
+    with pytest.raises(DataError, match="503"):
+        verify_chain(
+            chain.archive, functools.partial(create_learner_in_parent_only, chain.create_learner), worker_count=2
+        )

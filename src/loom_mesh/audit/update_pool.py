@@ -24,7 +24,7 @@ from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Up
 SubmitUpdate: TypeAlias = Callable[[Checkpoint, Task, Future[Update] | None], Future[Update]]
 LearnerFactory: TypeAlias = Callable[[], Learner]
 
-_worker_learner: Learner
+_get_worker_learner: LearnerFactory
 _worker_cancellation: Event
 
 
@@ -72,10 +72,12 @@ def _compute_update_now(
 
 
 def _initialize_worker(create_learner: LearnerFactory, cancellation: Event) -> None:
-    global _worker_learner, _worker_cancellation
+    global _get_worker_learner, _worker_cancellation
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
-    _worker_learner, _worker_cancellation = create_learner(), cancellation
+    _get_worker_learner, _worker_cancellation = functools.cache(create_learner), cancellation
+    with contextlib.suppress(ValueError, OSError):  # The first task tries again. Only its error reaches the parent.
+        _get_worker_learner()
     threadpoolctl.threadpool_limits(1)
     atexit.register(os._exit, 0)  # The parent would wait for the interpreter to free the compiled kernels.
 
@@ -91,4 +93,4 @@ def _is_worker_cancelled() -> bool:
 
 
 def _compute_update(base: Checkpoint, task: Task, residual: Residual | None) -> Update:
-    return _worker_learner.compute_update(base, task, residual)
+    return _get_worker_learner().compute_update(base, task, residual)
