@@ -1,5 +1,6 @@
 import argparse
 import contextlib
+import itertools
 import os
 import shutil
 from pathlib import Path
@@ -90,6 +91,12 @@ def test_successor_of_a_finished_run_certifies_its_weights(create_stored_chain, 
     assert run_loom(f"export {url} --device numpy --output-directory model").exit_status == 0
     for source in (url, path):
         assert (result := run_loom("verify --model model", source)).exit_status == 0, result.stderr
+    run_id = chain.genesis.run_id.hex()
+    for source, command in itertools.product((url, path), ("verify", "verify --model model", "export --epoch 0")):
+        options = "--output-directory other" * command.startswith("export")
+        for epoch in (0, 3):
+            arguments = f"{command} {options} --device numpy --run-id {run_id} --trusted-checkpoint {epoch}:{'a' * 64}"
+            assert run_loom(arguments, source).exit_status != 0, (source, arguments)
     weights = MeshClient(url, chain.genesis.run_id.hex()).fetch_weights()
     np.testing.assert_equal(weights, read_first_weights(chain.directory))
     assert run_loom("export --device numpy --epoch 1 --output-directory earlier", path).exit_status == 0

@@ -35,8 +35,9 @@ class ExportCertificate(Struct, frozen=True, forbid_unknown_fields=True):
 
 def read_certified_hashes(source: LedgerSource, epoch: int) -> tuple[bytes, bytes]:
     """Return the verified hash and weights root of `epoch`. Only a successor's genesis holds a weights root."""
+    client = LightClient(source)  # It checks the trusted checkpoint, also for epoch 0.
     if epoch:
-        entry, state = LightClient(source).read_epoch(epoch)
+        entry, state = client.read_epoch(epoch)
         return state.block_hash, entry.block.weights_root
     genesis = source.rules.genesis
     if not genesis.predecessor:

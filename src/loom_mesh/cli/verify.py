@@ -77,10 +77,11 @@ def _verify_finished_successor(source: ChainSource | ReleasedRun, arguments: arg
     if isinstance(source, ReleasedRun) or not (genesis := source.rules.genesis).inherited_state.is_finished:
         raise ValueError(f"{redact_url(arguments.source)} has no finalized epoch to verify")
     assert genesis.predecessor is not None
+    _, weights_root = read_certified_hashes(source, 0)
     learner, predecessor = bind_learner(source, arguments, 1)(), genesis.predecessor
     checkpoint = source.read_nearest_snapshot(learner, 0).checkpoint
-    if source.rules.hash_checkpoint(learner, checkpoint) != predecessor.weights_root:
-        raise ChainError(0, f"the weights do not match weights_root={predecessor.weights_root.hex()}")
+    if source.rules.hash_checkpoint(learner, checkpoint) != weights_root:
+        raise ChainError(0, f"the weights do not match weights_root={weights_root.hex()}")
     print_fields(
         [
             ("Run id", genesis.run_id.hex()),
