@@ -26,7 +26,7 @@ unless the chain stalls. The test for that showed that one timeout excluded the 
 **Cost.** Newcomers fetch and keep their share of every earlier run, and leavers wait for that.
 
 **Still open.** [Large parts](retired-run-large-parts.md) and [long ledgers](retired-run-long-ledger.md) were fixed later. Epochs after the continued
-one are not copied. A retired run does not delay registrations, so crashes alone can outrun its repair.
+one are not copied.
 
 **Result.** Real processes: a run of 0.2.0, two migrations, then all four nodes replaced. The departures took 15 s. At the newcomers'
 URLs, `verify`, `export` and `credits` succeeded for both retired runs, with the same weights.

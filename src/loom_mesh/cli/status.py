@@ -130,6 +130,7 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
         *([("Divergence", f"unknown before epoch {epoch}")] if (epoch := status.training.first_loss_epoch) else []),
         ("Votes", f"{votes}, {status.votes_needed} needed, {status.registry_size} nodes registered"),
         ("Leader", f"node {status.leader_id} in view {status.view}"),
+        *[("History", "this node still fetches its share of the old epochs")] * status.lacks_history,
         ("Network", describe_reachability(status.network)),
         ("Stall", f"for {idle_time}: {status.stall_reason}" if status.stall_reason else "none"),
         ("Traffic", f"{format_bytes(traffic)} {'since the latest epoch' if status.is_window_extended else cap_text}"),

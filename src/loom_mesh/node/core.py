@@ -161,7 +161,7 @@ class NodeCore:
         if self.local.node_id is not None:
             profile = self.tip.state.accounts[self.local.node_id].profile
             profile = Profile(profile.reachability, profile.uplink_bytes_per_second)
-        profile = replace(profile, lacks_history=self._sync.history.lacks_ledger_share())
+        profile = replace(profile, lacks_history=self._sync.lacks_ledger_share())
         self._uplink = UplinkDeclaration(profile.uplink_bytes_per_second or local.plan.uplink_bytes_per_second)
         applicant = Applicant(settings.name, settings.ticket, profile)
         membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
@@ -748,7 +748,7 @@ class NodeCore:
             self.membership.update_profile(reachability=reachability)
         if rate := self._uplink.select_new_rate(self.transport.uplink_bytes_per_second, state.epoch):
             self.membership.update_profile(uplink_bytes_per_second=rate)
-        self.membership.update_profile(lacks_history=self._sync.history.lacks_ledger_share())
+        self.membership.update_profile(lacks_history=self._sync.lacks_ledger_share())
         is_voter = self._is_voter() and self._votes.has_log()
         if is_voter or self.ledger.tip_epoch >= max(0, state.epoch - MAX_BASE_LAG_EPOCHS):
             self._votes.call_with_stored_nonce(functools.partial(self.membership.submit_registration, state))

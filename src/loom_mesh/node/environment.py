@@ -16,7 +16,6 @@ from loom_mesh.network.limits import TransportLimits
 from loom_mesh.overlay.effects import JobQueue as JobQueue
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import Store
-from loom_mesh.sync.retired_run import count_max_blob_bytes
 
 Result = TypeVar("Result")
 
@@ -51,15 +50,13 @@ class Environment:
     retired_archives: Mapping[bytes, Archive] = field(default_factory=dict)  # Read-only, by run id.
 
 
-def create_transport_limits(
-    plan: Plan, uplink_bytes_per_second: float | None = None, is_successor: bool = False
-) -> TransportLimits:
+def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:
     return TransportLimits(
         uplink_bytes_per_second=uplink_bytes_per_second or plan.uplink_bytes_per_second,
         max_uplink_factor=1 if uplink_bytes_per_second else 2,
         datagram_bytes=plan.datagram_bytes,
         # The registry, and so the signer bitmap of an entry, can outgrow the plan.
-        max_message_bytes=count_max_blob_bytes(plan, is_successor) + plan.entry_bytes + MAX_BITMAP_BYTES,
+        max_message_bytes=max(plan.delta_part_bytes, plan.chunk_bytes) + plan.entry_bytes + MAX_BITMAP_BYTES,
         window_limit_bytes=plan.usable_traffic_bytes,
         window_seconds=plan.nominal_epoch_seconds,
         peer_quota_bytes=plan.peer_quota_bytes,

@@ -183,9 +183,7 @@ class _NodeProcess:
                 udp_socket,
                 lambda peer, payload: self._core.handle_message(peer, payload),
                 lambda prefix: self._core.find_transport_keys(prefix),
-                create_transport_limits(
-                    rules.genesis.plan, options.uplink_bytes_per_second, bool(rules.genesis.predecessor)
-                ),
+                create_transport_limits(rules.genesis.plan, options.uplink_bytes_per_second),
                 sequence_time=max(components.get_wall_time(), network_state.sequence_time),
             )
             cleanup.callback(self._endpoint.close)

@@ -10,7 +10,6 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Predecessor
-from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.migration.released_archive import ReleasedArchive
@@ -49,11 +48,6 @@ from loom_mesh.sync.streams import Stream
 SUMMARY_TIMEOUT_TICKS = 8  # Without progress for this long, another peer is asked for the root.
 SUMMARY_ATTEMPT_COUNT = 3  # After so many, the run counts as unobtainable.
 SUMMARY_RETRY_TICKS = 64  # Between later attempts.
-
-
-def count_max_blob_bytes(plan: Plan, is_successor: bool) -> int:
-    """The plan of a retired run can have larger parts than its successor's."""
-    return max(plan.delta_part_bytes, plan.chunk_bytes, is_successor * plan.old_delta_bytes)
 
 
 @dataclasses.dataclass
@@ -169,6 +163,9 @@ class RetiredRun:
         if self.epochs:
             return self.epochs.history.is_complete
         return self._download.idle_tick_count >= SUMMARY_ATTEMPT_COUNT * SUMMARY_TIMEOUT_TICKS
+
+    def lacks_ledger_share(self) -> bool:
+        return self.epochs.history.lacks_ledger_share() if self.epochs else not self.is_complete
 
     def start_handover(self) -> None:
         self._is_leaving = True

@@ -108,6 +108,12 @@ class SyncService:
         """Return why this node must not leave yet."""
         return next((item.wait_reason for item in self._list_handovers() if item.wait_reason), None)
 
+    def lacks_ledger_share(self) -> bool:
+        """The entries of a retired run cannot be recomputed either."""
+        return self.history.lacks_ledger_share() or any(
+            run.lacks_ledger_share() for run in self._iterate_retired_runs()
+        )
+
     def lacks_history(self) -> bool:
         return not (self.history.is_complete and all(run.is_complete for run in self._iterate_retired_runs()))
 

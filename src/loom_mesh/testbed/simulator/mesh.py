@@ -148,7 +148,7 @@ class Mesh:
             VirtualSocket(self.network, host.link),
             handle_message,
             lambda prefix: core.find_transport_keys(prefix),
-            create_transport_limits(self._plan, host.link.uplink_bytes_per_second, bool(self.genesis.predecessor)),
+            create_transport_limits(self._plan, host.link.uplink_bytes_per_second),
             create_ciphers=create_null_ciphers,
             sequence_time=max(self.scheduler.now, network_state.sequence_time),
         )

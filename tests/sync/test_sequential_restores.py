@@ -1,0 +1,55 @@
+"""P1 while members lose their disks one at a time. A segment has 16 epochs here."""
+
+from loom_mesh.chain.planner import Plan
+from loom_mesh.storage.interface import VOTE_LOG_KEY
+from loom_mesh.sync.chunk_source import ChunkSource
+from tests.sync import test_retired_runs
+from tests.sync.test_long_chain import list_event_epochs, start_mesh
+from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders
+
+
+def has_vote_log(host):
+    return len(host.disk.records.get(VOTE_LOG_KEY, b"")) > 1
+
+
+def advance_epochs(simulation, epoch_count):
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + epoch_count)
+
+
+def test_restored_member_votes_without_its_share_only_while_a_quorum_holds_theirs(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    first, second, *_ = simulation.hosts
+    with monkeypatch.context() as patch:
+        patch.setattr(Plan, "history_peer_bytes", 0)
+        simulation.restart_process(first, "empty")
+        assert simulation.run_until(lambda: has_vote_log(first))
+        simulation.restart_process(second, "empty")
+        assert simulation.run_until(lambda: second.process.core.get_status().is_caught_up)
+        advance_epochs(simulation, 16)
+        assert all(list_event_epochs(simulation, host, "skipped") for host in (first, second))
+        assert not has_vote_log(second)
+        assert "restore no other node" in second.process.core.get_status().stall_reason
+        assert simulation.monitor.latest_state.accounts[second.index].profile.lacks_history
+    assert simulation.run_until(lambda: has_vote_log(second))
+    assert count_min_entry_holders(simulation.hosts) >= 3
+    assert simulation.monitor.records.violations == []
+
+
+def test_restored_member_also_waits_for_its_share_of_a_retired_run(monkeypatch):
+    monkeypatch.setattr(test_retired_runs, "LAST_EPOCH", 8)
+    simulation = test_retired_runs.migrate_mesh(monkeypatch, old := start_mesh(8))
+    first, second, *_ = simulation.hosts
+    advance_epochs(simulation, 8)
+    with monkeypatch.context() as patch:
+        patch.setattr(ChunkSource, "estimate_size", hide_run(ChunkSource.estimate_size, old.genesis.run_id))
+        first.retired_archives = second.retired_archives = {}
+        simulation.restart_process(first, "empty")
+        assert simulation.run_until(lambda: has_vote_log(first))
+        simulation.restart_process(second, "empty")
+        advance_epochs(simulation, 32)
+        assert second.process.core.get_status().is_caught_up and not has_vote_log(second)
+    assert simulation.run_until(lambda: has_vote_log(second))
+
+
+def hide_run(estimate_size, run_id):
+    return lambda source, key: None if source._archive.rules.genesis.run_id == run_id else estimate_size(source, key)
