@@ -11,6 +11,8 @@ never started.
 cause: a node that the moved one had contacted first never fetched its record, and wrote the address of the genesis to `known-mesh.json`.
 Without a record, it now writes the session's validated address.
 
-**Limit.** Both are written every 10 to 15 s, so an address from the last seconds before a crash still needs `--peer`, which the status advises.
+Both are written only every 10 to 15 s, so `loom node --advertise` now also writes the address to `member.json` before it starts.
 
-**Test.** `tests/cli/test_second_migration.py::test_address_that_a_founder_has_changed_survives_two_migrations`.
+**Cost.** That address becomes the default of later starts. A host name is stored as its address at that start.
+
+**Test.** `tests/cli/test_second_migration.py::test_address_that_a_founder_has_changed_survives_two_migrations`, and `test_successor_has_the_address_of_a_founder_that_has_just_moved`.

@@ -14,5 +14,7 @@ A new key has no run to migrate. `loom keygen` had written its log to `store/`, 
 | Keep the log, and mark each successor that it has served | A later successor gets its log from the earlier one, and would get a second from `store/` |
 
 **Cost.** An unused key of 0.2.0 needs `--first-start` to found a successor, because that release left the log in place when it ran one.
+If that successor's store and genesis are then deleted, the remaining files are those of an unused key, so no rule can accept only
+the unused one. A quorum of such keys would fork the run. The last test below is therefore an expected failure.
 
 **Test.** `tests/cli/test_new_founders.py`.

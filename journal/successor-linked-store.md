@@ -7,6 +7,11 @@
 **Fix.** If the current store is a symbolic link, `loom migrate` and the first start of a new key create the new store beside its
 target, and link it. If the target is a mount point or its parent is read-only, the new store is inside the target.
 
-**Still open.** A `store/` that is itself a mount point, or a Windows junction, is not followed. Existing stores are not moved.
+A later fix treats a `store/` that is itself a mount point alike. That link is relative, so it also holds in a container.
 
-**Test.** `test_successor_uses_the_disk_of_a_linked_store` in `tests/cli/test_second_migration.py`.
+Another tester replaced the linked disk by an empty one, after which the successor's link dangled and the node never started. A start
+now creates its target again if that of `store/` exists, and otherwise names the missing directory.
+
+**Still open.** A Windows junction is not followed. Existing stores are not moved.
+
+**Test.** `test_successor_uses_the_disk_of_a_linked_store` and the tests with `disk` after it in `tests/cli/test_second_migration.py`.

@@ -11,6 +11,7 @@ from loom_mesh.cli.files import write_json
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import use_vote_log
+from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.archive import decode_value
 from loom_mesh.storage.interface import VOTE_LOG_KEY
 
@@ -84,3 +85,13 @@ def test_new_founder_follows_a_replacement_of_its_successor(run_loom, start_node
 
 def test_migrate_names_the_command_for_a_new_key(run_loom, create_successor):
     assert "loom node --genesis successor.json" in run_loom("migrate new --genesis successor.json").stderr
+
+
+def test_unused_key_of_release_0_2_0_founds_a_successor(start_node, request):
+    """A key that has voted in a successor has the same files, once that store and genesis are deleted."""
+    shutil.rmtree("new/store")
+    with DataDirectory(Path("new")).open_store() as store:
+        create_initial_log(store)
+    log = start_node()
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="accepting its log could fork"))
+    assert log == VoteLog(1)

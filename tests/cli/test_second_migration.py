@@ -1,6 +1,7 @@
 """Commands on a directory whose successor has finalized no epoch."""
 
 import argparse
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -10,12 +11,18 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
+from loom_mesh.chain.admission import create_ticket, verify_admission
 from loom_mesh.chain.reachability import PUBLIC
+from loom_mesh.chain.records import Identity
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.admit import list_ticket_peers
 from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.invitations import redeem_invitation
-from loom_mesh.cli.node_files import list_bootstrap_peers, read_run_files
-from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.cli.node_files import PeerList, RunFiles, check_admission, list_bootstrap_peers, read_run_files
+from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.network.addresses import pack_address
@@ -24,6 +31,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
 from loom_mesh.node.network_setup import NetworkState
+from loom_mesh.storage.interface import VOTE_LOG_KEY
 
 MIGRATE = "migrate --device numpy"
 
@@ -144,7 +152,7 @@ def test_invitation_of_the_retired_run_starts_the_successor(run_loom, follower):
     assert redeem_invitation(SimpleNamespace(run_id=files.genesis.predecessor.run_id), None, files) == files
 
 
-def test_successor_has_the_address_of_a_founder_that_has_just_moved(run_loom, monkeypatch, request):
+def test_successor_has_the_address_of_a_founder_that_has_just_moved(run_loom, monkeypatch):
     monkeypatch.setattr("loom_mesh.cli.node._run_when_allowed", lambda *arguments: None)
     for command in (
         "keygen --advertise 127.0.0.1:8",
@@ -153,7 +161,6 @@ def test_successor_has_the_address_of_a_founder_that_has_just_moved(run_loom, mo
         f"{MIGRATE} default --members default/member.json",
     ):
         assert run_loom(command).exit_status == 0
-    request.applymarker(pytest.mark.xfail(strict=True, reason="`loom node --advertise` does not update member.json"))
     assert read_genesis(DataDirectory(Path("default"))).members[0].address == ("127.0.0.1", 9)
 
 
@@ -166,3 +173,80 @@ def test_successor_uses_the_disk_of_a_linked_store(run_loom, create_stored_chain
     write_json(Path("0.json"), chain.genesis.members[0])
     assert run_loom(f"{MIGRATE} ada --members 0.json").exit_status == 0
     assert directory.store_path.resolve().is_relative_to(disk_path)
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+def test_successors_use_the_disk_that_is_mounted_on_the_store(run_loom, create_stored_chain, monkeypatch):
+    chain = create_stored_chain().append_epochs(1)
+    directory = DataDirectory(shutil.copytree(chain.directory.path, Path("ada")))
+    monkeypatch.setattr(os.path, "ismount", lambda path: Path(path).name == "store")
+    for index in range(2):
+        write_json(Path(f"{index}.json"), chain.genesis.members[index])
+        assert run_loom(f"{MIGRATE} ada --members", *Path().glob("?.json")).exit_status == 0
+        assert directory.store_path.resolve().is_relative_to(directory.first_store_path.resolve())
+    Path("ada").rename("elsewhere")  # A container has the directory at another path.
+    assert run_loom("export elsewhere --device numpy --output-directory model").exit_status == 0
+
+
+@pytest.mark.parametrize("evidence", ["known_mesh", "vote_log"])
+def test_migration_refuses_a_store_that_lacks_recorded_epochs(run_loom, create_stored_chain, evidence):
+    chain = create_stored_chain().append_epochs(2)
+    if evidence == "known_mesh":
+        known = KnownMesh(chain.genesis.seed, 40, bytes(32), ())
+        chain.directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
+    else:
+        chain.archive.store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(41))})
+    write_json(Path("0.json"), chain.genesis.members[0])
+    result = run_loom(MIGRATE, chain.directory.path, "--members", "0.json")
+    assert result.exit_status == 2 and "epoch 40 was finalized" in result.stderr
+    assert read_genesis(chain.directory) == chain.genesis
+    result = run_loom(MIGRATE, chain.directory.path, "--members", "0.json", "--discard-later-epochs")
+    assert result.exit_status == 0 and read_genesis(chain.directory).predecessor.epoch == 2
+
+
+def test_tickets_of_a_replaced_successor_stay_valid(run_loom, create_stored_chain):
+    chain, key = create_stored_chain().append_epochs(1), NodeKey(bytes(32))
+    shutil.copytree(chain.directory.path, "behind")
+    ahead = DataDirectory(shutil.copytree(chain.append_epochs(2).directory.path, Path("ahead")))
+    for index in range(2):
+        write_json(Path(f"{index}.json"), chain.genesis.members[index])
+    assert run_loom(f"{MIGRATE} behind --members 0.json").exit_status == 0
+    assert run_loom(f"{MIGRATE} ahead --genesis behind/genesis.json").exit_status == 0
+    replaced_run_id, identity = read_genesis(ahead).run_id, Identity(key.public_key, key.transport_key, "")
+    ticket = create_ticket(replaced_run_id, chain.keys[0], identity, 0, replaced_run_id)
+    for members in ("0.json", "0.json 1.json"):  # The second successor continues the first.
+        assert run_loom(f"{MIGRATE} ahead --members {members}").exit_status == 0
+        rules = ChainRules(genesis := read_genesis(ahead))
+        assert replaced_run_id not in (genesis.run_id, *genesis.ancestor_run_ids)
+        assert verify_admission(genesis, rules.scheme, rules.create_initial_state(), identity, ticket.admission, None)
+        check_admission(RunFiles(genesis, replace(ticket, run_id=genesis.run_id), PeerList()), key)
+
+
+def test_ticket_lists_absent_nodes_last_and_needs_a_present_one(stored_chain):
+    genesis, state = stored_chain.genesis, stored_chain.tip.state
+    peers = list_ticket_peers(genesis, replace(state, missed_heartbeats={0: 40, 1: 3}), None)
+    assert [address for _, address in peers.entries] == [genesis.members[index].address for index in (2, 3, 1, 0)]
+    with pytest.raises(ValueError, match="have stopped answering"):
+        list_ticket_peers(genesis, replace(state, missed_heartbeats=dict.fromkeys(range(4), EVICTION_MISS_COUNT)), None)
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+def test_successor_starts_after_its_linked_disk_is_replaced(run_loom, monkeypatch):
+    monkeypatch.setattr(os.path, "ismount", lambda path: Path(path).name == "disk")
+    monkeypatch.setattr("loom_mesh.cli.node._run_when_allowed", lambda *arguments: None)
+    (directory := DataDirectory(Path("default"))).path.mkdir()
+    Path("disk").mkdir()
+    directory.first_store_path.symlink_to(Path("disk").absolute())
+    for command in (
+        "keygen --advertise 127.0.0.1:8",
+        "init run.toml default/member.json",
+        "node --device numpy --genesis genesis.json",
+        f"{MIGRATE} default --members default/member.json",
+    ):
+        assert run_loom(command).exit_status == 0
+    shutil.rmtree("disk")
+    assert "mount its disk" in run_loom("node --device numpy").stderr
+    Path("disk").mkdir()
+    assert run_loom("node --device numpy").exit_status == 0
+    with directory.open_store() as store:
+        assert store.read_record(VOTE_LOG_KEY) is None

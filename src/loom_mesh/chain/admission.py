@@ -76,7 +76,7 @@ def verify_admission(
     """Return whether the current admission key admits `identity`. Tickets of earlier runs stay valid."""
     message, keys = build_admission_message(genesis.run_id, identity), [state.authority.admission_key]
     if invitation is None:
-        run_ids = genesis.run_id, *genesis.ancestor_run_ids
+        run_ids = genesis.ticket_run_ids
         return any(scheme.verify_signature(keys, build_admission_message(run, identity), admission) for run in run_ids)
     invitation_message = _build_invitation_message(genesis.run_id, invitation.public_key, invitation.expiry_epoch)
     return (

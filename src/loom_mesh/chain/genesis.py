@@ -89,6 +89,7 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     state: InheritedState | UnsetType = UNSET
     earlier_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Its own predecessors, the latest first.
     adoption: AdoptWeights | UnsetType = UNSET  # If set, the weights are those of its epoch instead of `epoch`.
+    replaced_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Abandoned successors, whose tickets stay valid.
     lowest_loss: float | UnsetType = UNSET  # As the migrating node knew it. Only the divergence alarm uses it.
 
 
@@ -125,6 +126,12 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def ancestor_run_ids(self) -> tuple[bytes, ...]:
         """The runs that this one continues, the latest first."""
         return (self.predecessor.run_id, *(self.predecessor.earlier_run_ids or ())) if self.predecessor else ()
+
+    @property
+    def ticket_run_ids(self) -> tuple[bytes, ...]:
+        """The runs whose tickets admit a node to this one."""
+        replaced_run_ids = self.predecessor.replaced_run_ids if self.predecessor else ()
+        return self.run_id, *self.ancestor_run_ids, *(replaced_run_ids or ())
 
     def find_inherited_account(self, public_key: bytes) -> ExpiredAccount | None:
         accounts, key_hash = self.predecessor.accounts if self.predecessor else (), hash_public_key(public_key)

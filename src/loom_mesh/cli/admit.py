@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.ledger import ChainSource, load_verified_state
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.genesis import Genesis, Member
 from loom_mesh.chain.state import ChainState
@@ -91,10 +92,18 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
         entries = read_known_peers(DataDirectory(parse_path(location)), genesis)
     recorded_keys = {key for key, _ in entries}
     entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
-    if not (registered := tuple(entry for entry in entries if entry[0] in state.peer_table.entries)):
-        advice = "pass a running node's data directory, or the URL of a public node"
+    advice = "pass a running node's data directory, or the URL of a public node"
+    if not (registered := [entry for entry in entries if entry[0] in state.peer_table.entries]):
         raise ValueError(f"--source knows no address of a registered node, so nobody could join; {advice}")
-    return PeerList(registered[:MAX_TICKET_PEER_COUNT])
+    miss_counts = {
+        state.accounts[node_id].identity.transport_key: count
+        for node_id, count in state.missed_heartbeats.items()
+        if count >= SUSPECT_MISS_COUNT
+    }
+    registered.sort(key=lambda entry: miss_counts.get(entry[0], 0))  # A registry of four evicts nobody.
+    if miss_counts.get(registered[0][0], 0) >= EVICTION_MISS_COUNT:
+        raise ValueError(f"all nodes whose address --source knows have stopped answering; {advice}")
+    return PeerList(tuple(registered[:MAX_TICKET_PEER_COUNT]))
 
 
 def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, NodeKey]:

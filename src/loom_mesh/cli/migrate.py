@@ -31,7 +31,7 @@ from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration import records
 from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.first_start import FIRST_START_ADVICE, has_run_started, transfer_vote_log
+from loom_mesh.node.first_start import FIRST_START_ADVICE, has_run_started, read_recorded_epoch, transfer_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
@@ -50,6 +50,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--config", type=parse_path, metavar="FILE", help="settings in TOML (default: the old run's)")
     parser.add_argument(
         "--members", type=parse_path, nargs="+", metavar="FILE", help="founders' member files (default: the registry)"
+    )
+    parser.add_argument(
+        "--discard-later-epochs",
+        action="store_true",
+        help="continue from the stored epoch although later ones were final",
     )
     add_checkpoint_option(parser)
     add_training_options(parser)
@@ -94,7 +99,7 @@ def _list_continuable_runs(directory: DataDirectory) -> list[DataDirectory]:
 def _find_better_predecessor(directory: DataDirectory) -> DataDirectory | None:
     """Return the run that the current one continues, if its store holds more than the current one's.
 
-    A successor of it replaces the current run, whose tickets and exports then lose their validity.
+    A successor of it replaces the current run, whose exports then lose their validity.
     """
     if (source := directory.find_predecessor()) and (predecessor := read_genesis(directory).predecessor):
         with (
@@ -118,6 +123,7 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
         audit_alarms = _list_audit_alarms(run, predecessor.epoch)
         if has_run_started(source) and not predecessor.epoch:
             raise ValueError(f"{directory.path} lacks the finalized epochs of its run; migrate another node first")
+        _check_recorded_epoch(source, predecessor.epoch, arguments)
         learner = create_learner(successor.config, arguments.training_data, arguments.device)
         try:
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
@@ -134,18 +140,35 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
             print(f"Withdrawn: {describe_change(adoption)}, whose weights this node lacks ({error})")
     root = compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes)
-    successor = replace(
-        successor, seed=directory.read_genesis_header().seed, predecessor=replace(predecessor, weights_root=root)
-    )
+    predecessor = replace(predecessor, weights_root=root)
+    if replaced and replaced.predecessor:
+        predecessor = replace(predecessor, replaced_run_ids=replaced.predecessor.replaced_run_ids)
+    successor = replace(successor, seed=directory.read_genesis_header().seed, predecessor=predecessor)
     is_same_run = successor == replaced if replaced else not predecessor.epoch and _is_repetition(directory, successor)
     if is_same_run and _was_migrated_in_place(directory):
         successor = read_genesis(directory)
     else:
+        if replaced:
+            run_ids = replaced.run_id, *(predecessor.replaced_run_ids or ())
+            successor = replace(successor, predecessor=replace(predecessor, replaced_run_ids=run_ids))
         successor = replace(successor, seed=_create_seed(directory, successor))
     _switch_run(source, successor, learner, checkpoint, predecessor.epoch)
     if audit_alarms:
         command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
         print(f"AUDIT ALARM: in the old run, {', and '.join(audit_alarms)}; check it with `{command}`")
+
+
+def _check_recorded_epoch(source: DataDirectory, stored_epoch: int, arguments: argparse.Namespace) -> None:
+    """A crash can lose the latest entry, which a vote log may precede."""
+    if (epoch := read_recorded_epoch(source)) <= stored_epoch:
+        return
+    cause = f"{source.path} records that epoch {epoch} was finalized, but its store ends at epoch {stored_epoch}"
+    if epoch > stored_epoch + 1 and not arguments.discard_later_epochs:
+        raise ValueError(
+            f"{cause}. Check that its disk is mounted, or migrate another node first. Only if no node has the later "
+            "epochs, pass --discard-later-epochs"
+        )
+    print(f"Warning: {cause}")
 
 
 def _is_repetition(directory: DataDirectory, successor: Genesis) -> bool:

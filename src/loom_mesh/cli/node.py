@@ -24,6 +24,7 @@ from loom_mesh.cli.node_files import (
     create_node_options,
     list_bootstrap_peers,
     read_run_files,
+    store_member_address,
     store_run_files,
 )
 from loom_mesh.cli.options import add_training_options, parse_byte_count, parse_index, parse_rate, parse_socket_address
@@ -134,6 +135,8 @@ def _run_node(arguments: argparse.Namespace) -> int:
         )
         transfer_generated_log(directory, files.genesis)
         store_run_files(files, directory)
+        if arguments.advertise:
+            store_member_address(directory, arguments.advertise)
     logger.info("run %s, id %s", escape_text(files.genesis.config.name), files.genesis.run_id.hex())
     logger.info("secret key: %s", directory.key_path)
     if arguments.device == "auto" and (explanation := explain_unused_gpu()):

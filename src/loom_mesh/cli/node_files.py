@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from loom_mesh.chain.admission import Ticket, build_admission_message
 from loom_mesh.chain.genesis import Genesis, Member, is_valid_address
@@ -64,7 +65,7 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
         "--advertise",
         type=parse_named_address,
         metavar="HOST:PORT",
-        help="UDP address at which peers reach this node (default: the one given to `loom keygen`)",
+        help="UDP address at which peers reach this node (default: the latest one given here or to `loom keygen`)",
     )
     address_options.add_argument("--outbound-only", action="store_true", help="never take the roles of a public node")
     parser.add_argument(
@@ -109,6 +110,14 @@ def create_node_options(arguments: argparse.Namespace, directory: DataDirectory,
     )
 
 
+def store_member_address(directory: DataDirectory, address: Address) -> None:
+    """A successor takes the addresses of its founders from their member files. No signature covers that field."""
+    with contextlib.suppress(OSError):  # The file is optional, and a node also runs on a full disk.
+        member = read_json(path := get_member_path(directory), Member)
+        if (resolved := resolve_address(address)) != member.address and is_valid_address(resolved):
+            write_json(path, replace(member, address=resolved))
+
+
 def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> RunFiles | None:
     """Return the run that the options name, else the one in `directory`, else None."""
     if directory.read_genesis_header().version == RELEASED_VERSION:
@@ -142,7 +151,7 @@ def check_admission(files: RunFiles, key: NodeKey) -> None:
     """Raise ValueError unless the genesis or the ticket admits `key`."""
     genesis, ticket = files.genesis, files.ticket
     identity = Identity(key.public_key, key.transport_key, "")
-    messages = [build_admission_message(run_id, identity) for run_id in (genesis.run_id, *genesis.ancestor_run_ids)]
+    messages = [build_admission_message(run_id, identity) for run_id in genesis.ticket_run_ids]
     has_account = find_genesis_member(genesis, key) or genesis.find_inherited_account(key.public_key)
     if ticket is None:
         if not has_account:

@@ -73,6 +73,7 @@ def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
         bytes(DIGEST_BYTES),
         tuple(list_all_accounts(replace(state, credits=credits))),
         earlier_run_ids=genesis.ancestor_run_ids,
+        replaced_run_ids=genesis.predecessor.replaced_run_ids if genesis.predecessor else msgspec.UNSET,
         adoption=find_upcoming_adoption(state) or msgspec.UNSET,
     )
     pending_steering = tuple(

@@ -65,19 +65,33 @@ class DataDirectory:
         return self.path / f"store-{genesis_seed[:8].hex()}"
 
     def link_successor_store(self, genesis_seed: bytes) -> None:
-        """If the current store is a symbolic link, create the successor's store on the disk of its target."""
+        """If the current store is a symbolic link or a mount point, create the successor's store on that disk."""
         path, current_path = self.get_successor_store_path(genesis_seed), self.store_path
+        if path.is_symlink() and not path.exists():
+            self._recreate_link_target(path)
         if not os.path.lexists(current_path):  # The first run of a new key can be a successor.
             current_path = self.first_store_path
-        if os.path.lexists(path) or not (current_path.is_symlink() and current_path.is_dir()):
+        is_elsewhere = current_path.is_dir() and (current_path.is_symlink() or os.path.ismount(current_path))
+        if os.path.lexists(path) or not is_elsewhere:
             return
         parent = current_path.resolve()
         if not os.path.ismount(parent) and os.access(parent.parent, os.W_OK):
             parent = parent.parent
         target = parent / f"{path.name}-{secrets.token_hex(4)}"  # Several nodes can share `parent`.
         create_directory(target)
+        if target.is_relative_to(self.path.resolve()):  # A container has the directory at another path.
+            target = target.relative_to(self.path.resolve())
         path.symlink_to(target, target_is_directory=True)
         sync_directory(self.path)
+
+    def _recreate_link_target(self, path: Path) -> None:
+        """If the target of `store/` exists, its disk was replaced by an empty one, and the node catches up."""
+        target = path.resolve()
+        if not (self.first_store_path.is_dir() and target.parent.is_dir()):
+            raise FileNotFoundError(
+                f"{path} links to {target}, which is missing; mount its disk, or create that directory if it is lost"
+            )
+        create_directory(target)
 
     def find_predecessor(self) -> "DataDirectory | None":
         """Return the latest earlier run that is stored. The node may have missed the direct predecessor."""

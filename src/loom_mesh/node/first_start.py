@@ -156,6 +156,15 @@ def has_run_started(directory: DataDirectory) -> bool:
     return False
 
 
+def read_recorded_epoch(directory: DataDirectory) -> int:
+    """Return the latest finalized epoch according to the files of `directory` besides its database."""
+    log, known = (
+        decode_value(read_mirror(directory.store_path / VOTE_LOG_KEY) or b"", VoteLog),
+        read_known_mesh(directory),
+    )
+    return max(log.epoch - 1 if log else 0, known.epoch if known else 0)
+
+
 def _read_stored_log(directory: DataDirectory) -> bytes | None:
     try:
         with directory.open_store(read_only=True) as store:
