@@ -8,7 +8,7 @@ from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, MergedEpoch
 
 MAX_REFUSAL_COUNT = 256
 _NO_RECEIPT_REASON = "no receipt that lists this node has reached the chain"
-_NO_TASK_REASON = "this node did not run the task: it was offline, behind or too slow, or it had just joined"
+_NO_TASK_REASON = "this node did not run the task: it was offline, behind, too slow or without data, or had just joined"
 _NO_RECORD_REASON = "this node has no result of the task: it was offline or behind, or a restart lost the result"
 
 

@@ -394,3 +394,10 @@ def test_json_records_without_a_text_field_stop_it_if_they_are_most_of_the_input
     (tmp_path / "train.json").write_text(content)
     with pytest.raises(DataError, match=r"train\.json") if is_refused else contextlib.nullcontext():
         assert len(prepare_shards([tmp_path], tmp_path / "output").skipped_file_errors) == 1
+
+
+def test_long_malformed_first_record_stops_it(tmp_path):
+    (tmp_path / "large.txt").write_text("text " * 2**20)
+    (tmp_path / "input.jsonl").write_bytes(b'{"text": "' + b"a" * 2**21 + b"\n" + JSON_LINES)
+    with pytest.raises(DataError, match=r"input\.jsonl, line 1"):
+        prepare_shards([tmp_path], tmp_path / "output")

@@ -197,11 +197,13 @@ def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None,
                 yield _validate_text(record[text_field], text_field, origin), file_offset
                 has_records = True
         except (ValueError, RecursionError) as error:
-            message = str(error)
-            if not isinstance(error, DataError):
+            message, is_malformed = str(error), not isinstance(error, DataError)
+            if is_malformed:
                 message = f"{path}, line {reader.line_number}: expected one JSON object per record: {error}"
-            is_corpus = has_records or _resembles_corpus(head, text_field, not isinstance(error, DataError))
-            has_objects = not has_suffix(path.name, [".json"]) or re.search(rb"\}\s*\n\{|\A\s*\[\s*\{", head)
+            is_plain_json = has_suffix(path.name, [".json"])
+            has_long_record = is_malformed and not is_plain_json and b"\n" not in head and len(head) > _READ_LENGTH // 2
+            is_corpus = has_records or has_long_record or _resembles_corpus(head, text_field, is_malformed)
+            has_objects = not is_plain_json or re.search(rb"\}\s*\n\{|\A\s*\[\s*\{", head)
             raise (DataError if is_corpus else NoCorpusError if has_objects else SingleValueError)(message) from error
         except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
             raise DataError(f"cannot read {path}: {error}") from error
