@@ -2,13 +2,16 @@ import contextlib
 import json
 import sqlite3
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.cli.files import read_json
+from loom_mesh.cli import steer
+from loom_mesh.cli.files import read_json, write_json
+from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.disk import DATABASE_NAME
 
@@ -137,3 +140,17 @@ def test_status_explains_a_stall_and_escapes_control_characters(run_loom, create
     for expected in (r"\x1b[2Jada", "no quorum", "epoch 4: too late", "2 held, 3 needed"):
         assert expected in output
     assert json.loads(run_loom("status --json", url).stdout)["votes_held"] == 2
+
+
+def test_interrupted_submission_says_that_the_change_stays_active(run_loom, stored_chain, monkeypatch):
+    def interrupt_wait(seconds):
+        raise KeyboardInterrupt
+
+    write_json(Path("genesis.json"), stored_chain.genesis)
+    create_key_file(Path("admission.key"))
+    monkeypatch.setattr(steer, "explain_refusal", lambda *arguments: None)
+    monkeypatch.setattr(steer, "time", SimpleNamespace(monotonic=lambda: 0, sleep=interrupt_wait))
+    assert run_loom("steer pause --number 1").exit_status == 0
+    result = run_loom("steer submit steering-1.json --data-directory", stored_chain.directory.path)
+    assert (result.exit_status, stored_chain.directory.steering_path.exists()) == (130, True)
+    assert "can still take effect" in result.stderr

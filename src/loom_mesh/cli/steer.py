@@ -2,6 +2,7 @@
 
 import argparse
 import functools
+import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -162,13 +163,17 @@ def _wait_for_number(
     """Let the node submit `steering` until a block has used its number."""
     write_json(directory.steering_path, steering)
     deadline = time.monotonic() + timeout_seconds
-    while (state := read_state()).steering_count < steering.number:
-        if state.is_finished:
-            raise ValueError(f"the run finished at epoch {state.epoch}, before a block held the change")
-        if time.monotonic() > deadline:
-            advice = f"the node keeps submitting it until {directory.steering_path} is deleted"
-            raise TimeoutError(f"no block holds the change after {timeout_seconds} seconds; {advice}")
-        time.sleep(POLL_INTERVAL_SECONDS)
+    advice = f"the node keeps submitting it until {directory.steering_path} is deleted"
+    try:
+        while (state := read_state()).steering_count < steering.number:
+            if state.is_finished:
+                raise ValueError(f"the run finished at epoch {state.epoch}, before a block held the change")
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no block holds the change after {timeout_seconds} seconds; {advice}")
+            time.sleep(POLL_INTERVAL_SECONDS)
+    except KeyboardInterrupt:  # Peers may hold the change already, so deleting the file would not withdraw it.
+        print(f"loom steer: the change can still take effect; {advice}", file=sys.stderr)
+        raise
     directory.steering_path.unlink(missing_ok=True)
 
 
