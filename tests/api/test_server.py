@@ -108,6 +108,7 @@ def test_invalid_requests_get_client_errors(create_stored_chain, start_api):
         ("GET", "/v1/checkpoints/latest?epoch=0"): 400,
         ("GET", "/v1/credits?epoch=0&epoch=1"): 400,
         ("GET", "/v1/credits?epoch="): 400,
+        ("GET", f"/runs/{'0' * 64}/v1/credits?last_epoch=1"): 400,
         ("GET", "/v1/credits?epoch=1"): 404,
         ("GET", "/v1/blobs/" + "0" * 64): 404,
         ("GET", "/../server.py"): 404,

@@ -140,7 +140,7 @@ def _get_learner_settings(config: RunConfig) -> tuple[object, ...]:
 def _parse_query(path: str, query: str) -> list[str]:
     """Return the value of each parameter of the route. A parameter that the route would ignore is an error."""
     defaults, pairs = _QUERY_DEFAULTS.get(path.rpartition("/")[2], {}), parse_qsl(query, keep_blank_values=True)
-    if path.startswith("/v1/") and len(dict(pairs).keys() & defaults.keys()) < len(pairs):
+    if path.startswith(("/v1/", "/runs/")) and len(dict(pairs).keys() & defaults.keys()) < len(pairs):
         expected = f"at most one of each of {sorted(defaults)}" if defaults else "no parameters"
         raise HttpError(HTTPStatus.BAD_REQUEST, f"query={query[:100]!r} is invalid; this route takes {expected}")
     return [dict(pairs).get(name, default) for name, default in defaults.items()]
