@@ -21,3 +21,14 @@ the forger.
 **Still open.** Later epochs of an era: with 8 groups those after the 32nd, and with 64 after the fourth. `loom verify` covers them.
 
 **Tests.** `tests/audit/test_audit_replay.py`.
+
+## Second attempt
+
+The task limit was removed. With 8 groups, 96 epochs and no churn, the audits passed, and the run finished 1,295 blocks after its last
+task instead of 607 (simulated). The replay grows with groups times epochs, and a replaced auditor starts again. A full era of 64 groups
+is 16,384 tasks, or eight days at 42 s each, and a node stays for 3.3 hours at 30% churn (calculated). Every such case would be dropped
+with a false alarm, and would delay the end of the run by three deadlines, so the limit stays.
+
+Drawing one late epoch does not help, because its slices depend on up to 191 earlier tasks of every group. Honest members of the captured
+group could dispute its attestation without a replay, but hostile collectors can withhold that attestation from them. A fix needs peers
+to retain and serve the attested inputs of merges. A capture has probability 1e-9 per group and era.

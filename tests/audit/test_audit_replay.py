@@ -46,15 +46,15 @@ def test_audit_finds_a_forged_slice_under_the_true_commitment(create_stored_chai
     assert audit_first_update(forged) is not None
 
 
-@pytest.mark.parametrize(
-    "task_count",
-    [6, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="merges are replayed only early in an era"))],
-)
-def test_audit_finds_a_forged_slice_later_in_an_era(create_stored_chain, monkeypatch, task_count):
+@pytest.mark.parametrize("task_count", [6, 4])
+def test_audit_finds_a_forged_slice_later_in_an_era(create_stored_chain, monkeypatch, task_count, request):
     monkeypatch.setattr(audit_cases, "MAX_MERGE_TASK_COUNT", task_count)
     chain = create_stored_chain().append_epochs(2)
     chain.append_epoch(altered_parts=(1,))
     mismatch = replay_case(chain.archive, chain.learner, AuditCase(2, 3, 0, 1, ()), lambda: False)
+    if task_count == 4:
+        reason = "merges are replayed only early in an era"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert mismatch == Mismatch(3, chain.tip.state.find_assignment(3).task_id, b"")
 
 

@@ -80,6 +80,21 @@ def test_mesh_without_faults_needs_no_result_proof():
     assert not any(isinstance(operation, ResultProof) for body in bodies for operation in body)
 
 
+def test_credit_arrives_within_five_epochs_although_leaders_crash(request):
+    simulation, delays = start_mesh({}, node_count=16), {}
+    state = simulation.monitor.latest_state
+    for node_id in {state.next_leader, *(assignment.leader for assignment in state.assignments)}:
+        simulation.stop_process(simulation.hosts[node_id])
+    assert simulation.run_to_epoch(24)
+    for epoch, block in sorted(simulation.monitor.chain.items()):
+        for update in iterate_credited_updates(block.state):
+            delays.setdefault(update, epoch - update[0])
+    assert len(delays) > 100
+    reason = "the block after a failed view lacks the receipts"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert max(delays.values()) <= 5
+
+
 def restart_first_host(simulation):
     """Run until 20 epochs after its catch-up."""
     simulation.start_process(host := simulation.hosts[0])
