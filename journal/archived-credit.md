@@ -16,8 +16,9 @@ Displaced absentees move to the archive, which no block iterates. A successor's 
 does not credit itself, and a node reads its results from its retired stores. The nodes of a finished run exchange and store the proofs.
 The API, the client, `loom credits`, the status and a later migration apply them to the last state.
 
-**Cost (calculated).** Seven bytes per task and about 35 per key, in the state and in a successor's genesis, for good. If 1,200 of 4,000
-nodes crash each hour and never return, the state grows by 300 kB per hour, and reaches a client's limit of 256 MB after five weeks.
+**Cost (calculated).** About 36 bytes per key, beside the 21 of its expired account, and at most seven per group and epoch, in the state and
+in a successor's genesis, for good. If 30% of 4,000 nodes crash each hour and never return, that is about 50 MB after 50,000 epochs, a fifth
+of a client's limit. The first version stored the commitments per key, which took 190 MB.
 A finished node sends two small datagrams every 30 s while any task is unproved. Two sources of a finished run can differ until
 they have exchanged their proofs.
 

@@ -300,3 +300,13 @@ def test_successor_keeps_the_alarm_for_the_same_data_and_weights(
     chain.archive.rules.genesis = replace(chain.genesis, predecessor=predecessor)
     monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)
     assert measure_alarms(chain, start_api) == ["divergence"] * (not has_new_data and not adoption_epoch)
+
+
+def test_watch_and_metrics_show_that_a_banned_node_has_stopped(create_stored_chain, start_api, capsys, monkeypatch):
+    chain = create_stored_chain()
+    chain.status_fields = {"phase": "banned"}
+    url = start_api(chain)
+    monkeypatch.setattr("loom_mesh.cli.watch._poll_statuses", lambda _: [fetch_json(url, "/v1/status", NodeStatus)])
+    assert main(["watch", url]) == 0
+    assert "Stall: banned" in capsys.readouterr().out
+    assert "loom_stalled 1" in fetch_metric_lines(url)

@@ -4,13 +4,16 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.api.client import MAX_STATE_BYTES
 from loom_mesh.chain import retained_credit
 from loom_mesh.chain.accounts import list_all_accounts
+from loom_mesh.chain.archived_credit import archive_open_tasks, iterate_owned_tasks
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
 from loom_mesh.chain.records import RemoveKey, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import Absentee, ChainState, MergedResult, RetainedTask
 from loom_mesh.learning.interface import Update
+from loom_mesh.learning.window import find_change_start
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.late_proofs import iterate_late_proofs
 from tests.chain.test_result_proofs import append_blocks, create_proof
@@ -113,7 +116,7 @@ def test_late_proof_needs_the_change_hash_and_an_unbanned_owner(create_chain):
         hash_public_key(chain.keys[1].public_key),
     )
     false_results = {run_id: {TASK_COUNT: TaskResult(0, bytes(32))} for run_id in results}
-    assert other_hash in chain.state.archived_tasks and not any(
+    assert any(iterate_owned_tasks(chain.state, other_hash)) and not any(
         iterate_late_proofs(chain.state, public_key, false_results)
     )
     changes = [
@@ -127,3 +130,23 @@ def test_late_proof_needs_the_change_hash_and_an_unbanned_owner(create_chain):
     assert chain.is_accepted(proof) and not any(chain.is_accepted(replace(proof, **change)) for change in changes)
     chain.append_block(steer_chain(chain, RemoveKey(proof.key_hash)))
     assert get_credit(chain.append_block(proof), public_key) == 0
+
+
+def test_archive_of_the_largest_run_fits_a_client(chain):
+    """In each of 50,000 epochs, 14 of 4,000 nodes crash for good with 32 open tasks. This samples 256 epochs."""
+    state, epochs = replace(chain.state, epoch=2000, credit_periods=()), range(1000, 1256)
+    results = {
+        (group, epoch): MergedResult(find_change_start(epoch, group, 1), bytes(range(8)))
+        for group in range(64)
+        for epoch in range(epochs.start, epochs.stop + 32)
+    }
+    for epoch in epochs:
+        absentees = {
+            hash_public_key(b"%d" % index): Absentee(
+                0, tuple(RetainedTask(epoch + i, index % 64, 1) for i in range(32))
+            )
+            for index in range(14 * epoch, 14 * epoch + 14)
+        }
+        state = archive_open_tasks(chain.genesis.run_id, replace(state, absentees=absentees, merged_results=results))
+    assert sum(len(epochs) for _, epochs in iterate_owned_tasks(state, hash_public_key(b"14000"))) == 32
+    assert len(msgspec.msgpack.encode(state.archived_tasks)) * 50_000 / len(epochs) < MAX_STATE_BYTES / 5

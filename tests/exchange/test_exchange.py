@@ -46,8 +46,11 @@ def test_no_node_of_a_fault_free_mesh_falls_behind_at_the_default_payload():
 
 
 def test_default_plan_absorbs_a_fifth_of_slow_nodes():
+    """The median of only ten epochs is noisier than the margin; see journal/slow-node-test.md."""
     even, slow = (
-        create_report(run_simulation(SimulationConfig(node_count=40, slow_fraction=0.2, slow_factor=factor)))
+        create_report(
+            run_simulation(SimulationConfig(node_count=40, epoch_count=30, slow_fraction=0.2, slow_factor=factor))
+        )
         for factor in (1, 10)
     )
     assert (slow.violations, slow.merged_fraction) == ([], 1)

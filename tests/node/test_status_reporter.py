@@ -10,6 +10,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.sync import downloads
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -67,6 +68,16 @@ def test_download_of_blocks_is_no_stall():
         assert simulation.run_until(lambda state=state: core.ledger.state is not state)
         reasons.append(core.get_status().stall_reason)
     assert set(reasons) == {None}
+
+
+def test_node_that_follows_the_blocks_without_their_weights_is_stalled(monkeypatch):
+    simulation = create_simulation(Fault(100, "join"))
+    simulation.advance_time(100.001)
+    core = simulation.hosts[-1].process.core
+    monkeypatch.setattr(downloads.Channel, "fetch_blob", lambda *arguments: None)  # No peer has the data.
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 30)
+    assert core.tip.state.epoch == 0 and core.ledger.state.epoch >= simulation.monitor.latest_state.epoch - 5
+    assert "slow to send" in core.get_status().stall_reason
 
 
 def test_paused_node_still_lists_its_missed_epochs_much_later():

@@ -1,18 +1,19 @@
 """Keeps uncredited tasks provable for good: those of the earliest absentees, of earlier runs, and of a finished run.
 
-An archived task carries its own commitment and belongs to a key hash, so its `LateProof` needs no period, account or
-particular run. See journal/archived-credit.md.
+An archived task belongs to a key hash, so its `LateProof` needs no period, account or particular run. The members of a
+group share its commitments, so a key adds a constant number of bytes. See journal/archived-credit.md.
 """
 
 import itertools
 import struct
-from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Iterator, Mapping
+from typing import Any
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
-from loom_mesh.chain.records import RUN_PREFIX_BYTES, ArchivedTasks, LateProof
+from loom_mesh.chain.records import KEY_HASH_BYTES, RUN_PREFIX_BYTES, ArchivedTasks, LateProof
 from loom_mesh.chain.retained_credit import get_key_hash, list_displaced_keys, list_uncredited_epochs
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
@@ -20,13 +21,30 @@ from loom_mesh.crypto.keys import verify_update_signature
 
 Task = tuple[bytes, int, int]  # The owner's key hash, the group and the epoch.
 
-# The epoch minus `first_epoch`, and the commitment's prefix. That is zero if the block omitted the update.
-_ENTRY = struct.Struct(f"B{KEY_COMMITMENT_BYTES}s")
+_COMMITMENT = struct.Struct(f"<B{KEY_COMMITMENT_BYTES}s")  # The epoch minus `first_epoch`, and the commitment's prefix.
+_OWNER = struct.Struct(
+    f"<{KEY_HASH_BYTES}sQ"
+)  # Bit i stands for `first_epoch + i`. A result depends on up to 64 tasks.
 
 
-def list_commitments(tasks: ArchivedTasks) -> dict[int, bytes]:
-    """Return the commitment of each task by epoch, in ascending order."""
-    return {tasks.first_epoch + offset: commitment for offset, commitment in _ENTRY.iter_unpack(tasks.entries)}
+def _unpack_table(layout: struct.Struct, data: bytes) -> dict[Any, Any]:
+    return dict(layout.iter_unpack(data))
+
+
+def _pack_table(layout: struct.Struct, table: Mapping[Any, Any]) -> bytes:
+    return b"".join(layout.pack(key, value) for key, value in sorted(table.items()) if value)
+
+
+def list_owned_epochs(tasks: ArchivedTasks, key_hash: bytes) -> list[int]:
+    """Return the epochs of the key's tasks in ascending order."""
+    mask = _unpack_table(_OWNER, tasks.owners).get(key_hash, 0) if key_hash in tasks.owners else 0
+    return [tasks.first_epoch + offset for offset in range(mask.bit_length()) if mask >> offset & 1]
+
+
+def iterate_owned_tasks(state: ChainState, key_hash: bytes) -> Iterator[tuple[ArchivedTasks, list[int]]]:
+    for tasks in state.archived_tasks:
+        if key_hash in tasks.owners and (epochs := list_owned_epochs(tasks, key_hash)):
+            yield tasks, epochs
 
 
 def _iterate_retained_tasks(state: ChainState, key_hashes: Iterable[bytes]) -> Iterator[Task]:
@@ -38,20 +56,25 @@ def _iterate_retained_tasks(state: ChainState, key_hashes: Iterable[bytes]) -> I
 
 def _archive_tasks(run_id: bytes, state: ChainState, tasks: Iterable[Task]) -> ChainState:
     """A task is dropped unless its own commitment, or that of a later one of `tasks`, can prove it."""
-    archive = dict(state.archived_tasks)
+    masks: defaultdict[tuple[int, int], Counter[bytes]] = defaultdict(Counter)  # By group and first epoch, and by key.
+    commitments: defaultdict[tuple[int, int], dict[int, bytes]] = defaultdict(dict)
     for (key_hash, group), items in itertools.groupby(sorted(set(tasks), reverse=True), key=lambda task: task[:2]):
-        entries: defaultdict[int, list[bytes]] = defaultdict(list)  # By first epoch, the latest task first.
         first_epoch = state.epoch + 1
         for _, _, epoch in items:
-            commitment = b""
             if result := state.merged_results.get((group, epoch)):
-                first_epoch, commitment = result
+                first_epoch = result.first_epoch
+                commitments[group, first_epoch][epoch - first_epoch] = result.commitment
             if first_epoch <= epoch:
-                entries[first_epoch].append(_ENTRY.pack(epoch - first_epoch, commitment))
-        for first_epoch, packed in entries.items():
-            added = ArchivedTasks(run_id[:RUN_PREFIX_BYTES], group, first_epoch, b"".join(reversed(packed)))
-            archive[key_hash] = (*archive.get(key_hash, ()), added)
-    return replace(state, archived_tasks=archive)
+                masks[group, first_epoch][key_hash] |= 1 << epoch - first_epoch
+    archive = {(item.run_prefix, item.group, item.first_epoch): item for item in state.archived_tasks}
+    for window, added_masks in masks.items():
+        key = run_id[:RUN_PREFIX_BYTES], *window
+        previous = archive.get(key) or ArchivedTasks(*key, b"", b"")
+        owners = _unpack_table(_OWNER, previous.owners)
+        owners |= {key_hash: mask | owners.get(key_hash, 0) for key_hash, mask in added_masks.items()}
+        known_commitments = _unpack_table(_COMMITMENT, previous.commitments) | commitments[window]
+        archive[key] = ArchivedTasks(*key, _pack_table(_COMMITMENT, known_commitments), _pack_table(_OWNER, owners))
+    return replace(state, archived_tasks=tuple(archive.values()))
 
 
 def archive_displaced_absentees(run_id: bytes, state: ChainState) -> ChainState:
@@ -79,20 +102,20 @@ def build_late_proof_message(key_hash: bytes) -> bytes:
 
 
 def opens_archived_task(proof: LateProof, tasks: ArchivedTasks) -> bool:
-    commitment = list_commitments(tasks).get(proof.epoch) if tasks.group == proof.group else None
-    return commitment == hash_update_key(create_commitment_salt(proof.epoch, proof.group), proof.key)
+    commitment = _unpack_table(_COMMITMENT, tasks.commitments).get(proof.epoch - tasks.first_epoch)
+    salt = create_commitment_salt(proof.epoch, proof.group)
+    return tasks.group == proof.group and commitment == hash_update_key(salt, proof.key)
 
 
 def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
     """Return `state` without the tasks that `proof` covers, and their count, or None if it is invalid."""
-    owned = state.archived_tasks.get(proof.key_hash, ())
+    owned = (tasks for tasks, epochs in iterate_owned_tasks(state, proof.key_hash) if proof.epoch in epochs)
     proved = next((tasks for tasks in owned if opens_archived_task(proof, tasks)), None)
     if not (proved and verify_update_signature(proof.key, build_late_proof_message(proof.key_hash), proof.signature)):
         return None
-    task_count = sum(epoch <= proof.epoch for epoch in list_commitments(proved))
-    remainder = replace(proved, entries=proved.entries[task_count * _ENTRY.size :])
-    kept = tuple(item for item in (remainder if item is proved else item for item in owned) if item.entries)
-    archive = state.archived_tasks | {proof.key_hash: kept}
-    if not kept:
-        del archive[proof.key_hash]
-    return replace(state, archived_tasks=archive), task_count
+    owners = _unpack_table(_OWNER, proved.owners)
+    proved_mask = owners[proof.key_hash] & ((2 << proof.epoch - proved.first_epoch) - 1)
+    owners[proof.key_hash] ^= proved_mask
+    remainder = replace(proved, owners=_pack_table(_OWNER, owners))
+    archive = (remainder if tasks is proved else tasks for tasks in state.archived_tasks)
+    return replace(state, archived_tasks=tuple(tasks for tasks in archive if tasks.owners)), proved_mask.bit_count()

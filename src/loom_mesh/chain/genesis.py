@@ -19,7 +19,6 @@ from loom_mesh.chain.records import (
     ExpiredAccount,
     Identity,
     Index,
-    KeyHash,
     NodeAddress,
     Profile,
     PublicKey,
@@ -64,7 +63,7 @@ class InheritedState(Struct, frozen=True, forbid_unknown_fields=True):
     first_sequence_index: int = 0
     merged_token_count: int = 0
     is_finished: bool = False
-    archived_tasks: tuple[tuple[KeyHash, tuple[ArchivedTasks, ...]], ...] | UnsetType = UNSET
+    archived_tasks: tuple[ArchivedTasks, ...] | UnsetType = UNSET
 
 
 def create_default_inheritance(config: RunConfig, admission_key: bytes) -> InheritedState:

@@ -207,12 +207,13 @@ class ResultProof(Record, frozen=True, tag=61):
 
 
 class ArchivedTasks(Record, frozen=True):
-    """One key's uncredited tasks in one group. Each affects the results of the later ones."""
+    """The uncredited tasks of one group from `first_epoch` on. Each affects the results of the later ones."""
 
     run_prefix: bytes  # Of the id of the run that assigned them.
     group: Index
     first_epoch: Index
-    entries: bytes  # See `chain.archived_credit`.
+    commitments: bytes  # Both are packed tables; see `chain.archived_credit`.
+    owners: bytes
 
 
 class LateProof(Record, frozen=True, tag=62):

@@ -322,7 +322,7 @@ class ChainState(Record, frozen=True, dict=True):
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
     merged_results: dict[tuple[int, int], MergedResult] = msgspec.field(default_factory=dict)  # By group and epoch.
     absentees: dict[bytes, Absentee] = msgspec.field(default_factory=dict)  # By key hash, the earliest absence first.
-    archived_tasks: dict[bytes, tuple[ArchivedTasks, ...]] = msgspec.field(default_factory=dict)  # By key hash.
+    archived_tasks: tuple[ArchivedTasks, ...] = ()
 
     @property
     def has_protocol_2(self) -> bool:

@@ -134,7 +134,7 @@ class ChainRules:
             pending_steering=inherited_state.pending_steering,
             is_finished=inherited_state.is_finished,
             has_left_protocol_1=upgrade.protocol_version >= 2,
-            archived_tasks=dict(inherited_state.archived_tasks or ()),
+            archived_tasks=inherited_state.archived_tasks or (),
         )
         state = replace(state, candidates=state.roster)
         depth = genesis.config.mesh.pipeline_depth

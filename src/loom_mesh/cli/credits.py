@@ -10,8 +10,11 @@ from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.formatting import escape_text
-from loom_mesh.cli.options import add_source_options, parse_count
+from loom_mesh.cli.options import add_source_options, parse_count, parse_path
 from loom_mesh.cli.sources import open_untrusted_source, require_current_run, select_current_run_id, select_epoch
+from loom_mesh.learning.data.urls import is_url
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import read_genesis
 
 # A spreadsheet would evaluate a cell that starts here. In many locales, it splits cells at semicolons.
 _FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-=+@])')
@@ -25,7 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    arguments.run_id = select_current_run_id(arguments.source, arguments.run_id)
+    arguments.run_id = select_current_run_id(arguments.source, arguments.run_id or _find_successor_id(arguments))
     with open_untrusted_source(arguments) as run:
         source = require_current_run(run, arguments.source)
         client, first_epoch = LightClient(source), arguments.first_epoch
@@ -49,6 +52,15 @@ def run_command(arguments: argparse.Namespace) -> int:
         name = _FORMULA_START.sub("'", name)
         writer.writerow([account.key_hash, account.public_key, name, credit, str(account.is_banned).lower()])
     return 0
+
+
+def _find_successor_id(arguments: argparse.Namespace) -> str | None:
+    """A migration grants credit, so the totals are those of the successor even before its first block."""
+    names_epoch = arguments.first_epoch or arguments.last_epoch is not None or arguments.trusted_checkpoint
+    if names_epoch or is_url(arguments.source):
+        return None
+    directory = DataDirectory(parse_path(arguments.source))
+    return read_genesis(directory).run_id.hex() if directory.read_genesis_header().predecessor else None
 
 
 def _parse_public_key(text: str) -> bytes:

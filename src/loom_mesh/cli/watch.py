@@ -48,9 +48,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             writer = cleanup.enter_context(contextlib.closing(_ScalarWriter(arguments.tensorboard)))
         reported_epochs: dict[str, int | None] = {}
         for status in _poll_statuses(arguments):
-            alerts = {
-                f"{label}: {text}" for label, text in [*list_alerts(status), ("Stall", status.stall_reason)] if text
-            }
+            stall_reason = status.activity if status.phase == "banned" else status.stall_reason
+            alerts = {f"{label}: {text}" for label, text in [*list_alerts(status), ("Stall", stall_reason)] if text}
             lines, printed_lines = sorted(alerts - printed_lines), alerts
             for name, value, _ in list_training_samples(status):
                 epoch = status.training.loss_epoch if name == "validation_loss" else status.finalized_epoch

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.archived_credit import build_late_proof_message, list_commitments, opens_archived_task
+from loom_mesh.chain.archived_credit import build_late_proof_message, iterate_owned_tasks, opens_archived_task
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
@@ -32,16 +32,16 @@ class LateCreditChanged(Effect):
 
 def list_archived_epochs(local: LocalState, state: ChainState) -> set[int]:
     """Return the epochs of the current run in which this node has an archived task."""
-    owned = state.archived_tasks.get(hash_public_key(local.key.public_key), ())
-    return {epoch for item in owned if local.run_id.startswith(item.run_prefix) for epoch in list_commitments(item)}
+    owned = iterate_owned_tasks(state, hash_public_key(local.key.public_key))
+    return {epoch for tasks, epochs in owned if local.run_id.startswith(tasks.run_prefix) for epoch in epochs}
 
 
 def iterate_late_proofs(state: ChainState, public_key: bytes, results: ResultsByRun) -> Iterator[LateProof]:
     """Yield the proof of the latest result in each of the key's archived records."""
     key_hash, results = hash_public_key(public_key), {key[:RUN_PREFIX_BYTES]: item for key, item in results.items()}
-    for tasks in state.archived_tasks.get(key_hash, ()):
+    for tasks, epochs in iterate_owned_tasks(state, key_hash):
         run_results = results.get(tasks.run_prefix, {})
-        for epoch in filter(run_results.__contains__, reversed(list_commitments(tasks))):
+        for epoch in filter(run_results.__contains__, reversed(epochs)):
             group, change_hash = run_results[epoch]
             proof = LateProof(key_hash, epoch, group, derive_update_key(change_hash), b"")
             if opens_archived_task(proof, tasks):
@@ -59,6 +59,7 @@ class LateProofExchange:
         self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
         self._proofs: list[LateProof] = []
         self._state = local.rules.apply_late_proofs(local.state, ())[0]  # With the credit of `_proofs`.
+        self._digest = self._hash_credit()
 
     def start(self, stored_proofs: Sequence[LateProof], results: ResultsByRun) -> None:
         if self._state.archived_tasks:
@@ -68,7 +69,7 @@ class LateProofExchange:
 
     def handle_report(self, peer: Peer, report: LateProofReport) -> None:
         self._add_proofs(report.proofs)
-        if report.digest != self._hash_credit() and report.remaining_reply_count:
+        if report.digest != self._digest and report.remaining_reply_count:
             self._send_report(peer, self._select_proofs(), report.remaining_reply_count - 1)
 
     def _add_proofs(self, proofs: Sequence[LateProof]) -> None:
@@ -76,12 +77,13 @@ class LateProofExchange:
         if accepted:
             self._state, self._interval_seconds = state, MIN_INTERVAL_SECONDS
             self._proofs += accepted
+            self._digest = self._hash_credit()
             self._outbox.emit(LateCreditChanged(state))
             self._outbox.write_values({LATE_PROOFS_KEY: self._proofs.copy()})
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
 
     def _hash_credit(self) -> bytes:
-        return hash_values("late credit", list(self._state.archived_tasks.items()))[:LATE_DIGEST_BYTES]
+        return hash_values("late credit", self._state.archived_tasks)[:LATE_DIGEST_BYTES]
 
     def _select_proofs(self) -> tuple[LateProof, ...]:
         """Return the latest proofs, and random earlier ones."""
@@ -99,5 +101,5 @@ class LateProofExchange:
             self._send_report(peer, (), remaining_reply_count=2)
 
     def _send_report(self, peer: Peer, proofs: tuple[LateProof, ...], remaining_reply_count: int) -> None:
-        report = LateProofReport(self._hash_credit(), proofs, remaining_reply_count)
+        report = LateProofReport(self._digest, proofs, remaining_reply_count)
         self._outbox.send_to_peer(peer, report, TrafficAccount.POLLING)

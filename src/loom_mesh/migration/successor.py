@@ -91,7 +91,7 @@ def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
         state.assignments[0].first_sequence_index,
         state.merged_token_count,
         state.is_finished,
-        tuple(archive_open_tasks(genesis.run_id, state, settled).archived_tasks.items()) or msgspec.UNSET,
+        archive_open_tasks(genesis.run_id, state, settled).archived_tasks or msgspec.UNSET,
     )
     return Inheritance(replace(genesis.config, initial_weights_hash=None), inherited_state, [], predecessor)
 

@@ -175,7 +175,9 @@ class NodeCore:
         self._loss_survey = LossSurvey(self.outbox, self.archive)
         self._trainer = Trainer(self.outbox, local, environment.learner, self.archive, self._is_base_current)
         self._auditor = Auditor(self.outbox, local, environment.learner, self.archive)
-        self._reporter = StatusReporter(self.outbox, local, self.transport, settings, self.ledger, self._votes)
+        self._reporter = StatusReporter(
+            self.outbox, local, self.transport, settings, self.ledger, self._votes, self._sync.weights
+        )
         for epoch in membership_log.results:
             self._reporter.record_task(epoch, None)
         self.consensus = ConsensusService(self.outbox, local, self.transport.list_contacts, self._find_certificate)

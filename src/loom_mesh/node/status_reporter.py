@@ -16,6 +16,7 @@ from loom_mesh.node.vote_store import FIRST_START_ADVICE, MOVE_ADVICE, VoteStore
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.weights import WeightSync
 
 SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.
 PUBLIC_NODE_ADVICE = (
@@ -33,10 +34,11 @@ class StatusReporter:
         settings: NodeSettings,
         ledger: Ledger,
         votes: VoteStore,
+        weights: WeightSync,
     ) -> None:
         self._outbox, self.local, self._transport = outbox, local, transport
         self._storage_error: str | None = None  # The latest failed write since the last finalization.
-        self._settings, self._ledger, self._votes = settings, ledger, votes
+        self._settings, self._ledger, self._votes, self._weights = settings, ledger, votes, weights
         self._credit_log = CreditLog(local.state, local.node_id, local.config.pipeline_depth)
         if log_epoch := votes.get_log_epoch():
             self._credit_log.limit_earlier_tasks(max(ledger.state.epoch, log_epoch))
@@ -159,8 +161,8 @@ class StatusReporter:
     ) -> str | None:
         local = self.local
         silent_seconds = self._measure_unchanged_seconds("received_bytes", self._transport.received_bytes)
-        if self._ledger.state.epoch > local.state.epoch:  # The download of blocks is progress too.
-            idle_seconds = min(idle_seconds, self._measure_unchanged_seconds("epoch", self._ledger.state.epoch))
+        if self._ledger.state.epoch > local.state.epoch:
+            idle_seconds = min(idle_seconds, self._weights.measure_idle_seconds())
         if self._storage_error:
             return f"a write to the data directory failed, so check its disk and free space: {self._storage_error}"
         if self._is_awaiting_history():

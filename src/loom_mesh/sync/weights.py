@@ -14,7 +14,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.snapshot_download import SnapshotDownload
 
 DOWNLOADS_KEY = "snapshot_downloads"
@@ -46,6 +46,7 @@ class WeightSync:
         self._is_loading = False
         self._next_delta_epoch = 0
         self._progress_time, self._progress_epoch = outbox.time(), ledger.tip_epoch
+        self._download_time, self._ledger_epoch = outbox.time(), ledger.state.epoch
         self._failure_counts: Counter[int | None] = Counter()  # By snapshot epoch. None stands for the tip.
         # The roots, by epoch, of the snapshots whose chunks may be in the store as loose blobs.
         self._loose_roots = archive.read_value(DOWNLOADS_KEY, dict[int, bytes]) or {}
@@ -53,6 +54,10 @@ class WeightSync:
     @property
     def snapshot_epoch(self) -> int | None:
         return self._snapshot.epoch if self._snapshot else None
+
+    def measure_idle_seconds(self) -> float:
+        """Return the time since weights or old blocks last arrived. Following the latest blocks is no progress."""
+        return 0.0 if self._is_loading else self._outbox.time() - self._download_time
 
     def has_timed_out(self) -> bool:
         return self._failure_counts[self.snapshot_epoch] > 0
@@ -83,6 +88,9 @@ class WeightSync:
     def continue_download(self) -> bool:
         """Request more of what the ledger is ahead by. Return whether the delta after the tip should be applied."""
         ledger = self._ledger
+        if self._ledger_epoch < min(ledger.state.epoch, ledger.reported_epoch - MAX_REGISTRATION_LAG_EPOCHS):
+            self._download_time = self._outbox.time()
+        self._ledger_epoch = ledger.state.epoch
         if self._is_loading or self.predict_snapshot_epoch() > ledger.stored_epoch:
             return False
         served = [*self._archive.layout.list_served_snapshots(ledger.state, ledger.stored_epoch), 0]
@@ -137,7 +145,7 @@ class WeightSync:
         self._handle_progress()
 
     def _handle_progress(self) -> None:
-        self._progress_time = self._outbox.time()
+        self._progress_time = self._download_time = self._outbox.time()
         del self._failure_counts[self.snapshot_epoch]
         self.continue_download()
 
