@@ -12,6 +12,8 @@ A later fix treats a `store/` that is itself a mount point alike. That link is r
 Another tester replaced the linked disk by an empty one, after which the successor's link dangled and the node never started. A start
 now creates its target again if that of `store/` exists, and otherwise names the missing directory.
 
+`cp -a` copies such a link, so a rehearsal shared the store of a running node. A linked store now has its own lock.
+
 **Still open.** A Windows junction is not followed. Existing stores are not moved.
 
 **Test.** `test_successor_uses_the_disk_of_a_linked_store` and the tests with `disk` after it in `tests/cli/test_second_migration.py`.

@@ -28,7 +28,7 @@ from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.network.addresses import pack_address
 from loom_mesh.network.path_messages import AddressRecord, NodeAddresses
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.identity import bind_store, read_genesis
 from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
 from loom_mesh.node.network_setup import NetworkState
 from loom_mesh.storage.interface import VOTE_LOG_KEY
@@ -250,3 +250,30 @@ def test_successor_starts_after_its_linked_disk_is_replaced(run_loom, monkeypatc
     assert run_loom("node --device numpy").exit_status == 0
     with directory.open_store() as store:
         assert store.read_record(VOTE_LOG_KEY) is None
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+def test_copy_cannot_migrate_the_linked_store_of_a_running_node(run_loom, stored_chain):
+    directory = DataDirectory(shutil.copytree(stored_chain.directory.path, Path("ada")))
+    directory.store_path.symlink_to(directory.store_path.rename(Path("disk").absolute()))
+    shutil.copytree("ada", "copy", symlinks=True)
+    write_json(Path("0.json"), stored_chain.genesis.members[0])
+    with directory.hold_lock():
+        result = run_loom(f"{MIGRATE} copy --members 0.json")
+    assert result.exit_status == 2 and "in use by another node" in result.stderr
+
+
+def test_overwritten_genesis_is_no_migration(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(1)
+    bind_store(chain.archive.store, chain.genesis)
+    for name in ("creator", "follower"):
+        shutil.copytree(chain.directory.path, name)
+    write_json(Path("0.json"), chain.genesis.members[0])
+    assert run_loom(f"{MIGRATE} creator --members 0.json").exit_status == 0
+    shutil.copy("creator/genesis.json", "follower")
+    result = run_loom(f"{MIGRATE} follower --genesis creator/genesis.json")
+    name = f"genesis-{chain.run_id[:16]}.json"
+    assert result.exit_status == 2 and name in result.stderr
+    shutil.copy(Path("creator", name), "follower/genesis.json")
+    assert "stored" in run_loom(f"{MIGRATE} follower --genesis creator/genesis.json").stdout
+    assert "needs no migration" in run_loom(f"{MIGRATE} follower --genesis creator/genesis.json").stdout

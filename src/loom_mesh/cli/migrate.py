@@ -75,8 +75,22 @@ def run_command(arguments: argparse.Namespace) -> int:
         elif arguments.config or arguments.members or _is_released(directory):
             _create_successor(directory, arguments)
         else:
+            _check_overwritten_genesis(directory)
             print(f"{directory.path} needs no migration; after a lost quorum, name the new founders with --members")
     return 0
+
+
+def _check_overwritten_genesis(directory: DataDirectory) -> None:
+    """Raise ValueError if a successor's genesis has replaced that of a stored run without a migration."""
+    for run_id in read_genesis(directory).ancestor_run_ids:
+        retired_path = DataDirectory(directory.path, run_id).genesis_path
+        for path in () if retired_path.exists() else directory.path.glob("store*"):
+            with contextlib.suppress(CorruptStoreError, FileNotFoundError), DiskStore(path, read_only=True) as store:
+                if store.read_record("run_id") == run_id:
+                    raise ValueError(
+                        f"{directory.genesis_path} was overwritten without a migration; replace it by "
+                        f"{retired_path.name} of a migrated node, and pass a copy of the new genesis as --genesis"
+                    )
 
 
 def _is_released(directory: DataDirectory) -> bool:
@@ -228,7 +242,10 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
     if first_predecessor and first_predecessor.run_id in successor.ancestor_run_ids and not has_run_started(first_run):
         source = source or first_run  # The node's first run was a successor, which has been replaced.
     if successor.run_id in ancestor_run_ids or source is None or (predecessor := successor.predecessor) is None:
-        raise ValueError(f"{arguments.genesis} is no successor of the stored run {_read_run_id(directory).hex()}")
+        raise ValueError(
+            f"{arguments.genesis} is no successor of the stored run {_read_run_id(directory).hex()}. If this node has "
+            "missed migrations by release 0.2.0, follow each genesis-ID.json of a migrated node in turn"
+        )
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, last_epoch = None, 0
     if predecessor.run_id in runs:

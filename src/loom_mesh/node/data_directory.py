@@ -134,15 +134,18 @@ class DataDirectory:
         """Exclude other nodes. The operating system releases the lock when the process dies."""
         if not self.path.is_dir():
             raise FileNotFoundError(f"data directory {self.path} does not exist")
-        lock = filelock.FileLock(self.lock_path)
-        try:
-            lock.acquire(timeout=LOCK_TIMEOUT_SECONDS)
-        except filelock.Timeout:
-            raise OSError(f"data directory {self.path} is in use by another node process") from None
-        try:
+        paths = [self.lock_path]
+        if (store_path := self.store_path).is_symlink() and store_path.is_dir():  # A copy of the link shares the store.
+            with contextlib.suppress(OSError):  # A node also starts on a full disk.
+                (path := store_path / self.lock_path.name).touch()
+                paths.append(path)
+        with contextlib.ExitStack() as locks:
+            for path in paths:
+                try:
+                    locks.enter_context(filelock.FileLock(path, timeout=LOCK_TIMEOUT_SECONDS))
+                except filelock.Timeout:
+                    raise OSError(f"data directory {path.parent} is in use by another node process") from None
             yield
-        finally:
-            lock.release()
 
 
 @contextlib.contextmanager
