@@ -24,7 +24,10 @@ to 64 MiB.
 encoded at a time, on four threads: with 32, the allocator retained another gigabyte. The same input now takes under 0.7 GB.
 Records of 16 MB with four tokens per character take 1,022 MiB.
 
-**Cost.** Tokenizing uses at most four cores, unless `RAYON_NUM_THREADS` is set. Text with several bytes per character is cut into
-shorter pieces.
+**Cost.** Tokenizing uses at most four cores, unless `RAYON_NUM_THREADS` is set. A text of over 1M characters with several bytes each is
+cut into shorter pieces, which can change the ids at the cuts.
+
+A tester of this fix found two regressions. Shorter pieces for every text cut Chinese documents of 22K characters inside a word. And a
+decoder that strips a leading space made intact long documents count as altered; each batch is now decoded behind the piece before it.
 
 **Test.** `test_tokenizer_calls_are_bounded_for_text_with_several_tokens_per_character`.

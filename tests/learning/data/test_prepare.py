@@ -401,3 +401,17 @@ def test_long_malformed_first_record_stops_it(tmp_path):
     (tmp_path / "input.jsonl").write_bytes(b'{"text": "' + b"a" * 2**21 + b"\n" + JSON_LINES)
     with pytest.raises(DataError, match=r"input\.jsonl, line 1"):
         prepare_shards([tmp_path], tmp_path / "output")
+
+
+@pytest.mark.parametrize(("word", "word_count"), [("ab", 200_000), ("\u4e2d" * 40_000, 1)], ids=["words", "one_word"])
+def test_long_document_is_intact_with_a_tokenizer_that_removes_whitespace(tmp_path, word, word_count):
+    metaspace = {"type": "Metaspace", "replacement": "\u2581", "prepend_scheme": "always"}
+    document = {
+        "model": {"type": "BPE", "vocab": {"</s>": 0, "\u2581": 1, "a": 2, "b": 3, "\u4e2d": 4}, "merges": []},
+        "pre_tokenizer": {"type": "Sequence", "pretokenizers": [{"type": "WhitespaceSplit"}, metaspace]},
+        "decoder": metaspace,
+    }
+    write_tokenizer(tmp_path, document, {"</s>": 0})
+    (tmp_path / "input.txt").write_text(" ".join([word] * word_count), encoding="utf-8")
+    _, summary = prepare_tokens(tmp_path / "input.txt", tmp_path / "output", tokenizer=tmp_path)
+    assert (summary.altered_document_count, summary.token_count) == (0, (len(word) + 1) * word_count + 1)

@@ -16,6 +16,7 @@ from loom_mesh.learning.data.tokenizer import Tokenizer
 
 MAX_PIECE_LENGTH = 2**16
 CALL_SIZE = 2**18  # UTF-8 bytes or tokens per call of a tokenizer, which needs over 200 bytes of memory for each.
+_LONG_TEXT_LENGTH = 2**20  # The tokens of a longer text leave memory only for pieces of MAX_PIECE_LENGTH bytes.
 _EXCERPT_LENGTH = 12
 _WORD_BOUNDARY = re.compile(r"(?<=\w) \w")
 
@@ -74,10 +75,10 @@ def _split_document(document: Document, fill_in_middle_rate: float) -> list[str]
 
 def _cut_pieces(text: str) -> Iterator[str]:
     """Cut before a space between two words if possible, where most tokenizers start a new token anyway."""
-    start = 0
+    start, length = 0, MAX_PIECE_LENGTH
+    if len(text) > _LONG_TEXT_LENGTH:
+        length //= len(text.encode()) // len(text)
     while start < len(text):
-        piece = text[start : start + MAX_PIECE_LENGTH]
-        length = MAX_PIECE_LENGTH // (len(piece.encode()) // len(piece))  # Memory depends on the bytes.
         stop = start + length
         if stop < len(text) and (match := _WORD_BOUNDARY.search(text, start + length // 2, stop)):
             stop = match.start()
@@ -111,12 +112,17 @@ def _encode_splits(
     return [[next(results) for _ in texts] for texts in splits]
 
 
+def _decode_pieces(tokenizer: Tokenizer, pieces: Iterable[NDArray[Any]], is_continuation: bool) -> Iterator[str]:
+    """A decoder treats the first token differently, so each later batch is decoded behind the piece before it."""
+    context: list[NDArray[Any]] = []
+    for batch in batch_items(pieces, len, CALL_SIZE // 2):
+        start = len(tokenizer.decode_tokens(context[0], is_continuation)) if context else 0
+        yield tokenizer.decode_tokens(np.concatenate(context + batch), is_continuation)[start:]
+        context = batch[-1:]
+
+
 def _find_alteration(tokenizer: Tokenizer, document: Document, pieces: Iterable[NDArray[Any]]) -> Alteration | None:
-    text = document.text
-    decoded = "".join(
-        tokenizer.decode_tokens(np.concatenate(batch), index > 0 or not document.is_first_chunk)
-        for index, batch in enumerate(batch_items(pieces, len, CALL_SIZE))
-    )
+    text, decoded = document.text, "".join(_decode_pieces(tokenizer, pieces, not document.is_first_chunk))
     if decoded == text:
         return None
     index = len(os.path.commonprefix([text, decoded]))  # noqa: RUF071
