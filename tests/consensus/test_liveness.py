@@ -81,12 +81,8 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
 
 
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
-def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed, request):
-    violations = run_seed(family, seed).violations
-    assert {item.invariant for item in violations} <= {"traffic"}
-    if (family, seed) == ("outage", 22):
-        request.applymarker(pytest.mark.xfail(strict=True, reason="P5: one window of 64 s has 82.0 of 81.4 kB"))
-    assert violations == []
+def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed):
+    assert run_seed(family, seed).violations == []
 
 
 def test_failing_views_with_the_payload_of_genesis_3_stay_under_the_traffic_cap(monkeypatch, request):

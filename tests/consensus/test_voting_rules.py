@@ -13,6 +13,7 @@ from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, Topic, 
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import hash_manifest
+from loom_mesh.consensus.hotstuff import PARTIAL_TIMEOUT_GROUP
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.interface import Peer
@@ -295,3 +296,14 @@ def test_sender_of_invalid_signatures_costs_one_verification(mesh, monkeypatch, 
     assert len(verified) == 1
     mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.COMMIT, 0, block))
     assert mesh.get_finalized_hash() == hash_block(block)
+
+
+@pytest.mark.parametrize("signer_count", [REGISTRY_SIZE - QUORUM, REGISTRY_SIZE - QUORUM + 1])
+def test_timeouts_of_over_a_third_open_the_last_view_of_the_round(mesh, signer_count):
+    last_view = VIEWS_PER_ROUND - 1
+    block, timeouts = mesh.create_block(last_view), mesh.create_certificate(Kind.TIMEOUT, last_view, None, signer_count)
+    partial_timeout = replace(timeouts, topic=replace(timeouts.topic, group=PARTIAL_TIMEOUT_GROUP))
+    mesh.deliver_messages(mesh.create_proposal(last_view, block), partial_timeout)
+    assert mesh.has_voted(Kind.PREPARE, last_view, block) == (3 * signer_count > REGISTRY_SIZE)
+    assert not mesh.has_voted(Kind.TIMEOUT, last_view, None)
+    assert mesh.host.process.core.consensus.instance.log.timeout_certificate is None

@@ -56,3 +56,12 @@ def test_long_first_epoch_renews_no_traffic_allowance():
     simulation.advance_time(2 * simulation.genesis.plan.nominal_epoch_seconds)
     assert simulation.monitor.latest_state.epoch == 0
     assert {host.process.endpoint.budget.window_index for host in simulation.hosts} == {0}
+
+
+def test_neighbors_behind_nat_keep_their_path_open_during_a_task():
+    simulation = Simulation(SimulationConfig(node_count=16, training_seconds=120, outbound_only_fraction=0.75))
+    assert simulation.run_to_epoch(6)
+    sent_bytes = simulation.monitor.records.sent_bytes_by_type
+    previous_bytes = sent_bytes["transport Lookup"]
+    assert simulation.run_to_epoch(9)
+    assert (sent_bytes["transport Lookup"] - previous_bytes) / 16 / 3 < 75  # One lookup per node and epoch.

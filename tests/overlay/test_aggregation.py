@@ -1,5 +1,6 @@
 import functools
 import random
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -144,3 +145,19 @@ def test_one_early_voter_causes_no_repeated_reports_within_an_epoch(create_mesh)
     reports = [item for *_, item in mesh.network.sent_messages if isinstance(item, Contribution) and item.level]
     holder_count = sum(bool(aggregation._report_counts) for aggregation in mesh.aggregations)
     assert 0 < len(reports) <= holder_count * mesh.tree.max_copy_count
+
+
+def test_aggregator_receives_each_vote_of_a_failing_phase_once(create_mesh):
+    mesh = create_mesh(24)
+    mesh.cast_votes(mesh.nodes[: mesh.quorum - 1], 120)
+    messages = mesh.network.sent_messages
+    copy_counts = Counter((sender, receiver) for sender, receiver, item in messages if isinstance(item, Contribution))
+    assert set(copy_counts.values()) == {1}
+
+
+def test_aggregators_that_acknowledge_but_withhold_the_certificate_are_bypassed(create_mesh):
+    mesh = create_mesh(32)
+    for node in mesh.tree.list_aggregators(1, 0)[:5]:
+        mesh.aggregations[node]._threshold = len(mesh.nodes) + 1
+    mesh.cast_votes(mesh.nodes, 40)
+    assert mesh.certificates

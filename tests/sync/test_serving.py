@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 from loom_mesh.chain.reachability import PeerTable
-from loom_mesh.chain.records import Kind
+from loom_mesh.chain.records import Kind, list_part_digests
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
@@ -15,6 +15,7 @@ from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Contribution, Poll, Submission, TicketProof
 from loom_mesh.node.environment import create_transport_limits
+from loom_mesh.overlay.effects import SendMessage
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.adversaries import catalog
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -183,3 +184,16 @@ def test_requesters_that_draw_nothing_do_not_block_a_newcomer(monkeypatch):
     assert simulation.run_to_epoch(24)
     assert wait_for_registration(simulation, simulation.admit_host())
     assert simulation.monitor.latest_state.epoch < 50
+
+
+def test_server_sends_one_slice_to_one_peer_at_most_twice_per_epoch():
+    simulation = Simulation(create_small_config({"payload_bytes": 1000}, node_count=4))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    core = simulation.hosts[0].process.core
+    epoch, peer = core.tip.state.epoch, core.local.get_peer(1)
+    key = ChunkKey(Stream.DELTA, epoch, list_part_digests(core.archive.read_entry(epoch).manifest)[0])
+    core._sync.server._is_voting = lambda peer: False  # A node that misses heartbeats has no limit as a voter.
+    for _ in range(8):
+        core._sync.server.handle_request(peer.transport_key, ChunkRequest(key, ChunkAction.SEND))
+    messages = [effect.message for effect in core.outbox.take_effects() if isinstance(effect, SendMessage)]
+    assert sum(isinstance(message, Chunk) for message in messages) == 2

@@ -13,6 +13,7 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 MAX_LAG_EPOCHS = 8
+MAX_POLL_BYTES = 60  # A poll or a reply, at IP level.
 
 
 def is_caught_up(host):
@@ -102,3 +103,16 @@ def test_quorum_finalizes_with_one_of_three_public_nodes(epoch, symmetric_nat_fr
             simulation.start_process(host)
     assert simulation.run_to_epoch(epoch + 4)
     assert simulation.run_until(lambda: any(simulation.monitor.latest_state.recent[-1].commitments))
+
+
+def test_minority_that_cannot_confirm_the_tip_polls_rarely():
+    simulation = Simulation(create_small_config(node_count=22))
+    assert simulation.run_to_epoch(6)
+    for host in simulation.hosts[7:]:
+        simulation.stop_process(host)
+    simulation.advance_time(100)
+    sent_bytes, host = simulation.monitor.records.sent_bytes_by_type, simulation.hosts[0]
+    previous_bytes = sent_bytes["Poll"] + sent_bytes["PollReply"]
+    simulation.advance_time(20 * host.process.core.local.timing.epoch_seconds)
+    assert not is_caught_up(host)
+    assert (sent_bytes["Poll"] + sent_bytes["PollReply"] - previous_bytes) / 7 / 20 < 3 * MAX_POLL_BYTES

@@ -8,7 +8,8 @@ Rules:
 3. On a prepare certificate, it syncs the lock and casts a commit vote, unless it has voted in a later view.
 4. A commit certificate finalizes the block.
 5. Local timers open the views of a round, and a node votes in the latest open one that has a block. After the last,
-   it signs a timeout, but can still finish any view. A timeout certificate starts the next round.
+   it signs a timeout, but can still finish any view. A timeout certificate starts the next round. If over a third
+   have signed and no certificate follows, their signatures open the last view at the nodes whose timers are late.
 6. The first view of each later round has no leader. A node votes for its lock, or else for the default block, which
    follows from the parent alone. So only the leaders of the first round can add blocks, or make a view fail.
 7. A prepare certificate of an earlier view that conflicts with a node's lock is relayed at once, but replaces the lock
@@ -26,6 +27,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.bitmaps import decode_mask, has_member
 from loom_mesh.chain.records import Block, Certificate, Equivocation, Kind, Topic, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum, has_leader
@@ -63,6 +65,7 @@ MIN_DELAY_SECONDS = 0.001
 MAX_TIMEOUT_EXPONENT = 12
 STALL_EPOCH_COUNT = 2
 MAX_NEWCOMER_SHARE = 0.08
+PARTIAL_TIMEOUT_GROUP = 1  # In the topic of a timeout certificate without a quorum. Release 0.2.0 drops it.
 LATE_LOCK_PHASES = 2  # A certificate reaches the leader, and its proposal returns.
 
 
@@ -116,6 +119,7 @@ class Consensus:
         self.local, self.log, self.view = local, log, log.view
         self.is_ready = bool(log.view or log.lock)  # The view timer runs.
         self.timeout_view = -1  # The latest for which this process has signed a timeout.
+        self._partial_timeout: Certificate | None = None
         self.may_commit = True
         self.is_late = False  # Others may have begun this round long ago, so a proposal opens its view at once.
         # Timeouts that are too short for any leader would otherwise finalize only default blocks.
@@ -138,6 +142,11 @@ class Consensus:
         """Return whether the round expired so long ago that this node may have been cut off."""
         expiry_time = self._compute_view_deadline() + STALL_EPOCH_COUNT * self.local.timing.epoch_seconds
         return self.has_timed_out and self._outbox.time() > expiry_time
+
+    def is_retrying_round(self) -> bool:
+        """Return whether a quorum has ended the previous round, and the end of this one is not overdue yet."""
+        seconds = STALL_EPOCH_COUNT * self._get_timeout_factor() * self.local.timing.epoch_seconds
+        return bool(self.log.timeout_certificate) and self._outbox.time() < self._compute_view_deadline() + seconds
 
     def list_proposals(self) -> list[Proposal]:
         return list(self._proposals.values())
@@ -214,10 +223,20 @@ class Consensus:
         ]
         return [message for message in messages if message]
 
+    def find_partial_timeout(self, node_id: int) -> Certificate | None:
+        """Return the evidence that this round has expired, unless `node_id` has signed it."""
+        certificate = self._partial_timeout
+        if certificate is None or certificate.topic.index != self.log.last_view:
+            return None
+        return None if has_member(certificate.aggregate.signers, self._registry, node_id) else certificate
+
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         topic = contribution.topic
         if self._is_open(topic) and abs(topic.index - self.log.view) <= VIEWS_PER_ROUND:
             self._get_aggregation(topic.kind, topic.index).handle_contribution(sender, contribution)
+            if topic.kind == Kind.TIMEOUT and self._build_partial_timeout():
+                delay = self._get_timeout_factor() * self.local.timing.epoch_seconds
+                self._timers.schedule("partial", delay, self._publish_partial_timeout)
 
     def handle_acknowledgement(self, sender: int, acknowledgement: Acknowledgement) -> None:
         """A node that is reachable again may have seen other views."""
@@ -226,6 +245,8 @@ class Consensus:
             self._outbox.send_message([sender], self.create_status(), TrafficAccount.CONSENSUS)
 
     def handle_certificate(self, sender: int | None, certificate: Certificate) -> None:
+        if certificate.topic == self._get_partial_timeout_topic():
+            self._handle_partial_timeout(sender, certificate)
         if certificate.topic in self._late_locks or not self._is_new_certificate(certificate.topic):
             return
         if self.local.verifier.verify_certificate(certificate, self._registry, self.quorum):
@@ -368,9 +389,11 @@ class Consensus:
                 return view
         return None
 
+    def _get_timeout_factor(self) -> float:
+        return TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
+
     def _compute_view_deadline(self) -> float:
-        timing, active_view = self.local.timing, self._find_active_view()
-        factor = TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
+        timing, active_view, factor = self.local.timing, self._find_active_view(), self._get_timeout_factor()
         phase_seconds = factor * (timing.estimate_phase_seconds(len(self._registry)) + timing.hop_seconds)
         spread_seconds = factor * timing.spread_seconds
         if self.view in self._rejected_views:
@@ -413,6 +436,43 @@ class Consensus:
         if self.may_sign:
             self.has_timed_out, self.timeout_view = True, self.log.last_view
             self._get_aggregation(Kind.TIMEOUT, self.log.last_view).cast_vote(b"")
+
+    def _get_partial_timeout_topic(self) -> Topic:
+        return Topic(Kind.TIMEOUT, self.log.epoch, self.log.last_view, PARTIAL_TIMEOUT_GROUP)
+
+    def _needs_partial_timeout(self) -> bool:
+        is_held = self._partial_timeout and self._partial_timeout.topic == self._get_partial_timeout_topic()
+        return not (is_held or self._timers.is_closed)
+
+    def _build_partial_timeout(self) -> Certificate | None:
+        aggregation = self._aggregations.get(Topic(Kind.TIMEOUT, self.log.epoch, self.log.last_view))
+        aggregate = aggregation.build_root_aggregate(b"") if aggregation and self._needs_partial_timeout() else None
+        if aggregate is None or decode_mask(aggregate.signers).bit_count() <= len(self._registry) - self.quorum:
+            return None
+        return Certificate(self._get_partial_timeout_topic(), b"", aggregate)
+
+    def _publish_partial_timeout(self) -> None:
+        if certificate := self._build_partial_timeout():
+            self._accept_partial_timeout(certificate, None)
+
+    def _handle_partial_timeout(self, sender: int | None, certificate: Certificate) -> None:
+        if not self._needs_partial_timeout():
+            return
+        signed = replace(certificate, topic=replace(certificate.topic, group=0))
+        if self.local.verifier.verify_certificate(signed, self._registry, len(self._registry) - self.quorum + 1):
+            self._accept_partial_timeout(certificate, sender)
+        elif sender is not None:
+            self._outbox.emit(IgnoreSender(sender))
+
+    def _accept_partial_timeout(self, certificate: Certificate, sender: int | None) -> None:
+        """The last view keeps its whole duration, because its block can still evict the absent nodes."""
+        self._partial_timeout = certificate
+        self._broadcast.publish_message(certificate, sender)
+        if self.view < self.log.last_view:
+            self.is_ready = True
+            self._open_view(self.log.last_view)
+            self._block_time = self._outbox.time()
+            self._continue_view()
 
     # Proposals and votes
 

@@ -177,7 +177,7 @@ class ConsensusService:
                 if self.instance:
                     self.instance.handle_acknowledgement(sender, message)
             case ViewStatus():
-                self._send_replies(sender, self._list_missing_messages(message))
+                self._send_replies(sender, self._list_missing_messages(sender, message))
             case _:
                 self.broadcast.handle_message(sender, message)
 
@@ -288,14 +288,16 @@ class ConsensusService:
 
     def _send_status(self, attempt: int) -> None:
         """No certificate has arrived for too long. Ask other relays than the sources, which may all be silent."""
-        if self.instance and (node_id := self._local.node_id) is not None:
+        if self.instance and self.instance.is_retrying_round() and attempt.bit_count() > 1:
+            self._schedule_status(attempt + 1)  # The rounds grow, so a constant interval would make each cost more.
+        elif self.instance and (node_id := self._local.node_id) is not None:
             offsets = itertools.islice(self._status_count, 1 if attempt else STATUS_RECEIVER_COUNT)
             receivers = [
                 self._aggregators.relays[(node_id + offset) % len(self._aggregators.relays)] for offset in offsets
             ]
             receivers += self._substitutes.relays
             self._outbox.send_message(receivers, self.instance.create_status(), TrafficAccount.CONSENSUS)
-            if attempt:
+            if attempt > self.instance.is_retrying_round():
                 self.broadcast.renew_subscription(attempt)
                 self._substitutes.handle_stall(self._local)
             self._schedule_status(attempt + 1)
@@ -328,16 +330,17 @@ class ConsensusService:
     def _answer_repeated_vote(self, sender: int, topic: Topic) -> None:
         """The sender lacks whatever ends the vote, so the broadcast does not reach it."""
         status = ViewStatus(topic.epoch, topic.index, topic.index, topic.index - (topic.kind == Kind.PREPARE), True)
-        messages = self._list_missing_messages(status)
+        messages = self._list_missing_messages(sender, status)
         self._send_replies(sender, [message for message in messages if not isinstance(message, ViewStatus)])
 
-    def _list_missing_messages(self, status: ViewStatus) -> list[ConsensusMessage]:
+    def _list_missing_messages(self, sender: int, status: ViewStatus) -> list[ConsensusMessage]:
         latest = self._latest_certificate
         messages: list[ConsensusMessage] = []
         if latest and status.epoch <= latest.topic.epoch:
             messages.append(latest)  # If it is of a later epoch, it tells the sender to catch up.
         elif self.instance and status.epoch == self.instance.log.epoch:
             messages += self.instance.list_missing_messages(status)
+            messages += filter(None, [self.instance.find_partial_timeout(sender)])
         elif self.instance and not self.instance.commit_certificate:
             messages.append(self.instance.create_status())
         return messages

@@ -7,6 +7,7 @@ are equal, the node runs consensus for the next epoch and a session for each epo
 import contextlib
 import dataclasses
 import functools
+import math
 import statistics
 from collections.abc import Callable, Sequence
 
@@ -399,7 +400,12 @@ class NodeCore:
         self._check_account(timing.epoch_seconds)
         neighbors = [*self.consensus.broadcast.sources, *self.exchange.list_neighbors()]
         self._poller.neighbors = list(map(self.local.get_peer, dict.fromkeys(neighbors)))
+        self._poller.is_retrying_round = bool(instance and instance.is_retrying_round())
         kept_nodes = neighbors if timing.epoch_seconds < MAX_KEEPALIVE_SECONDS else self.consensus.broadcast.sources
+        if timing.epoch_seconds < self.exchange.max_wait_seconds < math.inf:  # Lookups would load the few public nodes.
+            public_nodes = self.tip.state.roster.public_nodes
+            if self.local.node_id not in public_nodes:
+                kept_nodes = [*kept_nodes, *(node for node in neighbors if node not in public_nodes)]
         is_overdue = self.outbox.time() - self._finalization_time > STALL_EPOCHS * timing.epoch_seconds + STALL_SECONDS
         is_idle = bool(is_overdue and instance and instance.has_timed_out)
         self.transport.set_stalled(is_overdue)

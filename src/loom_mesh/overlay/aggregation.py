@@ -30,6 +30,7 @@ LOWEST_MARGIN = 0.45
 UPPER_MARGIN = 0.2
 RETRY_GROWTH = 1.5
 MIN_RETRIED_SHARE = 1 / 3  # Of a range.
+ACKNOWLEDGEMENT_DELAY = 1.5  # In overdue times after the spread: between the first two retries of a vote.
 DEBOUNCE_HOPS = 2.0
 DEBOUNCE_GROWTH = 1.6  # Per report.
 
@@ -77,7 +78,9 @@ class Aggregation:
         self._digest_counts: Counter[tuple[int, int, int]] = Counter()
         self._senders: dict[tuple[int, int], ContributionSender] = {}  # By level and index.
         self._has_retries, self._is_redundant, self._is_persistent = bool(on_certificate), is_redundant, is_persistent
-        self._has_voted = False
+        self._has_voted = self._is_complete = False
+        self._start_time = outbox.time()
+        self._unacknowledged: dict[tuple[int, int, int], int] = {}  # The signer count, by sender, level and index.
         self._report_counts: Counter[tuple[int, int]] = Counter()
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
         self.tree = AggregationTree(len(committee), relays, topic)
@@ -111,6 +114,8 @@ class Aggregation:
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         tree, level, index, digest = self.tree, contribution.level, contribution.index, contribution.digest
         source = sender, level, index
+        if self._is_complete and contribution.needs_acknowledgement and contribution.topic == self._topic:
+            self._acknowledge_completion(source)
         if (
             contribution.topic != self._topic
             or self._verification_counts[source] >= MAX_VERIFICATION_COUNT
@@ -127,9 +132,11 @@ class Aggregation:
         mask <<= members.start - tree.get_range(*parent).start
         pool = self._pools.get(parent, {}).get(digest) or _Pool()
         held_mask, held_signature = pool.children.get(index, (0, b""))
+        self._unacknowledged[source] = max(mask.bit_count(), held_mask.bit_count())
         if contribution.needs_acknowledgement:
-            reply = Acknowledgement(self._topic, level, index, max(mask.bit_count(), held_mask.bit_count()))
-            self._outbox.send_message([sender], reply, self._account)
+            self._send_acknowledgement(source)
+        elif self._has_retries and self._is_persistent:
+            self._schedule_acknowledgements()
         if mask & held_mask and mask.bit_count() <= held_mask.bit_count():
             return
         self._digest_counts[source] += not pool.children
@@ -155,6 +162,35 @@ class Aggregation:
         """Return all signatures on `digest`, if this node aggregates the whole committee."""
         pool = self._pools.get((self.tree.root_level, 0), {}).get(digest)
         return self._combine_pool(pool) if pool else None
+
+    def _schedule_acknowledgements(self) -> None:
+        seconds = self._local.timing.estimate_overdue_seconds(len(self._committee))
+        overdue_time = self._start_time + self._spread_seconds + ACKNOWLEDGEMENT_DELAY * seconds
+        delay = max(seconds / 2, overdue_time - self._outbox.time())
+        if not self._timers.is_scheduled("acknowledgements"):
+            self._timers.schedule("acknowledgements", delay, self._acknowledge_contributions)
+
+    def _acknowledge_contributions(self) -> None:
+        """Each reply costs less than a third of the retry and the reply that it prevents."""
+        for source in list(self._unacknowledged) if self._has_retries else ():
+            self._send_acknowledgement(source)
+
+    def _acknowledge_completion(self, source: tuple[int, int, int]) -> None:
+        """This node has built the certificate, so it needs no further copy from any range."""
+        _, level, index = source
+        is_range = level < self.tree.root_level and index < self.tree.count_ranges(level)
+        if is_range and self._verification_counts[source] < MAX_VERIFICATION_COUNT:
+            self._verification_counts[source] += 1
+            self._unacknowledged[source] = len(self._committee)
+            self._send_acknowledgement(source)
+
+    def _send_acknowledgement(self, source: tuple[int, int, int]) -> None:
+        sender, level, index = source
+        reply = Acknowledgement(self._topic, level, index, self._unacknowledged.pop(source))
+        if sender == self._local.node_id:
+            self.handle_acknowledgement(sender, reply)
+        else:
+            self._outbox.send_message([sender], reply, self._account)
 
     def _is_child(self, sender: int, level: int, index: int) -> bool:
         """Return whether `sender` may still report range `index` of `level` to this node."""
@@ -189,6 +225,7 @@ class Aggregation:
                 report = functools.partial(self._report_range, level, index)
                 self._timers.schedule((level, index), self._compute_report_delay(level, index, pool), report)
         elif self._on_certificate and pool.signer_count >= self._threshold:
+            self._is_complete = True
             self.close()
             self._on_certificate(Certificate(self._topic, digest, self._combine_pool(pool)))
 
@@ -221,7 +258,9 @@ class Aggregation:
                 nodes[:USUAL_AGGREGATOR_COUNT], key=lambda node: node not in self._active_nodes
             )
             copy_count = self.tree.max_copy_count if self._is_redundant else self.tree.copy_counts[level + 1]
-            self._senders[level, index] = ContributionSender(self._outbox, nodes, copy_count, self._send_contribution)
+            self._senders[level, index] = ContributionSender(
+                self._outbox, nodes, copy_count, self._send_contribution, self._topic.index, self._is_persistent
+            )
         return self._senders[level, index]
 
     def _start_report_retries(self) -> None:

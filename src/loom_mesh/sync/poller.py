@@ -100,6 +100,7 @@ class Poller:
         self._get_log_epoch: Callable[[], int | None] = lambda: local.state.epoch + 1  # Until `start`.
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self.neighbors: list[Peer] = []  # Their paths are open, so the first round spares the public nodes.
+        self.is_retrying_round = False  # A quorum has recently signed a timeout, so the mesh is not in a pause.
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
         self._finalization_time = outbox.time()
@@ -311,22 +312,23 @@ class Poller:
         return max(0, needed_count - len(self._witnesses.list_keys(min_time)))
 
     def _refresh_witnesses(self) -> None:
-        """Renew the evidence for the tip after half of its lifetime. Each round tries one new member."""
+        """Renew the evidence for the tip after half of its lifetime."""
         state, lifetime_seconds = self._local.state, get_lifetime_seconds(self._local)
         self._timers.schedule("witnesses", lifetime_seconds / 4, self._refresh_witnesses)
         min_time = self._outbox.time() - lifetime_seconds / 2
         if (
             self._ledger.is_caught_up
-            and not state.is_finished
+            and not (state.is_finished or self.is_retrying_round)
             and count_needed_witnesses(self._local, has_vote_log=True) <= MAX_WITNESS_COUNT
-            and (missing_count := self._count_missing_witnesses(min_time))
+            and self._count_missing_witnesses(min_time)
         ):
-            known_keys, recent_keys = self._witnesses.list_keys(), self._witnesses.list_keys(min_time)
-            peers = [Peer(key) for key in known_keys if key not in recent_keys][:missing_count]
-            members = (self._local.get_peer(node_id) for node_id in state.registry if node_id != self._local.node_id)
-            others = [peer for peer in members if peer not in peers and peer.transport_key not in recent_keys]
-            for peer in peers + self._random.sample(others, min(1, len(others))):
-                self.send_poll(peer)
+            local = self._local
+            member_keys = [local.get_peer(node).transport_key for node in state.registry if node != local.node_id]
+            connected_peers = [*self.neighbors, *map(local.get_peer, state.roster.public_nodes)]
+            connected_keys = {peer.transport_key for peer in connected_peers}
+            count = count_needed_witnesses(local, self._get_log_epoch() is not None)
+            for key in self._witnesses.select_polled_keys(member_keys, connected_keys, count, min_time, self._random):
+                self.send_poll(Peer(key))
 
     def _record_observed_epoch(self, epoch: int) -> None:
         if self._is_current(epoch - 1) and not self._was_partitioned:
@@ -440,7 +442,7 @@ class Poller:
             delay = ROUND_HOPS * timing.hop_seconds
         else:
             poll_count = not state.is_finished and (
-                idle_epoch_count > OVERDUE_DELAY
+                (idle_epoch_count > OVERDUE_DELAY and not self.is_retrying_round)
                 or max(self._claims, default=0) > ledger.certified_epoch
                 or self._local.node_id not in state.registry  # Nothing is broadcast to it.
             )

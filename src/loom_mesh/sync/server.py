@@ -43,6 +43,7 @@ LOW_RANK_COST_FACTOR = 5  # Repair, and requesters beyond their quota, are guara
 REPAIR_QUOTA_PARTS = 16  # Repairing nodes alternate after this much.
 # Nodes that still vote lack little, so their requests may be a drain. These limit them per window.
 VOTER_WINDOW_PARTS = 2  # Each, in addition to this server's share of the urgent quota.
+MAX_COPY_COUNT = 2  # Of one chunk to one peer, until the limits of voters renew.
 VOTER_RENEWAL_WINDOWS = 4  # In an overdue epoch, only every this many windows renew the limits.
 # Shares of a requester's usage that each window subtracts.
 URGENT_USAGE_DECAY = 1 / 16
@@ -71,6 +72,7 @@ class SyncServer:
         self._urgent_bytes: Counter[bytes] = Counter()
         self._download_bytes: Counter[bytes] = Counter()
         self._voter_bytes: Counter[bytes] = Counter()
+        self._copy_counts: Counter[tuple[bytes, bytes | ChunkKey]] = Counter()  # By peer, and digest or key.
         self._window_bytes = self._urgent_voter_bytes = self._overdue_count = 0
         self._epoch_bytes = 0  # Served since the latest block, entries included.
         self._lagging_peers: Counter[bytes] = Counter()  # They lack too much to vote. With the remaining windows.
@@ -100,7 +102,7 @@ class SyncServer:
         self._admitted_bytes = 0
         self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
         if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
-            self._voter_bytes, self._urgent_voter_bytes = Counter(), 0
+            self._voter_bytes, self._urgent_voter_bytes, self._copy_counts = Counter(), 0, Counter()
         self._urgent_bytes = _decay_usage(self._urgent_bytes, URGENT_USAGE_DECAY)
         decay_share = DOWNLOAD_USAGE_DECAY * server_count / len(state.registry)  # A drain can use every server.
         self._download_bytes = _decay_usage(self._download_bytes, decay_share)
@@ -124,7 +126,7 @@ class SyncServer:
         if request.action == ChunkAction.CANCEL or (size := self._chunks.estimate_size(key)) is None:
             self._idle_server.handle_request(peer, request)
             return request.action == ChunkAction.CANCEL
-        if self._exceeds_voter_limit(peer, key):
+        if self._exceeds_voter_limit(peer, key) or self._copy_counts[peer, key.digest or key] >= MAX_COPY_COUNT:
             return True
         if key.stream == Stream.SNAPSHOT and key.index in self._archive.store.list_snapshots():
             self._snapshot_pins[key.index] = RETENTION_WINDOWS
@@ -172,6 +174,8 @@ class SyncServer:
         server.handle_request(peer, request)
         sent_bytes = server.sent_data_bytes - previous_bytes
         self._epoch_bytes += sent_bytes
+        if sent_bytes:
+            self._copy_counts[peer, key.digest or key] += 1
         self._window_bytes += sent_bytes * (key.stream != Stream.ENTRY)
         self._admitted_bytes += sent_bytes * (is_admitted and not is_repair)
         if self._is_voting(peer):
