@@ -201,6 +201,9 @@ class SyncServer:
         return self._is_urgent(peer, key) and self._state.find_node_id(peer) is not None
 
     def _is_voting(self, peer: bytes) -> bool:
+        """Where a peer has few other servers, its lag counts before the chain records a missed heartbeat."""
+        if peer in self._lagging_peers and len(self._state.roster.public_nodes) < MIN_LIMITED_SERVER_COUNT:
+            return False
         node_id = self._state.find_node_id(peer)
         return node_id in self._state.registry and node_id not in self._state.missed_heartbeats
 
