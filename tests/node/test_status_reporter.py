@@ -104,6 +104,8 @@ def list_credited_epochs(simulation, node_id):
 def test_credit_that_a_snapshot_skips_is_not_denied(pause_time):
     simulation = create_simulation(Fault(pause_time, "pause", (0,), duration_seconds=120))
     simulation.advance_time(200)
+    core = simulation.hosts[0].process.core  # Its status cannot reflect a block that it has not finalized yet.
+    assert simulation.run_until(lambda: core.tip.state.epoch == simulation.monitor.latest_state.epoch)
     status = wait_for_refusals(simulation, simulation.hosts[0])
     assert not list_credited_epochs(simulation, 0) & set(status.credit_refusals)
 

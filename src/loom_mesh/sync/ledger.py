@@ -103,6 +103,9 @@ class Ledger:
     def estimate_latest_epoch(self) -> int:
         return self.state.epoch if self.is_caught_up else max(self.state.epoch, self.reported_epoch, self.trusted_epoch)
 
+    def count_idle_seconds(self) -> float:
+        return self._outbox.time() - self._append_time
+
     def append_entry(self, entry: LedgerEntry) -> None:
         """Store the verified successor of the latest entry."""
         parent, epoch = self.state, entry.block.epoch
@@ -123,7 +126,7 @@ class Ledger:
 
     def detect_stall(self, epoch_seconds: float) -> None:
         """Record a stall if a certified entry is missing or the next one is overdue. A certificate or entry ends it."""
-        is_overdue = self._outbox.time() - self._append_time > STALL_EPOCHS * epoch_seconds
+        is_overdue = self.count_idle_seconds() > STALL_EPOCHS * epoch_seconds
         if is_overdue or self.certified_epoch > self.state.epoch:
             self._stalled_epochs = self.state.epoch, self.certified_epoch
 

@@ -162,7 +162,7 @@ class SyncServer:
         is_dependent = self._reaches_only_public_nodes(peer)
         has_quota = (is_urgent or is_dependent) and not self._is_overdue()
         quota_bytes = self._archive.rules.genesis.plan.urgent_sync_bytes
-        if is_dependent and not self._is_voting(peer):
+        if is_dependent and (peer in self._lagging_peers or not self._is_voting(peer)):
             quota_bytes = max(quota_bytes, self._count_dependent_bytes())
         self._transport.budget.set_quota(TrafficAccount.SYNC, has_quota * quota_bytes, 0)
         is_repair = is_admitted and self._downloads[peer].is_repair
@@ -220,9 +220,10 @@ class SyncServer:
 
     def _count_dependent_bytes(self) -> int:
         """Return what each public node must serve per epoch, so that peers without other servers outrun the chain."""
-        peer_count = sum(map(self._reaches_only_public_nodes, self._lagging_peers))
+        peers = {*self._lagging_peers, *self._list_active_peers(is_repair=False)}
+        peer_count = sum(map(self._reaches_only_public_nodes, peers))
         growth_bytes = estimate_wire_bytes(self._archive.layout.epoch_bytes)
-        factor = max(GUARANTEED_GROWTH_FACTOR, 1 + peer_count)
+        factor = GUARANTEED_GROWTH_FACTOR + max(0, peer_count - 1) * 2
         return factor * growth_bytes // max(1, len(self._state.roster.public_nodes))
 
     def _exceeds_voter_limit(self, peer: bytes, key: ChunkKey) -> bool:

@@ -194,18 +194,27 @@ class SyncService:
         return [self._handover, *(run.epochs.handover for run in self._iterate_retired_runs() if run.epochs)]
 
     def _is_registry_frozen(self) -> bool:
-        """In a finished or halted run, no block registers a newcomer or removes a stopped node."""
-        return self.ledger.state.is_finished or self._transport.budget.is_extended()
+        """In a finished or halted run, no block registers a newcomer or removes a stopped node.
+
+        A node whose tip is behind a growing ledger has an extended window too.
+        """
+        ledger = self.ledger
+        is_idle = ledger.tip_epoch == ledger.state.epoch or ledger.count_idle_seconds() > self._get_timeout_seconds()
+        return ledger.state.is_finished or (is_idle and self._transport.budget.is_extended())
 
     def _list_successors(self) -> list[bytes]:
         requesters = self._history_server.requesters if self._is_registry_frozen() else ()
         return list(dict.fromkeys([*self._sources.list_members(self.ledger.state), *requesters]))
 
     def _may_repair(self) -> bool:
-        """Verified history needs no confirmed tip, which the last few nodes of a run could not give."""
+        """Verified history needs no confirmed tip, which the last few nodes of a run could not give.
+
+        While the chain grows, the weights go first: repair would take the bytes with which their download outruns it.
+        """
         ledger = self.ledger
-        is_latest = ledger.estimate_latest_epoch() <= ledger.state.epoch
-        return ledger.is_caught_up or (is_latest and self._is_registry_frozen())
+        if self._is_registry_frozen():
+            return ledger.estimate_latest_epoch() <= ledger.state.epoch
+        return ledger.is_caught_up and ledger.state.epoch - ledger.tip_epoch <= MAX_VOTER_LAG_EPOCHS
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         return self._history_server.count_reserved_bytes(key) if key.stream in HISTORY_STREAMS else 0

@@ -21,9 +21,6 @@ class SnapshotDownload:
         self._pending: dict[bytes, bool] = {}  # The same, from the request until the blob is synced.
         self.stored_bytes = 0
 
-    def has_requested_all(self) -> bool:
-        return not self._queue and all(self._pending.values())
-
     def is_complete(self) -> bool:
         return not (self._queue or self._pending)
 

@@ -22,6 +22,7 @@ COMPRESSED_SNAPSHOT_SHARE = 0.6
 CURRENT_BASE_DISCOUNT = 0.5  # A switch discards the chunks in flight, and the servers' pins.
 FAILURE_COST_FACTOR = 4.0  # For each timeout of a base, whose data all peers may lack.
 MAX_FAILURE_COUNT = 16
+REPEAT_COST_FACTOR = 2.0  # For each snapshot of this catch-up. If their cost is underestimated, none ever ends it.
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,7 @@ class WeightSync:
         self._fetcher, self._channel, self._checkpoint_bytes = fetcher, channel, checkpoint_bytes
         self._snapshot: SnapshotDownload | None = None
         self._is_loading = False
-        self._next_delta_epoch = 0
+        self._next_delta_epoch = self._loaded_count = 0
         self._progress_time, self._progress_epoch = outbox.time(), ledger.tip_epoch
         self._download_time, self._ledger_epoch = outbox.time(), ledger.state.epoch
         self._failure_counts: Counter[int | None] = Counter()  # By snapshot epoch. None stands for the tip.
@@ -77,6 +78,8 @@ class WeightSync:
 
     def check_progress(self, timeout_seconds: float) -> None:
         now, ledger = self._outbox.time(), self._ledger
+        if ledger.tip_epoch >= ledger.estimate_latest_epoch():
+            self._loaded_count = 0
         if self._is_loading or not self._progress_epoch == ledger.tip_epoch < ledger.state.epoch:
             self._progress_time, self._progress_epoch = now, ledger.tip_epoch
         elif now - self._progress_time > timeout_seconds:
@@ -105,9 +108,8 @@ class WeightSync:
                 self._request_deltas(ledger.tip_epoch + 2)  # The block assembler fetches the next epoch.
             return is_connected
         snapshot.request_chunks()
-        if snapshot.has_requested_all():
+        if snapshot.is_complete():  # Servers prefer recent deltas, so earlier requests would starve the snapshot.
             self._request_deltas(snapshot.epoch + 1)
-        if snapshot.is_complete():
             self._is_loading = True
             self._outbox.submit_job(JobQueue.SNAPSHOT, lambda: self._load_snapshot(snapshot.epoch), self._end_snapshot)
         return False
@@ -119,12 +121,19 @@ class WeightSync:
         )
 
     def _select_base(self, snapshot_epochs: list[int], latest_epoch: int) -> int | None:
+        layout = self._archive.layout
+
         def estimate_cost(epoch: int | None) -> float:
-            delta_count = latest_epoch - (self._ledger.tip_epoch if epoch is None else epoch)
-            snapshot_bytes = 0 if epoch is None else self._checkpoint_bytes
+            delta_count: float = latest_epoch - (self._ledger.tip_epoch if epoch is None else epoch)
+            snapshot_bytes = 0.0 if epoch is None else self._checkpoint_bytes
+            if epoch == self.snapshot_epoch and self._next_delta_epoch:  # Stored deltas need no download.
+                pending_count = self._fetcher.count_fetches() * layout.part_bytes / layout.delta_bytes
+                delta_count = min(delta_count, max(1, latest_epoch + 1 - self._next_delta_epoch + pending_count))
             if self._snapshot and self._snapshot.epoch == epoch:
                 snapshot_bytes = max(1, snapshot_bytes - self._snapshot.stored_bytes)
-            byte_count = delta_count * self._archive.layout.delta_bytes + COMPRESSED_SNAPSHOT_SHARE * snapshot_bytes
+            else:
+                snapshot_bytes *= REPEAT_COST_FACTOR**self._loaded_count
+            byte_count = delta_count * layout.delta_bytes + COMPRESSED_SNAPSHOT_SHARE * snapshot_bytes
             byte_count *= CURRENT_BASE_DISCOUNT if epoch is not None and epoch == self.snapshot_epoch else 1
             return byte_count * FAILURE_COST_FACTOR ** self._failure_counts[epoch]
 
@@ -178,6 +187,7 @@ class WeightSync:
         self._start_snapshot(None)
         self._failure_counts.clear()
         if result:
+            self._loaded_count += 1
             self._outbox.emit(SnapshotLoaded(result))
         self._delete_loose_chunks()
 
