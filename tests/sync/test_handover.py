@@ -65,6 +65,15 @@ def test_founders_hand_over_to_newcomers_that_register_during_their_departure(mo
     assert count_min_delta_holders(simulation, newcomers) >= 2
 
 
+def test_leaver_hands_over_the_latest_epochs_if_their_quorum_leaves_too():
+    simulation = start_mesh(12, node_count=4)
+    leavers = simulation.hosts[:3]
+    tip_epochs = [host.process.core.tip.state.epoch for host in leavers]
+    assert stop_hosts(simulation, leavers)
+    for host, tip_epoch in zip(leavers, tip_epochs, strict=True):
+        assert max(list_event_epochs(simulation, host, "handed_over")) >= tip_epoch
+
+
 def test_checker_fails_departures_without_a_handover(monkeypatch):
     monkeypatch.setattr(SyncService, "_list_successors", lambda self: [])
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.records import Profile
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyReport
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
@@ -86,7 +87,7 @@ class Handover:
         self._pending = EpochSet()  # Held by this node, and by too few others.
         self._end_epoch, self._round_epochs = 0, MIN_ROUND_EPOCHS  # The rounds so far cover the epochs before it.
         self._verification_count = self._holder_count = 0
-        self._is_searching = self.is_started = False
+        self._is_searching = self._covers_latest_epochs = self.is_started = False
         self._finalization_time = outbox.time()
         self.wait_reason: str | None = None
 
@@ -123,7 +124,18 @@ class Handover:
     def _get_end_epoch(self) -> int:
         """The latest epochs are on a quorum of voters, while other peers may not have finalized them yet."""
         state = self._ledger.state
-        return 1 + max(0, state.epoch - (0 if state.is_finished or self._is_stalled() else MAX_LIVE_LAG_EPOCHS))
+        is_complete = state.is_finished or self._is_stalled() or self._has_no_staying_voter()
+        return 1 + max(0, state.epoch - (0 if is_complete else MAX_LIVE_LAG_EPOCHS))
+
+    def _has_no_staying_voter(self) -> bool:
+        """Return whether a quorum of the nodes that could vote on the latest epochs has left or is leaving."""
+        state = self._ledger.state
+        if state.is_finished or not state.recent:
+            return False
+        voters = state.recent[-MAX_LIVE_LAG_EPOCHS:][0].assignment.registry
+        leavers = {self.local.key.transport_key, *(key for key, item in self._successors.items() if item.is_leaving)}
+        staying = set(voters).intersection(state.registry).difference(map(state.find_node_id, leavers))
+        return len(voters) - len(staying) >= compute_quorum(len(voters))
 
     def _start_round(self) -> None:
         first_epoch, self._end_epoch, self._is_searching = self._end_epoch, self._get_end_epoch(), True
@@ -179,6 +191,9 @@ class Handover:
                 self._set_wait_reason("too few of the remaining nodes hold its finalized epochs, and they fetch them")
         elif candidates and self._get_end_epoch() - self._end_epoch >= self._round_epochs:
             self._round_epochs *= 2  # The rounds end even if each takes many epochs.
+            self._start_round()
+        elif candidates and not self._covers_latest_epochs and self._has_no_staying_voter():
+            self._covers_latest_epochs = True
             self._start_round()
         else:
             self._timers.cancel("verify")
