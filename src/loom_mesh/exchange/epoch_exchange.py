@@ -130,6 +130,23 @@ class EpochExchange:
         topology = self._topology
         return self._estimate_task_seconds(topology.delta_outputs) + self._estimate_stage_seconds(topology.round_count)
 
+    def is_abandoned(self) -> bool:
+        """Return whether a later epoch resets every residual after an empty block.
+
+        Members that have lost their residual, as after a restart of all nodes, skip the tasks before that reset.
+        """
+        state = self._channel.local.state
+        latest = state.assignments[-1]
+        return (
+            latest.era.start_epoch == self.assignment.era.start_epoch
+            and min(latest.residual_start_epochs) > self._epoch
+            and any(not any(block.commitments) for block in state.recent[-1:])
+        )
+
+    def has_result(self) -> bool:
+        """Return whether this node has computed, received or been offered a result of this epoch."""
+        return bool(self._results or self._attested_mask or self._announced_outputs)
+
     def _estimate_task_seconds(self, outputs: range) -> float:
         """Return how long `outputs` may wait for groups that still train.
 

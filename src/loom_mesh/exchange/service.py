@@ -57,6 +57,7 @@ class Exchange:
         self._upkeep_bytes = 0  # Received per epoch as a collector and as a neighbor.
         self._idle_epoch = 0  # The latest without a task.
         self._task_size = 0  # The mean sequence count of the latest finalized epoch with a delta.
+        self._is_paused = False  # No result has appeared since `handle_pause`.
         self.epochs: dict[int, EpochExchange] = {}
 
     @property
@@ -132,6 +133,12 @@ class Exchange:
         channel.server.start_window()
         self.epochs[state.epoch + 1].resume_transfers()
         self._timers.schedule("idle", 0, self._check_activity)
+
+    def handle_pause(self) -> None:
+        """The peers that have confirmed the tip start no task, so they may have lost their results in a restart."""
+        self._is_paused, epoch = True, self._channel.local.state.epoch + 1
+        if not self._is_training(epoch) and (exchange := self.epochs.get(epoch)):
+            exchange.end_wait()
 
     def submit_update(self, epoch: int, group: int, update: Update) -> None:
         if epoch > self._channel.local.state.epoch:
@@ -243,7 +250,11 @@ class Exchange:
         exchange, timing = self.epochs[epoch], channel.local.timing
         if self._is_training(epoch) and not channel.task_samples:
             exchange.activity_time = now
-        if exchange.assignment.has_task:
+        self._is_paused &= not any(item.has_result() for item in self.epochs.values())
+        is_lost = (self._is_paused or exchange.is_abandoned()) and not (
+            exchange.has_result() or self._is_training(epoch)
+        )
+        if exchange.assignment.has_task and not is_lost:
             timeout = exchange.estimate_idle_seconds()
         else:
             exchange.start_body()

@@ -584,9 +584,8 @@ class NodeCore:
         self._submit_registration(self.ledger.state)
         self._enable_signing()
         self._trainer.start_next_task()
-        epoch = self.tip.state.epoch + 1
-        if is_paused and not self.is_training(epoch) and (exchange := self.exchange.epochs.get(epoch)):
-            exchange.end_wait()
+        if is_paused:
+            self.exchange.handle_pause()
 
     def apply_stored_entries(self) -> None:
         if self._sync.continue_download() and self._assembler:
