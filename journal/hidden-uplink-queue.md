@@ -9,6 +9,10 @@ it either, so a lagging node cancelled half or more of its requests.
 **Fix.** The lead is at most 1.4 s, which changes nothing from the 1M model's planned rate upwards. Of two nodes with 15% of that
 rate, both were evicted within 60 epochs before, and neither after (16 simulated nodes, one run each).
 
-**Open.** At a tenth of the rate, polls and requests alone fill the uplink: `tests/membership/test_slow_uplinks.py`.
+**Open.** A tenth of the stand-in's rate is 196 bytes a second, and a member's votes and heartbeats alone take 177 in the test's epochs
+of 4 s. Such a node cannot keep up, and keeping it registered would raise the quorum without adding a vote. Dropping its polls, queries and
+announcements behind a queue of 1 s only postponed the eviction: it was still 26 epochs behind at epoch 50. The limit is this absolute rate,
+not the share. With four times the rate and payload, nodes with a tenth stay registered, and with sixteen times, so do those with a twentieth
+(one simulated run each). `tests/membership/test_slow_uplinks.py` has both cases.
 
 **Test.** `test_control_messages_build_no_long_queue_beyond_a_slow_uplink`.
