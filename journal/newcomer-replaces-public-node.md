@@ -10,6 +10,6 @@
 them, and the first punchable ones aggregate. A public newcomer sends its Join to the leaders if the mesh has at most two relays.
 Letting the newcomer aggregate was rejected: the leader's body, which holds its Join, would have had no path to the voters.
 
-**Limit.** A quorum must be able to punch holes. Otherwise a member has to open a port.
+**Limit.** A quorum must be able to punch holes. Otherwise the newcomer [relays](relayed-members.md).
 
 **Test.** `test_public_newcomer_resumes_a_mesh_whose_public_node_is_lost` in `tests/membership/test_departure_liveness.py`.

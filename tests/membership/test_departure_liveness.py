@@ -9,12 +9,13 @@ from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.network.interface import Contact
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+from tests.membership.public_newcomer import add_public_host, list_public_hosts, replace_public_host
 
 
-def start_mesh(node_count, public_count=None):
+def start_mesh(node_count, public_count=None, **settings):
     fraction = 1 - (public_count or node_count) / node_count
     simulation = Simulation(
-        create_small_config({"era_epochs": 256}, node_count=node_count, outbound_only_fraction=fraction)
+        create_small_config({"era_epochs": 256}, node_count=node_count, outbound_only_fraction=fraction, **settings)
     )
     run_epochs(simulation, 20)
     return simulation
@@ -40,15 +41,10 @@ def is_registered(simulation, host):
 
 
 def register_public_host(simulation):
-    host = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, False))
-    simulation.issue_ticket(host)
+    host = add_public_host(simulation)
     simulation.start_process(host)
     assert simulation.run_until(lambda: is_registered(simulation, host))
     return host
-
-
-def list_public_hosts(simulation):
-    return [host for host in simulation.hosts if not host.link.is_outbound_only]
 
 
 def count_merging_blocks(simulation, epoch_count):
@@ -159,20 +155,20 @@ def test_status_names_the_missing_public_node(pause_seconds):
 
 def test_public_newcomer_resumes_a_mesh_whose_public_node_is_lost():
     simulation = start_mesh(5, public_count=1)
-    (lost,) = list_public_hosts(simulation)
-    members = [host for host in simulation.hosts if host is not lost]
-    newcomer = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, False))
-    simulation.issue_ticket(newcomer)
-    simulation.stop_process(lost)
-    simulation.start_process(newcomer)
-    contacts = (Contact(newcomer.settings.key.transport_key, newcomer.link.address),)
-    for host in members:
-        host.settings = dataclasses.replace(host.settings, bootstrap_peers=contacts)
-        simulation.restart_process(host, "intact")
+    newcomer = replace_public_host(simulation)
     run_epochs(simulation, 4)
     assert simulation.run_until(lambda: is_registered(simulation, newcomer))
     run_epochs(simulation, LAG_EPOCHS + 6)
     assert count_merging_blocks(simulation, 8) >= 6
+
+
+@pytest.mark.parametrize(("node_count", "symmetric_fraction"), [(5, 1), (7, 0.5)])
+def test_public_newcomer_resumes_members_behind_symmetric_nats(node_count, symmetric_fraction):
+    simulation = start_mesh(node_count, public_count=1, symmetric_nat_fraction=symmetric_fraction)
+    newcomer = replace_public_host(simulation)
+    run_epochs(simulation, 2)
+    assert simulation.run_until(lambda: is_registered(simulation, newcomer))
+    run_epochs(simulation, 4)
 
 
 def test_members_look_up_the_only_public_node_at_an_unregistered_one():

@@ -1,7 +1,7 @@
 """Selects the nodes that aggregate and broadcast while no node that the chain lists as public answers.
 
 Only a block can list another public node, so a node that is reachable must serve before the chain says so. One without
-an account has no node id. It only lets the members punch holes to each other, and the first of them then serve.
+an account has no node id. It only punches holes or relays between the members, and the first of them then serve.
 """
 
 from collections import Counter
@@ -11,6 +11,7 @@ from loom_mesh.chain.reachability import PUNCHABLE, can_connect
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_SUBSTITUTE_COUNT = 4
+STALLS_PER_RELAYED_SUBSTITUTE = 8
 
 
 class SubstituteRelays:
@@ -18,6 +19,7 @@ class SubstituteRelays:
         """`list_contacts` returns the transport keys of the peers with a known public address."""
         self._list_contacts = list_contacts
         self._unanswered_counts: Counter[int] = Counter()
+        self._stall_epoch = self._stall_count = 0  # Of the calls of `handle_stall` on one tip.
         self.is_active = False
         self.relays: list[int] = []  # They get this node's votes and broadcasts. It is one itself if it has clients.
         self.clients: set[int] = set()  # They use this node as a substitute.
@@ -29,15 +31,28 @@ class SubstituteRelays:
             excluded = {*state.roster.public_nodes, *state.banned}
             node_ids = list(map(state.find_node_id, self._list_contacts()))
             contacts = [node_id for node_id in node_ids if node_id is not None and node_id not in excluded]
+            relayed: list[int] = []
             if None in node_ids and len(state.roster.public_nodes) <= MAX_SUBSTITUTE_COUNT:
-                members = (node_id for node_id in state.registry if node_id not in excluded and node_id not in contacts)
-                contacts += [
+                members = [node_id for node_id in state.registry if node_id not in excluded and node_id not in contacts]
+                punchable = [
                     node for node in members if can_connect(PUNCHABLE, state.accounts[node].profile.reachability)
                 ]
+                if contacts or punchable == members:
+                    contacts += punchable
+                else:
+                    relayed = list(dict.fromkeys(punchable + members))
             self.relays = sorted(contacts, key=self._unanswered_counts.__getitem__)[:MAX_SUBSTITUTE_COUNT]
+            self.relays += self._select_relayed_substitutes(local, relayed)
             self._unanswered_counts.update(self.relays)
             self.is_active = True
             self._add_own_id(local)
+
+    def _select_relayed_substitutes(self, local: LocalState, members: list[int]) -> list[int]:
+        """All copies share the uplink of one relay, so every node selects the first member, and later a second one."""
+        self._stall_count = self._stall_count + 1 if self._stall_epoch == local.state.epoch else 0
+        self._stall_epoch, index = local.state.epoch, self._stall_count // STALLS_PER_RELAYED_SUBSTITUTE
+        members = sorted(members, key=local.state.missed_heartbeats.__contains__)
+        return list(dict.fromkeys([members[0], members[index % len(members)]])) if members else []
 
     def record_message(self, local: LocalState, sender: int, is_vote: bool) -> None:
         self._unanswered_counts.pop(sender, None)

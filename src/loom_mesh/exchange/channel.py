@@ -297,7 +297,9 @@ class Channel:
 
     def _can_reach(self, node_id: int) -> bool:
         first, second = (self.local.state.accounts[node].profile.reachability for node in (self.node_id, node_id))
-        return node_id != self.node_id and can_connect(first, second)
+        return node_id != self.node_id and (
+            can_connect(first, second) or self._transport.has_relay(self._get_peer(node_id).transport_key)
+        )
 
     def _find_leader(self, epoch: int) -> int | None:
         return next((item.leader for item in self.local.state.assignments if item.epoch == epoch), None)

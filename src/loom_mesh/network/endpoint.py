@@ -33,6 +33,7 @@ from loom_mesh.network.path_messages import (
 )
 from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
+from loom_mesh.network.relay import MessageRelay
 from loom_mesh.network.repair import RepairBuffer, select_repairs
 from loom_mesh.network.replay_guard import ReplayGuard
 from loom_mesh.network.sessions import Session, SessionTable, StoredSequence
@@ -86,6 +87,7 @@ class Endpoint:
         self._reassembler = Reassembler(clock, limits, self._send_nack)
         self._paths = PathManager(clock, limits, address_book, self._sessions, self)
         self._connectivity = Connectivity(self._paths)
+        self._relay = MessageRelay(self._paths, limits.datagram_bytes)
         self._replay_guard = ReplayGuard(self._paths, self._meter, limits)
 
     def start(self, advertised_address: Address | None, is_outbound_only: bool) -> None:
@@ -107,6 +109,8 @@ class Endpoint:
                 f"payload of {len(payload)} bytes exceeds max_message_bytes={self._limits.max_message_bytes}"
             )
         if (session := self._sessions.open_session(peer.transport_key)) is None:
+            return
+        if self._relay.try_send_message(session, payload, priority):
             return
         if introduction := self._create_introduction(session):
             self._paths.submit_message(introduction)
@@ -141,6 +145,9 @@ class Endpoint:
         return bool(
             self._paths.find_address(session) if session else self.address_book.list_public_addresses(transport_key)
         )
+
+    def has_relay(self, transport_key: bytes) -> bool:
+        return self._relay.find_relay(transport_key) is not None
 
     def find_contact_address(self, transport_key: bytes) -> Address | None:
         """Return a public node's address. A node that it has contacted first may never fetch its record."""
@@ -313,7 +320,13 @@ class Endpoint:
             self.budget.exclude_dropped(byte_count)
         self._paths.release_messages(session)
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
+            self._deliver_payload(session, payload)
+
+    def _deliver_payload(self, session: Session, payload: bytes) -> None:
+        if not self._relay.is_envelope(payload):
             self._on_message(Peer(session.transport_key), payload)
+        elif relayed := self._relay.handle_envelope(session, payload):
+            self._on_message(Peer(relayed[0]), relayed[1])
 
     def _discard_duplicate(self, session: Session, is_fragment: bool, byte_count: int) -> None:
         """The budget counts only the duplicates that this node's own NACKs can have caused."""

@@ -98,6 +98,9 @@ class Transport(Protocol):
     def is_connected(self, transport_key: bytes) -> bool:
         """Return whether a message needs no lookup, which costs round trips and about 250 bytes at a public node."""
 
+    def has_relay(self, transport_key: bytes) -> bool:
+        """Return whether a third node forwards messages to this member, to which no direct path can exist."""
+
     def get_silent_seconds(self, transport_key: bytes) -> float:
         """Return the time since the peer's latest datagram."""
 

@@ -23,14 +23,20 @@ class SourceSelector:
         self._version: tuple[int, int] | None = None
         self._public_keys: list[bytes] = []
         self._other_keys: list[bytes] = []
+        self._unconnectable_keys: list[bytes] = []
 
     def list_sources(self, state: ChainState, is_stale: bool, is_bulk: bool) -> list[bytes]:
         """Public nodes answer sooner, but are busier. The members of a stale `state` may all have left."""
         self._refresh_members(state)
-        if is_bulk and len(self._other_keys) > 2 * len(self._public_keys):
+        # With so few public nodes, the reachability test can take a symmetric NAT for a punchable one.
+        has_path = len(self._public_keys) > MAX_SCARCE_CLAIMANT_COUNT or any(
+            map(self._transport.is_connected, self._other_keys[:MAX_SOURCE_COUNT])
+        )
+        if is_bulk and has_path and len(self._other_keys) > 2 * len(self._public_keys):
             keys = self._other_keys[: 2 * MAX_SOURCE_COUNT]
         else:
             keys = [*self.claimants, *self._public_keys[:MAX_SOURCE_COUNT], *self._other_keys[:MAX_SOURCE_COUNT]]
+        keys += filter(self._transport.has_relay, self._unconnectable_keys[:MAX_SOURCE_COUNT])
         contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
         return [key for key in dict.fromkeys(contacts + keys) if key != self._own_key]
 
@@ -53,9 +59,11 @@ class SourceSelector:
         version = reachability, state.epoch // (1 + len(state.registry) // NODES_PER_REFRESH_EPOCH)
         if version == self._version:
             return
-        self._version, self._public_keys, self._other_keys = version, [], []
+        self._version, self._public_keys, self._other_keys, self._unconnectable_keys = version, [], [], []
         node_ids = shuffle_nodes(state.registry, "sources", self._own_key)
         for node_id in sorted(node_ids, key=state.missed_heartbeats.__contains__):
             key, other = state.accounts[node_id].identity.transport_key, state.accounts[node_id].profile.reachability
             if key != self._own_key and can_connect(reachability, other):
                 (self._public_keys if is_public(other) else self._other_keys).append(key)
+            elif key != self._own_key:
+                self._unconnectable_keys.append(key)

@@ -1,0 +1,68 @@
+"""Messages between members behind symmetric NATs, through a public node that the chain does not list."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
+from loom_mesh.network.interface import Priority
+from tests.network.test_connectivity import add_home_node, is_delivered, start_hosts
+
+
+@pytest.fixture
+def mesh(network):
+    lost, relay = network.add_node(PUBLIC, is_founder=True), network.add_node(None)
+    sender, receiver = (add_home_node(network, OUTBOUND_ONLY) for _ in range(2))
+    network.registry[relay.key[:4]] = [relay.key]  # It holds a ticket.
+    network.get_delays = lambda packet: [] if packet.destination == lost.address else [0.05]
+    for host in (sender, receiver):
+        host.endpoint.address_book.hints[relay.key] = [relay.address]
+    for host in (relay, sender, receiver):
+        host.endpoint.set_stalled(True)
+    start_hosts(network, (relay, sender, receiver), seconds=40)
+    return SimpleNamespace(relay=relay, sender=sender, receiver=receiver)
+
+
+def capture_envelope(mesh):
+    envelopes = []
+    mesh.relay.endpoint._relay.handle_envelope = lambda sender, envelope: envelopes.append(envelope)
+    mesh.sender.endpoint.send_message(mesh.receiver.peer, b"plain text", Priority.CONTROL)
+    mesh.sender.network.advance_time(2)
+    (envelope,) = envelopes
+    return envelope
+
+
+def send_envelopes(mesh, envelopes):
+    for envelope in envelopes:
+        mesh.relay.endpoint.send_message(mesh.receiver.peer, envelope, Priority.CONTROL)
+    mesh.relay.network.advance_time(10)
+
+
+@pytest.mark.parametrize("byte_count", [100, 1500])
+def test_relayed_message_arrives_under_the_key_of_its_author(mesh, byte_count):
+    assert is_delivered(mesh.sender, mesh.receiver, byte_count=byte_count)
+    assert mesh.receiver.senders == [mesh.sender.peer] and not mesh.relay.payloads
+
+
+def test_relay_cannot_read_alter_or_repeat_a_message(mesh):
+    envelope = capture_envelope(mesh)
+    assert b"plain text" not in envelope
+    send_envelopes(mesh, [envelope[:-1] + bytes([envelope[-1] ^ 1]), *(envelope[:end] for end in (1, 5, 6, 20))])
+    assert mesh.receiver.payloads == []
+    send_envelopes(mesh, [envelope, envelope])
+    assert mesh.receiver.payloads == [b"plain text"]
+
+
+@pytest.mark.parametrize("has_stored_sequences", [False, True])
+def test_restarted_receiver_drops_a_relayed_replay(mesh, has_stored_sequences):
+    send_envelopes(mesh, [envelope := capture_envelope(mesh)])
+    receiver, sequences = mesh.receiver, mesh.receiver.endpoint.list_sequences()
+    receiver.endpoint.close()
+    receiver.restart_endpoint()
+    receiver.endpoint.restore_sequences(sequences if has_stored_sequences else None)
+    receiver.endpoint.address_book.hints[mesh.relay.key] = [mesh.relay.address]
+    receiver.endpoint.set_stalled(True)
+    start_hosts(receiver.network, [receiver], seconds=40)
+    assert receiver.endpoint.has_relay(mesh.sender.key)
+    send_envelopes(mesh, [envelope])
+    assert receiver.payloads == [b"plain text"]
