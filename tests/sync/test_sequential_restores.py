@@ -1,6 +1,7 @@
 """P1 while members lose their disks one at a time. A segment has 16 epochs here."""
 
 from loom_mesh.chain.planner import Plan
+from loom_mesh.network.messages import CustodyQuery, RetiredRunMessage
 from loom_mesh.storage.interface import VOTE_LOG_KEY
 from loom_mesh.sync.chunk_source import ChunkSource
 from tests.sync import test_retired_runs
@@ -53,3 +54,15 @@ def test_restored_member_also_waits_for_its_share_of_a_retired_run(monkeypatch):
 
 def hide_run(estimate_size, run_id):
     return lambda source, key: None if source._archive.rules.genesis.run_id == run_id else estimate_size(source, key)
+
+
+def test_lost_retired_run_delays_a_registration_only_once(monkeypatch):
+    """A peer's query restarts the download of the summary, and any peer can send one."""
+    monkeypatch.setattr(test_retired_runs, "LAST_EPOCH", 2)
+    simulation = test_retired_runs.migrate_mesh(monkeypatch, start_mesh(2), holder_count=0)
+    sync = simulation.hosts[0].process.core._sync
+    assert simulation.run_until(lambda: not sync.lacks_ledger_share())
+    sync.handle_retired_message(
+        simulation.hosts[1].settings.key.transport_key, RetiredRunMessage(0, CustodyQuery(False, (), ()))
+    )
+    assert sync.lacks_history() and not sync.lacks_ledger_share()

@@ -152,6 +152,7 @@ class RetiredRun:
         )
         self._download = SummaryDownload(self.channels[SUMMARY_STREAM], predecessor, self._verify_download)
         self._has_started_download = self._is_verifying = self._is_leaving = False
+        self._was_unobtainable = False  # Later attempts, which any peer can prompt, delay no registration.
         self.epochs: RetiredEpochs | None = None
         self.earlier_run: RetiredRun | None = None
         if not self._open_run(read_summary(self._store)) and original:
@@ -165,7 +166,7 @@ class RetiredRun:
         return self._download.idle_tick_count >= SUMMARY_ATTEMPT_COUNT * SUMMARY_TIMEOUT_TICKS
 
     def lacks_ledger_share(self) -> bool:
-        return self.epochs.history.lacks_ledger_share() if self.epochs else not self.is_complete
+        return self.epochs.history.lacks_ledger_share() if self.epochs else not self._was_unobtainable
 
     def start_handover(self) -> None:
         self._is_leaving = True
@@ -200,6 +201,7 @@ class RetiredRun:
             elif idle_count % SUMMARY_TIMEOUT_TICKS == 0 and (idle_count or not self._has_started_download):
                 self._download.start()
             self._download.idle_tick_count, self._has_started_download = idle_count + 1, True
+            self._was_unobtainable |= self.is_complete
 
     def handle_message(self, sender: bytes, content: HistoryMessage | PieceMessage) -> None:
         """The sender has an account or a ticket."""
