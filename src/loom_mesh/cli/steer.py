@@ -163,7 +163,10 @@ def _wait_for_number(
     """Let the node submit `steering` until a block has used its number."""
     write_json(directory.steering_path, steering)
     deadline = time.monotonic() + timeout_seconds
-    advice = f"the node keeps submitting it until {directory.steering_path} is deleted"
+    advice = (
+        f"the node keeps submitting it until {directory.steering_path} is deleted, and the leaders of the next blocks "
+        "may have it already"
+    )
     try:
         while (state := read_state()).steering_count < steering.number:
             if state.is_finished:

@@ -215,6 +215,11 @@ class Membership:
                 self._held[get_subject(operation)] = self._local.state.epoch + lifetime, operation
         self._send_held_operations()
 
+    def submit_steering(self, steering: Steering) -> None:
+        """Submit `steering` until the next finalization. The caller repeats it unless the operator has withdrawn it."""
+        self._held[Steering] = self._local.state.epoch, steering
+        self._send_held_operations()
+
     def submit_registration(self, state: ChainState, nonce: bytes) -> None:
         """Send at most one registration per epoch. `state` may be ahead of the finalized tip."""
         if self._is_leaving or state.epoch <= self._registration_epoch:

@@ -45,10 +45,14 @@ class SteeringInputs:
     def __init__(self, core: NodeCore, path: Path) -> None:
         self._core, self._path = core, path
         self._prepared_epoch, self._retry_time = 0, core.outbox.time()
+        self._declared_epoch = 0  # Lags behind `_prepared_epoch` while a job stores the weights.
 
     def handle_finalization(self) -> None:
         self._submit_file()
         core, change = self._core, find_upcoming_adoption(self._core.tip.state)
+        is_declared = 0 < self._declared_epoch == self._prepared_epoch
+        if is_declared and self._declared_epoch not in core.archive.store.list_snapshots():
+            self._set_prepared_epoch(0)
         if change and change.source_epoch != self._prepared_epoch and core.outbox.time() >= self._retry_time:
             self._prepared_epoch = change.source_epoch
             core.outbox.submit_job(JobQueue.AUDIT, lambda: self._store_weights(change), self._declare_readiness)
@@ -62,7 +66,7 @@ class SteeringInputs:
         except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("cannot submit %s: %s", self._path, error)
         else:
-            self._core.membership.submit_operations([steering])
+            self._core.membership.submit_steering(steering)
 
     def _store_weights(self, change: AdoptWeights) -> int:
         """Return the epoch of the stored snapshot, or 0 after a failure."""
@@ -75,9 +79,12 @@ class SteeringInputs:
             return 0
         return epoch
 
-    def _declare_readiness(self, epoch: int) -> None:
-        self._prepared_epoch = epoch
+    def _set_prepared_epoch(self, epoch: int) -> None:
+        self._prepared_epoch = self._declared_epoch = epoch
         self._core.membership.update_profile(prepared_epoch=epoch)
+
+    def _declare_readiness(self, epoch: int) -> None:
+        self._set_prepared_epoch(epoch)
         if not epoch:
             self._retry_time = self._core.outbox.time() + RETRY_SECONDS
             self._core.outbox.call_later(RETRY_SECONDS + 1, self.handle_finalization)

@@ -13,7 +13,7 @@ from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip
 from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import AdoptWeights, Block, LateProof, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.steering import find_upcoming_adoption
+from loom_mesh.chain.steering import find_upcoming_adoption, list_prepared_epochs
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
 from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf
@@ -235,6 +235,7 @@ class Archive:
         # The oldest retained snapshot may precede the latest adoption.
         adoptions = filter(None, (find_upcoming_adoption(tip.state), tip.state.controls.adoption))
         retained.update(change.source_epoch for change in adoptions)
+        retained.update(list_prepared_epochs(tip.state))  # A withdrawn adoption that is repeated activates at once.
         requested = [epoch for epoch in requested_epochs if epoch in stored and epoch not in retained]
         for epoch in set(stored) - {*retained, *requested[:MAX_REQUESTED_SNAPSHOT_COUNT]}:
             self.store.delete_snapshot(epoch)
