@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import RetiredRunView
 from loom_mesh.chain.admission import create_ticket
-from loom_mesh.chain.records import AdoptWeights, Identity, Steering, list_part_digests
+from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.admit import list_ticket_peers
@@ -125,6 +125,22 @@ def test_final_epoch_of_a_config_includes_the_trained_epochs(stored_chain, run_l
     Path("run.toml").write_text(Path("run.toml").read_text() + "final_epoch = 5")
     assert "includes the 6 epochs" in migrate_chain(run_loom, stored_chain, "--config run.toml").stderr
     assert read_genesis(stored_chain.directory) == stored_chain.genesis
+
+
+@pytest.mark.parametrize("options", [["--config run.toml"], ["", "--config run.toml"], ["--config run.toml", ""], [""]])
+def test_original_final_epoch_continues_a_run_that_steering_ended_early(create_stored_chain, run_loom, options):
+    chain = create_stored_chain(final_epoch=50, audit_fraction=0.0)
+    steering = Steering(1, 0, ChangeTraining(final_epoch=3))
+    signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
+    chain.append_epoch(body=(replace(steering, signatures=((0, signature),)),))
+    chain.append_epochs(2)
+    while not chain.tip.state.is_finished:
+        chain.append_epoch(contributors=[()], body=tuple(map(chain.create_receipt, chain.tip.state.credit_periods)))
+    Path("run.toml").write_text(Path("run.toml").read_text() + "final_epoch = 50")
+    for item in options:
+        assert (result := migrate_chain(run_loom, chain, item)).exit_status == 0, result.stderr
+    state = read_genesis(chain.directory).inherited_state
+    assert (state.is_finished, state.controls[-1].final_epoch) == ((False, 50) if any(options) else (True, 3))
 
 
 def test_migration_performs_an_upcoming_adoption(stored_chain, run_loom):

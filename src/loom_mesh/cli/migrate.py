@@ -190,10 +190,11 @@ def _is_repetition(directory: DataDirectory, successor: Genesis) -> bool:
     if not directory.read_genesis_header().predecessor:
         return False
     current = read_genesis(directory)
-    return (current.version, current.members, current.config) == (
+    return (current.version, current.members, current.config, current.inherited_state.is_finished) == (
         successor.version,
         successor.members,
         successor.config,
+        successor.inherited_state.is_finished,
     )
 
 

@@ -54,7 +54,8 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     config = replaced.config if replaced else inheritance.config
     if arguments.config:
         config = _read_config(arguments.config, config, len(members), arguments.training_data)
-    inheritance = replace_config(inheritance, config)
+    is_end_kept = replaced and replaced.inherited_state.controls[-1].final_epoch == config.mesh.final_epoch
+    inheritance = replace_config(inheritance, config, is_end_requested=bool(arguments.config or is_end_kept))
     config, state, _, predecessor = inheritance
     old_members = (replaced or (run if isinstance(run, ReleasedRun) else run.rules).genesis).members
     if len(members) < len(old_members) and not arguments.config:  # Fewer founders may not fill the old groups.

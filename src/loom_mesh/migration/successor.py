@@ -100,8 +100,11 @@ def has_same_content(first: DataConfig, second: DataConfig) -> bool:
     return first.source == second.source and replace(first, location=second.location, mirrors=second.mirrors) == second
 
 
-def replace_config(inheritance: Inheritance, config: RunConfig) -> Inheritance:
-    """A steered value stays in force unless `config` changes that setting of the old genesis."""
+def replace_config(inheritance: Inheritance, config: RunConfig, is_end_requested: bool = False) -> Inheritance:
+    """A steered value stays in force unless `config` changes that setting of the old genesis.
+
+    With `is_end_requested`, an unchanged `final_epoch` also continues a run that steering has ended before it.
+    """
     old_config, state = inheritance.config, inheritance.state
     old, new = (create_default_inheritance(item, b"").controls[0] for item in (old_config, config))
     changes: dict[str, object] = {}
@@ -114,7 +117,8 @@ def replace_config(inheritance: Inheritance, config: RunConfig) -> Inheritance:
         changes["data"] = data if data != config.data else None
     else:
         state = _relocate_steered_data(state, old_config.data, config.data)
-    if new.final_epoch != old.final_epoch:
+    is_continued = is_end_requested and state.is_finished and new.final_epoch > state.trained_epoch_count
+    if new.final_epoch != old.final_epoch or is_continued:
         if new.final_epoch != state.controls[-1].final_epoch:
             if 0 < new.final_epoch <= state.trained_epoch_count:
                 raise ValueError(
