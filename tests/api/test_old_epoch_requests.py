@@ -14,6 +14,7 @@ from loom_mesh.api.history import History
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.sync import history as sync_history
+from loom_mesh.sync.history_scan import Content, Holding
 
 
 def test_peer_supplies_a_part_after_the_replay_has_failed(create_stored_chain, start_api, monkeypatch):
@@ -89,6 +90,44 @@ def test_wait_for_an_unobtainable_epoch_ends_and_a_later_request_waits_again():
     requests = [(0, 5, True), (40, 5, True), (70, 5, False), (70, 6, True), (200, 5, True)]
     for outbox.time.return_value, epoch, expected in requests:
         assert extend_wait(epoch) == expected
+
+
+@pytest.mark.parametrize(
+    ("queue_name", "epoch", "has_timed_out", "expected"),
+    [
+        ("_share", 99, False, False),
+        ("_requests", 99, False, True),
+        ("_requests", 99, True, False),
+        ("_requests", 5, True, True),
+    ],
+)
+def test_only_progress_towards_an_epoch_extends_its_wait(queue_name, epoch, has_timed_out, expected):
+    outbox = Mock()
+    history = sync_history.History(outbox, b"key", Mock(), Mock(), Mock(), MagicMock(), False)
+    for outbox.time.return_value in (0, 40):
+        assert history.extend_client_wait(5, epoch_seconds=1)
+    if has_timed_out:
+        history._requests.append(Holding(range(5, 6), Content.PROOFS))
+        history._queue = history._requests
+        history._skip_holding()
+    history._queue = getattr(history, queue_name)
+    history._queue.append(Holding(range(epoch, epoch + 1), Content.PROOFS))
+    history._record_progress()
+    outbox.time.return_value = 70
+    assert history.extend_client_wait(5, epoch_seconds=1) == expected
+
+
+def test_request_fails_if_peers_supply_neither_the_delta_nor_an_entry_for_its_replay(stored_chain):
+    archive, entry = stored_chain.archive, stored_chain.archive.read_entry(3)
+    archive.store.delete_blobs([entry.manifest[0].digest])
+    archive.write_values({"entry/1": None})
+
+    async def restore_delta():
+        with contextlib.closing(restoration.DeltaRestorer(archive, stored_chain.learner, lambda *_: False)) as restorer:
+            await restorer.restore_delta(entry, asyncio.get_running_loop().time() + 20)
+
+    with pytest.raises(ChainError, match="the entry of epoch 1"):
+        asyncio.run(restore_delta())
 
 
 def test_suspension_during_a_job_does_not_block_old_epochs_for_hours(monkeypatch):

@@ -77,8 +77,9 @@ class DeltaRestorer:
         try:
             async with asyncio.timeout_at(deadline):
                 while not await self._run_replay_step(entry):
-                    if missing_epoch := self._missing_entry_epoch:
-                        self._fetch_epoch(missing_epoch, False)
+                    if (missing_epoch := self._missing_entry_epoch) and not self._fetch_inputs(entry, missing_epoch):
+                        cause = f"no peer supplies it, or the entry of epoch {missing_epoch} that its replay needs"
+                        raise ChainError(entry.block.epoch, f"the delta is missing, and {cause}")
                     await asyncio.sleep(POLL_INTERVAL_SECONDS * (not self._can_replay))
         except TimeoutError:
             raise RestorationPendingError(
@@ -86,15 +87,18 @@ class DeltaRestorer:
                 f"recomputed the chain up to epoch {self._restored_epoch}; repeat the request to continue"
             ) from None
 
+    def _fetch_inputs(self, entry: LedgerEntry, missing_epoch: int) -> bool:
+        """Return False if peers supply neither the delta of `entry` nor `missing_epoch`, which the replay needs."""
+        return self._fetch_epoch(entry.block.epoch, True) | self._fetch_epoch(missing_epoch, False)
+
     async def _run_replay_step(self, entry: LedgerEntry) -> bool:
         """A failed replay ends the request only if no peer can supply the delta."""
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, self._continue_replay, entry)
         except ChainError as error:
-            if not self._fetch_epoch(entry.block.epoch, True):
+            lacks_weights = error.epoch == 0 and self._archive.rules.genesis.predecessor
+            if not (self._fetch_inputs(entry, 0) if lacks_weights else self._fetch_epoch(entry.block.epoch, True)):
                 raise
-            if error.epoch == 0 and self._archive.rules.genesis.predecessor:
-                self._fetch_epoch(0, False)
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return False
 

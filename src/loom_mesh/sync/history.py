@@ -78,6 +78,7 @@ class History:
         self._sources: list[bytes] = []
         self._requests: deque[Holding] = deque()
         self._client_waits: dict[int, tuple[float, float]] = {}  # By epoch: the times of the first and last request.
+        self._failed_epochs: set[int] = set()  # Of `_client_waits`: their own download has timed out.
         self._share: deque[Holding] = deque()
         self._scan: Iterator[Holding] = iter(())
         self._scan_state, self._scan_first_epoch, self._scan_tick_count = ledger.state, -1, 0
@@ -147,10 +148,11 @@ class History:
             self._check_next_holding()
 
     def extend_client_wait(self, epoch: int, epoch_seconds: float) -> bool:
-        """Return False once clients have kept requesting `epoch` for the timeout, and no download has progressed."""
+        """Return False once clients have kept requesting `epoch` for the timeout, without progress towards it."""
         now = self._outbox.time()
         waits = {key: times for key, times in self._client_waits.items() if now - times[1] < MIN_CLIENT_TIMEOUT_SECONDS}
         start_time, _ = waits.get(epoch, (now, now))
+        self._failed_epochs &= waits.keys()
         self._client_waits = waits | {epoch: (start_time, now)}
         return now - start_time < max(MIN_CLIENT_TIMEOUT_SECONDS, CLIENT_TIMEOUT_TICKS * epoch_seconds)
 
@@ -254,6 +256,8 @@ class History:
         if not queue or (has_other_blobs and queue is not self._share):
             return
         holding = queue[0]
+        if queue is self._requests:
+            self._failed_epochs.update(filter(holding.epochs.__contains__, self._client_waits))
         if queue is self._share and holding not in self._unobtainable:
             if self._share_timeout_count < SHARE_TIMEOUT_COUNT:
                 state = self._ledger.state  # A partition must not count.
@@ -329,7 +333,10 @@ class History:
             self._store_entries()
 
     def _record_progress(self) -> None:
-        self._client_waits.clear()
+        """A client's timeout restarts with progress on its own request, or on one that precedes its first attempt."""
+        if self._queue and self._queue is self._requests:
+            self._failed_epochs = {epoch for epoch in self._failed_epochs if epoch not in self._requests[0].epochs}
+            self._client_waits = {epoch: self._client_waits[epoch] for epoch in self._failed_epochs}
         self._idle_tick_count = self._share_timeout_count = 0
 
     def _end_download(self) -> None:
