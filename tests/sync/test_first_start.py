@@ -89,6 +89,22 @@ def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero
     assert list_violations_of_late_founders(config, tuple(range(node_count // 3))) == []
 
 
+@pytest.mark.parametrize("seed", range(3, 6))
+def test_late_founders_do_not_extend_a_weak_confirmation_of_checkpoint_zero_to_a_later_base(seed):
+    config = create_small_config({"pipeline_depth": 1}, seed=seed, node_count=16, outbound_only_fraction=14 / 16)
+    simulation = Simulation(config)
+    assert not simulation.monitor.latest_state.assignments[0].has_task
+    public_host, _ = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    late_hosts = [public_host, *[host for host in simulation.hosts if host.link.is_outbound_only][:3]]
+    for host in late_hosts:
+        simulation.stop_process(host)
+    assert simulation.run_to_epoch(5)
+    for host in late_hosts:
+        simulation.start_process(host)
+    simulation.advance_time(30)
+    assert [item for item in simulation.monitor.records.violations if item.invariant == "stale_base"] == []
+
+
 def test_half_of_the_public_founders_do_not_confirm_checkpoint_zero():
     config = create_small_config(node_count=13, outbound_only_fraction=0.7)
     state = Simulation(config).monitor.latest_state

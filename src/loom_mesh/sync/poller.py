@@ -121,6 +121,9 @@ class Poller:
 
     def handle_finalization(self, local: LocalState) -> None:
         self._was_partitioned = self._is_partitioned()
+        if self._is_weakly_confirmed():
+            self._recency.discard_initial_observation()
+            self._confirmations = {key: item for key, item in self._confirmations.items() if item.epoch}
         self.update_local_state(local)
         self._finalization_time, self._round_count, self._refused_base_epoch = self._outbox.time(), 0, None
         self._timers.cancel("behind")
@@ -131,13 +134,17 @@ class Poller:
 
     def confirm_base(self, base_epoch: int) -> bool:
         """Return whether a task may start on `base_epoch` now. If only evidence is lacking, ask peers for it."""
-        if self._ledger.certified_epoch > base_epoch + MAX_BASE_LAG_EPOCHS:
+        if self._ledger.certified_epoch > base_epoch + MAX_BASE_LAG_EPOCHS or self._is_weakly_confirmed():
             return False
         if not self._is_current(base_epoch) and self._refused_base_epoch is None:
             self._refused_base_epoch = base_epoch
             if not (self._round_count or self._was_partitioned):
                 self._timers.schedule("tick", 0, self._handle_tick)
         return self._is_current(base_epoch)
+
+    def _is_weakly_confirmed(self) -> bool:
+        """Few founders confirm a checkpoint 0 that is no base, so their replies must not confirm a later one."""
+        return not (self._local.state.epoch or self._local.state.assignments[0].has_task)
 
     def is_tip_current(self) -> bool:
         """Return whether unexpired evidence shows that the tip is the mesh's latest epoch, or just behind it."""

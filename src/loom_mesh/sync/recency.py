@@ -73,6 +73,10 @@ class Recency:
         if observation.time > self.estimate_time(observation.epoch):
             self._observation = observation
 
+    def discard_initial_observation(self) -> None:
+        if not self._observation.epoch:
+            self._observation = Observation(0, -math.inf)
+
     def add_own_vote(self, observation: Observation) -> None:
         """The commit certificate of `observation.epoch` holds a vote that this node cast at `observation.time`."""
         if observation.time >= self.get_expiry_time(observation.epoch, self._own_observation):
