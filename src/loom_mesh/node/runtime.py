@@ -48,6 +48,7 @@ from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
+from loom_mesh.sync.handover import OUTDATED_PEERS_REASON
 
 logger = logging.getLogger(__name__)
 
@@ -276,6 +277,11 @@ class _NodeProcess:
                 reason = self._core.get_status().leave_wait_reason
                 if reason and reason != logged_reason:
                     logger.warning("waiting to leave, because %s", reason)
+                if reason == OUTDATED_PEERS_REASON and self._stop_reason == StopReason.STATUS:
+                    self._core.request_deregistration()  # The node keeps its store, and resumes after this pause.
+                    if self._core.membership.has_left:
+                        logger.warning("no other node holds the retired run; keep the data directory")
+                        break
                 logged_reason, log_time = reason, time.monotonic() + _WAIT_LOG_INTERVAL_SECONDS
             await asyncio.sleep(0.02)
         with contextlib.suppress(TimeoutError):

@@ -40,6 +40,7 @@ VERIFICATION_INTERVAL_EPOCHS = 16
 OVERDUE_VERIFICATION_COUNT = 4  # After so many intervals, other nodes are asked even if the replicas would suffice.
 FINAL_HOLDER_COUNT = 2  # A majority of the smallest mesh that can continue without the leavers.
 CHECK_REASON = "it checks that the remaining nodes hold its finalized epochs"
+OUTDATED_PEERS_REASON = "the other nodes run release 0.2.0, which cannot take over its retired run"
 
 
 class HandoverChanged(Effect):
@@ -186,7 +187,7 @@ class Handover:
             self._timers.schedule("check", RETRY_HOPS * timing.hop_seconds, self._check_custody)
             self._timers.schedule("verify", VERIFICATION_INTERVAL_EPOCHS * timing.epoch_seconds, self._verify_segment)
             if not candidates:
-                self._set_wait_reason("the other nodes run release 0.2.0, which cannot take over its retired run")
+                self._set_wait_reason(OUTDATED_PEERS_REASON)
             elif sum(self._successors[peer].has_answered for peer in candidates) >= holder_count:
                 self._set_wait_reason("too few of the remaining nodes hold its finalized epochs, and they fetch them")
         elif candidates and self._get_end_epoch() - self._end_epoch >= self._round_epochs:
