@@ -137,6 +137,17 @@ def test_newcomer_with_one_contact_reaches_every_member(network):
     assert [member.index for member in members if not is_delivered(newcomer, member)] == []
 
 
+def test_lost_introduction_is_repeated_a_minute_after_a_node_learns_that_its_account_has_expired(network):
+    peer, returner = network.add_host(), network.add_host()
+    returner.endpoint.set_introduction(b"ticket")
+    returner.endpoint.set_account_in_doubt(True)
+    network.get_delays = lambda packet: []
+    assert not is_delivered(returner, peer, timeout_seconds=61, byte_count=50)
+    network.get_delays = lambda packet: [0.05]
+    del network.registry[returner.key[:4]]
+    assert is_delivered(returner, peer, byte_count=50) and b"ticket" in peer.payloads
+
+
 def test_router_reboot_interrupts_a_neighbor_for_seconds(network):
     founder = add_founders(network)[0]
     host, neighbor = add_home_node(network), add_home_node(network)

@@ -505,10 +505,12 @@ class Endpoint:
 
     def _create_introduction(self, session: Session) -> OutboundMessage | None:
         now = self._clock.time()
-        if not self._introduction or now < session.next_introduction_time or not self._needs_introduction(session):
+        if not self._introduction or not self._needs_introduction(session):
             return None
-        is_probably_known = self._sessions.is_registered(self.transport_key)
-        session.next_introduction_time = now + _INTRODUCTION_INTERVAL_SECONDS * (10 if is_probably_known else 1)
+        is_probably_known = self._sessions.is_registered(self.transport_key)  # A later block can show otherwise.
+        if now < session.introduction_time + _INTRODUCTION_INTERVAL_SECONDS * (10 if is_probably_known else 1):
+            return None
+        session.introduction_time = now
         return OutboundMessage(session, Kind.MESSAGE, self._introduction, Priority.CONTROL, None, introduce=True)
 
     def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:

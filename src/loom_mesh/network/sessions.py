@@ -81,7 +81,7 @@ class Session:
     highest_sequence: int = 0
     received_mask: int = 0  # Bit i: `highest_sequence - i` was received.
     next_resync_time: float = float("-inf")
-    next_introduction_time: float = -math.inf
+    introduction_time: float = -math.inf
     explicit_introduction_time: float = -math.inf  # Until the peer sends again, path messages carry this node's key.
     resync_count: int = 0  # Recent RESYNC datagrams that named a number which this process had not used...
     resync_time: float = -math.inf  # ...and when the latest arrived.
