@@ -67,7 +67,7 @@ def test_pause_cancels_the_training(run_loom, monkeypatch):
     cores, run_node = [], runtime.run_node
 
     def run_until_paused(options, _):
-        run_node(options, runtime.NodeComponents(on_started=cores.append, inspect_status=lambda status: True))
+        run_node(options, runtime.NodeComponents(on_started=cores.append, inspect_status=request_stop))
         return runtime.StopReason.SIGNAL
 
     monkeypatch.setattr(runtime, "run_node", run_until_paused)
@@ -154,17 +154,23 @@ def test_only_a_scheduled_pause_skips_the_wait_for_an_updated_peer(run_loom, mon
     def explain_wait(service):
         if service._handover.is_started:
             wait_counts.append(1)
-            if len(wait_counts) in ((1, 60) if is_signaled else (60, 70)):
+            if len(wait_counts) in ((60,) if is_signaled else (60, 70)):
                 signal.raise_signal(signal.SIGTERM)
             return OUTDATED_PEERS_REASON
         return None
 
+    def request_stop(status):
+        if is_signaled and not requests:
+            signal.raise_signal(signal.SIGTERM)
+        requests.append(status)
+        return not is_signaled
+
     def run_node(options, components):
-        components = dataclasses.replace(components, inspect_status=lambda status: True)
+        components = dataclasses.replace(components, inspect_status=request_stop)
         stop_reasons.append(real_run_node(options, components))
         return runtime.StopReason.SIGNAL
 
-    wait_counts, stop_reasons, real_run_node = [], [], runtime.run_node
+    requests, wait_counts, stop_reasons, real_run_node = [], [], [], runtime.run_node
     monkeypatch.setattr(runtime, "_WAIT_LOG_INTERVAL_SECONDS", 0)
     monkeypatch.setattr(runtime, "run_node", run_node)
     monkeypatch.setattr(SyncService, "explain_handover_wait", explain_wait)
