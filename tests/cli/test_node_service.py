@@ -67,7 +67,7 @@ def test_pause_cancels_the_training(run_loom, monkeypatch):
     cores, run_node = [], runtime.run_node
 
     def run_until_paused(options, _):
-        run_node(options, runtime.NodeComponents(on_started=cores.append, inspect_status=request_stop))
+        run_node(options, runtime.NodeComponents(on_started=cores.append, inspect_status=lambda status: True))
         return runtime.StopReason.SIGNAL
 
     monkeypatch.setattr(runtime, "run_node", run_until_paused)
