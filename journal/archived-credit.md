@@ -16,6 +16,9 @@ Displaced absentees move to the archive, which no block iterates. A successor's 
 does not credit itself, and a node reads its results from its retired stores. The nodes of a finished run exchange and store the proofs.
 The API, the client, `loom credits`, the status and a later migration apply them to the last state.
 
+A tester found that a migration from a node which had missed a proof revoked its credit. Followers now submit the proofs of their
+retired stores.
+
 **Cost (calculated).** About 36 bytes per key, beside the 21 of its expired account, and at most seven per group and epoch, in the state and
 in a successor's genesis, for good. If 30% of 4,000 nodes crash each hour and never return, that is about 50 MB after 50,000 epochs, a fifth
 of a client's limit. The first version stored the commitments per key, which took 190 MB.

@@ -32,6 +32,8 @@ def test_newcomer_learns_the_lowest_loss_of_most_peers_and_passes_it_on():
     for host in others:
         simulation.stop_process(host)
     assert complete_survey(simulation, second).combine_losses() == baseline.combine_losses()
+    second.process.core.archive.write_values({BASELINE_KEY: LossBaseline(0, 1.5, 0, is_complete=True)})
+    assert complete_survey(simulation, first).combine_losses() == LossReport(0, 1.5, 0)  # A further survey.
 
 
 @pytest.mark.parametrize("reports", [[], [LossReport(0, 0.1, 0), LossReport(50, 3.0, 0)], [LossReport(7, 2.0, 7)]])

@@ -310,3 +310,21 @@ def test_watch_and_metrics_show_that_a_banned_node_has_stopped(create_stored_cha
     assert main(["watch", url]) == 0
     assert "Stall: banned" in capsys.readouterr().out
     assert "loom_stalled 1" in fetch_metric_lines(url)
+
+
+def test_suspended_node_asks_its_peers_for_the_losses_that_it_missed(create_stored_chain, monkeypatch):
+    chain = create_stored_chain()
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)
+
+    async def wait_for_alarm():
+        monitor = Monitor(chain, chain.learner, lambda: [LossReport(0, 2.0, 0, 1)])
+        async with monitor.follow_tip(1), asyncio.timeout(60):
+            while not (monitor._baseline and monitor._baseline.is_complete):
+                await asyncio.sleep(0.01)
+            assert not monitor._baseline.peer_reports
+            chain.append_epochs(3)  # The event loop does not run meanwhile.
+            while not (alarms := monitor.get_status().training.alarms):
+                await asyncio.sleep(0.01)
+            return list(alarms)
+
+    assert asyncio.run(wait_for_alarm()) == ["divergence"]

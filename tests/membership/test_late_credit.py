@@ -30,6 +30,21 @@ def crash_hosts(simulation, hosts):
     return [sum(event.host_index == host.index for event in events) for host in hosts]
 
 
+def migrate_simulation(monkeypatch, old, is_finished=False):
+    _, state, _, predecessor = inherit_current_run(old.genesis, old.monitor.latest_state)
+    learner = HashLearner(old.config.checkpoint_bytes)
+    weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
+    controls = replace(state.controls[-1], is_paused=True)  # No new credit is earned.
+    state = replace(state, controls=(controls,), is_finished=is_finished)
+    predecessor = replace(predecessor, state=state, weights_root=weights_root)
+    monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
+    simulation = start_simulation()
+    for old_host, host in zip(old.hosts, simulation.hosts, strict=True):
+        host.retired_archives = {old.genesis.run_id: old_host.process.core.archive}
+        store_initial_weights(simulation, learner, host)
+    return simulation
+
+
 def read_credit(host, owner):
     core = host.process.core
     return add_late_credit(core.archive, core.tip.state).credits[owner.index]
@@ -60,17 +75,21 @@ def test_node_that_returns_after_a_migration_gets_all_credit(monkeypatch, period
     old = start_simulation()
     (task_count,) = crash_hosts(old, [old.hosts[0]])
     assert old.run_to_epoch(50)
-    _, state, _, predecessor = inherit_current_run(old.genesis, old.monitor.latest_state)
-    learner = HashLearner(old.config.checkpoint_bytes)
-    weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
-    state = replace(state, controls=(replace(state.controls[-1], is_paused=True),))  # No new credit is earned.
-    predecessor = replace(predecessor, state=state, weights_root=weights_root)
-    monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
-    simulation = start_simulation()
     old.start_process(old.hosts[0])
-    for old_host, host in zip(old.hosts, simulation.hosts, strict=True):
-        host.retired_archives = {old.genesis.run_id: old_host.process.core.archive}
-        store_initial_weights(simulation, learner, host)
+    simulation = migrate_simulation(monkeypatch, old)
     assert simulation.get_credit(simulation.hosts[0]) < task_count
     assert simulation.run_to_epoch(12)
     assert simulation.get_credit(simulation.hosts[0]) == task_count
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_followers_restore_late_credit_that_the_migrating_node_did_not_know(monkeypatch, is_finished):
+    old = start_simulation(final_epoch=14)
+    (task_count,) = crash_hosts(old, [owner := old.hosts[5]])
+    assert old.run_until(lambda: old.monitor.latest_state.is_finished)
+    old.start_process(owner)
+    assert old.run_until(lambda: read_credit(old.hosts[1], owner) == task_count, 300)
+    simulation = migrate_simulation(monkeypatch, old, is_finished)
+    simulation.stop_process(simulation.hosts[5])
+    assert simulation.get_credit(owner) < task_count
+    assert simulation.run_until(lambda: read_credit(simulation.hosts[0], owner) == task_count, 60)

@@ -76,12 +76,12 @@ class LossSurvey:
 
     def __init__(self, outbox: Outbox, archive: Archive) -> None:
         self._outbox, self._archive = outbox, archive
-        self._queue: list[Peer] | None = None  # The remaining queries. None before the first round.
+        self._queue: list[Peer] | None = None  # The remaining queries. None between surveys.
         self._reports: dict[bytes, LossReport | None] = {}  # By the transport key of each queried peer.
         self._answer_times: dict[bytes, float] = {}
 
     def continue_survey(self, local: LocalState) -> list[LossReport] | None:
-        """Send the next queries, or return the reports once the survey has ended."""
+        """Send the next queries, or return the reports once the survey has ended. The next call starts another."""
         if self._queue is None:
             others = [local.get_peer(node_id) for node_id in local.state.registry if node_id != local.node_id]
             generator = random.Random(local.key.transport_secret + repr(self._outbox.time()).encode())
@@ -89,6 +89,7 @@ class LossSurvey:
         reports = list(filter(None, self._reports.values()))
         self._queue = [peer for peer in self._queue if not self._reports.get(peer.transport_key)]
         if len(reports) >= REPORT_COUNT or not self._queue:
+            self._queue, self._reports = None, {}
             return reports
         for peer in dict.fromkeys(self._queue[:QUERIES_PER_ROUND]):
             self._queue.remove(peer)

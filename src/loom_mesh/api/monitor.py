@@ -69,6 +69,7 @@ class Monitor:
         self._losses: dict[int, float] = {}
         self._uniform_loss = math.log(self._config.model.vocabulary_size)
         self._baseline = read_baseline(node.archive)
+        self._missed_epochs = asyncio.Event()
         self._probe_epoch, self._lowest_probe_loss = 0, self._uniform_loss
         self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
         self._error: str | None = None
@@ -163,6 +164,8 @@ class Monitor:
                 if not status.is_caught_up:  # Epochs then arrive at the rate of the download.
                     self._samples.clear()
                     continue
+                if epoch is not None and self.node.tip.state.epoch > epoch + loss_interval_epochs:
+                    self._missed_epochs.set()
                 epoch = self.node.tip.state.epoch
                 finalization_time = time.monotonic() - status.seconds_since_finalization
                 token_count = self.node.tip.state.merged_token_count
@@ -174,13 +177,18 @@ class Monitor:
                     self._probe_epoch, probe = epoch, tasks.create_task(self._probe_divergence(self.node.tip))
 
     async def _complete_baseline(self, loss_interval_epochs: int) -> None:
-        """The loss may have had its minimum while this node was not running."""
+        """The loss may have had its minimum while this node was stopped, suspended or behind."""
         while not (self._losses and self._baseline):
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
-        has_missed_epochs = min(self._losses) > self._baseline.adoption_epoch + loss_interval_epochs
-        while (reports := self._survey_losses() if has_missed_epochs else []) is None:
-            await asyncio.sleep(max(SURVEY_INTERVAL_SECONDS, self.node.get_status().epoch_seconds))
-        await self._store_baseline(self._baseline.add_reports(reports))
+        if min(self._losses) > self._baseline.adoption_epoch + loss_interval_epochs:
+            self._missed_epochs.set()
+        else:
+            await self._store_baseline(self._baseline.add_reports([]))
+        while await self._missed_epochs.wait():
+            self._missed_epochs.clear()
+            while (reports := self._survey_losses()) is None:
+                await asyncio.sleep(max(SURVEY_INTERVAL_SECONDS, self.node.get_status().epoch_seconds))
+            await self._store_baseline(self._baseline.add_reports(reports))
 
     def _add_sample(self, sample: _Sample) -> None:
         """A stall that has ended says nothing about the current rate."""

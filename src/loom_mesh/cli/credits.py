@@ -5,10 +5,11 @@ import csv
 import re
 import sys
 
-from loom_mesh.api.views import describe_credits
+from loom_mesh.api.views import CreditView, describe_credits
 from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.records import hash_public_key
+from loom_mesh.chain.state import ChainState
 from loom_mesh.cli.formatting import escape_text
 from loom_mesh.cli.options import add_source_options, parse_count, parse_path
 from loom_mesh.cli.sources import open_untrusted_source, require_current_run, select_current_run_id, select_epoch
@@ -28,15 +29,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    arguments.run_id = select_current_run_id(arguments.source, arguments.run_id or _find_successor_id(arguments))
-    with open_untrusted_source(arguments) as run:
-        source = require_current_run(run, arguments.source)
-        client, first_epoch = LightClient(source), arguments.first_epoch
-        last_epoch = select_epoch(source, arguments.last_epoch)
-        if first_epoch and first_epoch > last_epoch:
-            raise ValueError(f"{first_epoch=} is after {last_epoch=}")
-        state = add_late_credit(source, client.read_state(last_epoch))
-        earlier_accounts = describe_credits(client.read_state(first_epoch - 1)).nodes if first_epoch else []
+    successor_id = None if arguments.run_id else _find_successor_id(arguments)
+    arguments.run_id = select_current_run_id(arguments.source, arguments.run_id)
+    run_id, state, earlier_accounts = _read_credit(arguments)
+    if successor_id not in (None, run_id):  # The run that it continues has been verified first.
+        arguments.run_id = successor_id
+        _, state, earlier_accounts = _read_credit(arguments)
+    last_epoch = state.epoch
     earlier_credits = {account.key_hash: account.credit for account in earlier_accounts}
     accounts = describe_credits(state).nodes
     if arguments.key and not (
@@ -52,6 +51,19 @@ def run_command(arguments: argparse.Namespace) -> int:
         name = _FORMULA_START.sub("'", name)
         writer.writerow([account.key_hash, account.public_key, name, credit, str(account.is_banned).lower()])
     return 0
+
+
+def _read_credit(arguments: argparse.Namespace) -> tuple[str, ChainState, list[CreditView]]:
+    """Return the run id, the last state of the range, and the accounts before the range."""
+    with open_untrusted_source(arguments) as run:
+        source = require_current_run(run, arguments.source)
+        client, first_epoch = LightClient(source), arguments.first_epoch
+        last_epoch = select_epoch(source, arguments.last_epoch)
+        if first_epoch and first_epoch > last_epoch:
+            raise ValueError(f"{first_epoch=} is after {last_epoch=}")
+        state = add_late_credit(source, client.read_state(last_epoch))
+        earlier_accounts = describe_credits(client.read_state(first_epoch - 1)).nodes if first_epoch else []
+        return source.rules.genesis.run_id.hex(), state, earlier_accounts
 
 
 def _find_successor_id(arguments: argparse.Namespace) -> str | None:

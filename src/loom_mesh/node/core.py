@@ -17,6 +17,7 @@ from loom_mesh.api.history import RetiredRunView
 from loom_mesh.api.loss_baseline import LossSurvey
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.auditor import Auditor
+from loom_mesh.chain.archived_credit import remove_proved_tasks
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import (
@@ -55,6 +56,7 @@ from loom_mesh.membership.registration import Applicant
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
+    MAX_REPORTED_PROOF_COUNT,
     AdmissionRefusal,
     ChainComparison,
     ConsensusMessage,
@@ -172,6 +174,8 @@ class NodeCore:
             for run_id, archive in environment.retired_archives.items()
             if (log := archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog))
         }
+        archives = environment.retired_archives.values()  # The node that migrated a run may have lacked some proofs.
+        self._retired_proofs = [proof for archive in archives for proof in archive.read_late_proofs()]
         self._late_proofs: LateProofExchange | None = None  # Once the run has finished.
         self._loss_survey = LossSurvey(self.outbox, self.archive)
         self._trainer = Trainer(self.outbox, local, environment.learner, self.archive, self._is_base_current)
@@ -712,7 +716,7 @@ class NodeCore:
         if state.is_finished:
             self.cancel_jobs()
             self._late_proofs = LateProofExchange(self.outbox, self.local, self.transport.list_contacts)
-            self._late_proofs.start(self.archive.read_late_proofs(), self._get_results_by_run())
+            self._late_proofs.start(self.archive.read_late_proofs() + self._retired_proofs, self._get_results_by_run())
             return
         is_latest = self.ledger.state.epoch == state.epoch
         if is_latest:
@@ -743,6 +747,8 @@ class NodeCore:
         operations = self._auditor.handle_finalization(
             self.local, previous.list_training_attestations() if previous else []
         )
+        self._retired_proofs = [proof for proof in self._retired_proofs if remove_proved_tasks(self.tip.state, proof)]
+        operations += self._retired_proofs[:MAX_REPORTED_PROOF_COUNT]
         operations += iterate_late_proofs(self.tip.state, self.local.key.public_key, self._get_results_by_run())
         self.membership.submit_operations(operations + self.exchange.list_evidence())
 
