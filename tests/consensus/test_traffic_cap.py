@@ -54,7 +54,7 @@ def test_only_the_budget_and_the_planner_act_on_the_cap():
 @pytest.mark.parametrize("outbound_only_fraction", [0, 0.8], ids=["public links", "home links"])
 def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_fraction, action, request):
     window_bytes = []
-    for seed in range(4 if outbound_only_fraction else 1):  # On home links, the draws change the result by a third.
+    for seed in range(12 if outbound_only_fraction else 1):  # On home links, about half of the seeds keep the cap.
         simulation = start_mesh(outbound_only_fraction, seed)
         chain = simulation.monitor.chain
         duration_seconds = 10 * (chain[6].time - chain[2].time) / 4
@@ -62,6 +62,8 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_frac
         assert simulation.run_to_epoch(10)
         assert chain[9].time - chain[6].time > duration_seconds
         window_bytes += simulation.monitor.records.window_bytes
+        if max(window_bytes) >= simulation.genesis.plan.traffic_cap_bytes:
+            break
     if outbound_only_fraction:
         request.applymarker(EXCEEDS_CAP)
     assert max(window_bytes) < simulation.genesis.plan.traffic_cap_bytes

@@ -55,8 +55,11 @@ def draw_era(genesis: Genesis, state: ChainState, start_epoch: int) -> Era:
     config, relay_factor = genesis.config, compute_relay_factor(links)
     guessed_count = 0 if state.epoch else sum(not (member.reachability or member.address) for member in genesis.members)
     is_provisional = guessed_count > MAX_UNMATCHED_FOUNDER_COUNT
+    is_mostly_public = 2 * sum(is_public(get_reachability(link)) for link in links) > len(links)
     while True:
-        exchange = plan_exchange(config, genesis.plan.body_bytes, len(links), relay_factor, genesis.version)
+        exchange = plan_exchange(
+            config, genesis.plan.body_bytes, len(links), relay_factor, genesis.version, is_mostly_public
+        )
         group_count = exchange.topology.group_count
         bounds = itertools.pairwise(len(order) * group // group_count for group in range(group_count + 1))
         groups = tuple(tuple(filter(registry.__contains__, order[start:end])) for start, end in bounds)

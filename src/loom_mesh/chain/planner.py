@@ -55,6 +55,8 @@ PAYLOAD_SECONDS = 2
 PAYLOAD_BASE_BYTES = 8000
 # Times `payload_share`. After an outage, half of the nodes send the others two deltas in one window, besides their own.
 MAX_PAYLOAD_CAP_SHARES = {3: math.inf, 4: 0.13}  # By genesis version.
+# Among mostly outbound-only nodes, the public ones also pay for the others' paths and votes. Smaller meshes have few.
+SCARCE_PUBLIC_PAYLOAD_SHARE, MIN_SCARCE_PUBLIC_NODE_COUNT = 0.5, 16
 GENESIS_VERSION = max(MAX_PAYLOAD_CAP_SHARES)
 
 
@@ -322,7 +324,7 @@ def _select_topology(
 
 
 def _fit_exchange(
-    config: RunConfig, group_count: int, free_bytes: int, relay_factor: float, version: int
+    config: RunConfig, group_count: int, free_bytes: int, relay_factor: float, max_cap_share: float
 ) -> ExchangePlan | None:
     """Return the plan with the configured payload, or with the largest smaller one that fits `free_bytes`."""
     mesh = config.mesh
@@ -330,10 +332,10 @@ def _fit_exchange(
     if group_count == 1 and not mesh.payload_bytes:
         payload_bytes //= 2  # Late members download the whole sketch, as all do with two groups.
     if not mesh.payload_bytes:
-        max_bytes = MAX_PAYLOAD_CAP_SHARES[version] * mesh.payload_share * _compute_cap_bytes(config)
+        max_bytes = max_cap_share * mesh.payload_share * _compute_cap_bytes(config)
         payload_bytes = int(min(payload_bytes, max_bytes))
     payload_bytes = min(payload_bytes, free_bytes)
-    if relay_factor > 1 and (plan := _fit_exchange(config, group_count, free_bytes, 1, version)):
+    if relay_factor > 1 and (plan := _fit_exchange(config, group_count, free_bytes, 1, max_cap_share)):
         payload_bytes = max(int(plan.payload_bytes / relay_factor), min(payload_bytes, MIN_RELAYED_PAYLOAD_BYTES))
     while payload_bytes >= MIN_SLICE_BYTES:
         plan = _select_topology(config, group_count, payload_bytes, relay_factor)
@@ -346,14 +348,21 @@ def _fit_exchange(
 
 
 def plan_exchange(
-    config: RunConfig, body_bytes: int, node_count: int, relay_factor: float = 1.0, version: int = GENESIS_VERSION
+    config: RunConfig,
+    body_bytes: int,
+    node_count: int,
+    relay_factor: float = 1.0,
+    version: int = GENESIS_VERSION,
+    is_mostly_public: bool = True,
 ) -> ExchangePlan:
     """Return the exchange of an era of `node_count` nodes. If nothing fits the cap, return the smallest one."""
-    mesh = config.mesh
+    mesh, max_cap_share = config.mesh, MAX_PAYLOAD_CAP_SHARES[version]
+    if not is_mostly_public and node_count >= MIN_SCARCE_PUBLIC_NODE_COUNT:
+        max_cap_share *= SCARCE_PUBLIC_PAYLOAD_SHARE
     free_bytes = _compute_cap_bytes(config) - sum(list_control_bytes(node_count, body_bytes).values())
     group_count = min(_count_groups(node_count, mesh), max(mesh.max_fan_in**2, mesh.max_direct_group_count))
     while group_count:
-        if plan := _fit_exchange(config, group_count, free_bytes, relay_factor, version):
+        if plan := _fit_exchange(config, group_count, free_bytes, relay_factor, max_cap_share):
             spare_bytes = (free_bytes - plan.max_traffic_bytes + estimate_aggregator_bytes(node_count)) // 3
             return replace(plan, spare_bytes=min(spare_bytes, plan.max_upload_bytes))
         group_count //= 2

@@ -40,7 +40,6 @@ def test_long_tasks_behind_nat_do_not_stall_the_mesh(long_task_simulation):
     assert {violation.invariant for violation in long_task_simulation.monitor.records.violations} <= {"traffic"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P5: path upkeep fills the public nodes' windows")
 def test_long_tasks_behind_nat_keep_the_cap_and_merge_their_updates(long_task_simulation):
     monitor = long_task_simulation.monitor
     assert monitor.records.violations == monitor.judge_progress().failures == []
