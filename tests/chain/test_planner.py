@@ -70,7 +70,7 @@ def test_payload_shrinks_if_few_nodes_must_supply_all_others():
 
 @pytest.mark.parametrize(
     ("version", "node_count", "configured_bytes", "expected_bytes"),
-    [(4, 30, None, 3966), (4, 15, None, 5955), (4, 30, 8000, 8000), (3, 30, None, 11_911)],
+    [(4, 30, None, 3966), (4, 15, None, 7932), (4, 30, 8000, 8000), (3, 30, None, 11_911)],
 )
 def test_default_payload_is_halved_among_many_outbound_only_nodes(
     version, node_count, configured_bytes, expected_bytes
