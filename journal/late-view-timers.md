@@ -7,7 +7,7 @@ three views by their own timers. The epoch took 63 s, in which the others kept p
 home links, that wait took 95 s.
 
 **Fix.** An aggregator that has held the timeouts of over a third for one usual epoch broadcasts them. A node that has not reached the
-last view of that round opens it. Seed 22 then had 64 instead of 82 kB, together with [fewer repeated votes](repeated-votes.md).
+last view of that round opens it. Seed 22 then had 64 to 72 instead of 82 kB, together with [fewer repeated votes](repeated-votes.md).
 
 Signing the timeout at once was rejected without a measurement: the last view's block can evict absent nodes, and the default block cannot.
 

@@ -8,7 +8,7 @@ during the long empty epochs, so the groups merged nothing until their residuals
 **Fix.** Only a task of an open epoch needs that evidence. In four simulated seeds, whole blocks resumed at epochs 7, 7, 9 and 7
 instead of 10, 10, 10 and 9.
 
-**Cost.** A node that is cut off finishes its replays in vain. None of their results is signed. Seed 22 of `outage` now exceeds
-the cap by 0.8% in one window, for an untraced reason, and is an expected failure. The fix stays, because stopped training is worse.
+**Cost.** A node that is cut off finishes its replays in vain. None of their results is signed. Seed 22 of `outage` then exceeded
+the cap by 0.8% in one window, through [late view timers](late-view-timers.md).
 
 **Test.** That scenario, in `tests/testbed/simulator/test_timeline.py`.

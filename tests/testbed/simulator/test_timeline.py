@@ -94,7 +94,7 @@ def test_regression_scenario_keeps_the_promises_and_progress(name, capsys, reque
     failures = list_regression_failures(capsys, name)
     if name == "uneven-links-with-joiners":
         assert failures <= {"traffic"}
-        for seed in range(33, 41):  # Whether a seed exceeds the cap changes with every block hash.
+        for seed in (*range(41, 60), *range(33, 41)):  # About one in five exceeds the cap; block hashes decide which.
             failures = failures or list_regression_failures(capsys, name, f"--seed={seed}") & {"traffic"}
         request.applymarker(pytest.mark.xfail(strict=True, reason="P5: a round fails while newcomers download"))
     assert failures == set()
