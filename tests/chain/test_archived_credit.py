@@ -11,7 +11,7 @@ from loom_mesh.chain.archived_credit import archive_open_tasks, iterate_owned_ta
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
 from loom_mesh.chain.records import RemoveKey, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import Absentee, ChainState, MergedResult, RetainedTask
+from loom_mesh.chain.state import Absentee, Ban, ChainState, MergedResult, RetainedTask
 from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import find_change_start
 from loom_mesh.membership.claims import TaskResult
@@ -128,8 +128,12 @@ def test_late_proof_needs_the_change_hash_and_an_unbanned_owner(create_chain):
         {"signature": b""},
     ]
     assert chain.is_accepted(proof) and not any(chain.is_accepted(replace(proof, **change)) for change in changes)
-    chain.append_block(steer_chain(chain, RemoveKey(proof.key_hash)))
+    state = chain.state
+    chain.state = replace(state, banned={0: Ban("equivocation", state.epoch)})
     assert get_credit(chain.append_block(proof), public_key) == 0
+    chain.state = state
+    chain.append_block(steer_chain(chain, RemoveKey(proof.key_hash)))
+    assert get_credit(chain.append_block(proof), public_key) == TASK_COUNT
 
 
 def test_archive_of_the_largest_run_fits_a_client(chain):
@@ -150,3 +154,15 @@ def test_archive_of_the_largest_run_fits_a_client(chain):
         state = archive_open_tasks(chain.genesis.run_id, replace(state, absentees=absentees, merged_results=results))
     assert sum(len(epochs) for _, epochs in iterate_owned_tasks(state, hash_public_key(b"14000"))) == 32
     assert len(msgspec.msgpack.encode(state.archived_tasks)) * 50_000 / len(epochs) < MAX_STATE_BYTES / 5
+
+
+def test_successor_credits_the_open_tasks_of_a_removed_key(create_chain, request):
+    chain, public_key, results = start_chain(create_chain)
+    append_blocks(chain, 30)
+    chain.append_block(steer_chain(chain, RemoveKey(hash_public_key(public_key))))
+    migrate_chain(chain, chain.keys[1:])
+    (proof,) = iterate_late_proofs(chain.state, public_key, results)
+    state = chain.append_block(proof)
+    reason = "an expired account does not record whether its ban was a removal"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert get_credit(state, public_key) == TASK_COUNT

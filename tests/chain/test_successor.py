@@ -140,7 +140,7 @@ class RunModel:
                 values = msgspec.structs.asdict(change)
                 controls = replace(controls, **{name: value for name, value in values.items() if value is not None})
             elif isinstance(change, RemoveKey):
-                self.accounts[change.key_hash] = 0, True  # A ban forfeits open credit, so it is not compared.
+                self.accounts[change.key_hash] = self.accounts[change.key_hash][0], True
             else:
                 self.steering_key = key
         self.controls[self.epoch + self.depth] = controls
@@ -151,9 +151,7 @@ class RunModel:
         assert chain.state.controls == self.controls[self.epoch + self.depth]
         assert [item.change for item in chain.state.pending_steering] == [change for _, change, _ in self.schedule]
         accounts = inherit_current_run(chain.genesis, chain.state).predecessor.accounts
-        assert {
-            item.key_hash: (item.credit * (not item.is_banned), item.is_banned) for item in accounts
-        } == self.accounts
+        assert {item.key_hash: (item.credit, item.is_banned) for item in accounts} == self.accounts
 
 
 def draw_change(generator, keys, new_key):

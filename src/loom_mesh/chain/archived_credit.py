@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
 from loom_mesh.chain.records import KEY_HASH_BYTES, RUN_PREFIX_BYTES, ArchivedTasks, LateProof
-from loom_mesh.chain.retained_credit import get_key_hash, list_displaced_keys, list_uncredited_epochs
+from loom_mesh.chain.retained_credit import get_key_hash, list_creditable_epochs, list_displaced_keys
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import verify_update_signature
@@ -89,8 +89,8 @@ def archive_open_tasks(run_id: bytes, state: ChainState, settled_tasks: Containe
     """Archive every uncredited task of a run that gets no further block. A second call changes nothing."""
     tasks = list(_iterate_retained_tasks(state, state.absentees))
     for period in state.credit_periods:
-        for node_id in filter(lambda node_id: node_id not in state.banned, period.members):
-            epochs = list_uncredited_epochs(period, node_id)
+        for node_id in period.members:
+            epochs = list_creditable_epochs(state, period, node_id)
             tasks += ((get_key_hash(state, node_id), period.group, epoch) for epoch in epochs)
     open_tasks = (task for task in tasks if task not in settled_tasks)
     return replace(_archive_tasks(run_id, state, open_tasks), absentees={}, merged_results={})

@@ -211,14 +211,14 @@ class StateEditor:
             self._credit_period(add_proved_epochs(period, proof, result))
         if tasks:
             self._state = mark_credited_tasks(self._state, node_id, tasks)
-            self._registry.add_credit(node_id, len(tasks))
+            self._registry.add_credit(node_id, (task.epoch for task in tasks))
         return True
 
     def _credit_period(self, updated: CreditPeriod) -> None:
         period = self._periods[updated.group, updated.last_epoch]
         self._periods[updated.group, updated.last_epoch] = updated
         for node_id, previous_mask, mask in zip(period.members, period.credited, updated.credited, strict=True):
-            self._registry.add_credit(node_id, (mask ^ previous_mask).bit_count())
+            self._registry.add_credit(node_id, select_members(mask ^ previous_mask, period.epochs))
 
     def _apply_equivocation(self, evidence: Equivocation) -> bool:
         return (

@@ -138,14 +138,13 @@ class RegistryEditor:
         self._departures.append((assignment, departure))
         return True
 
-    def add_credit(self, node_id: int, update_count: int) -> None:
-        if node_id not in self.banned:
-            self._credits[node_id] += update_count
+    def add_credit(self, node_id: int, epochs: Iterable[int]) -> None:
+        self._credits[node_id] += sum(self._state.is_creditable(self.banned.get(node_id), epoch) for epoch in epochs)
 
     def add_key_credit(self, key_hash: bytes, update_count: int) -> None:
-        """The key's account may have expired."""
+        """The key's account may have expired. No task after a ban is archived, so these count as epoch 0."""
         if (node_id := self._find_account(key_hash)) is not None:
-            self.add_credit(node_id, update_count)
+            self.add_credit(node_id, [0] * update_count)
         for account in self._expired_accounts.get(key_hash[0], ()):
             if account.key_hash == key_hash and not account.is_banned:
                 self._replace_expired_account(key_hash, replace(account, credit=account.credit + update_count))

@@ -39,6 +39,12 @@ def list_uncredited_epochs(period: CreditPeriod, node_id: int | None) -> list[in
     return [epoch for index, epoch in enumerate(period.epochs) if not mask >> index & 1]
 
 
+def list_creditable_epochs(state: ChainState, period: CreditPeriod, node_id: int) -> list[int]:
+    """Return the uncredited epochs that no ban in `state` voids."""
+    ban = state.banned.get(node_id)
+    return [epoch for epoch in list_uncredited_epochs(period, node_id) if state.is_creditable(ban, epoch)]
+
+
 def _select_nodes(state: ChainState, miss_limit: int) -> set[int]:
     """Return the registered nodes with fewer than `miss_limit` misses."""
     return set(state.registry) - {node for node, count in state.missed_heartbeats.items() if count >= miss_limit}
@@ -51,7 +57,7 @@ def _iterate_expired_tasks(
     kept = {(period.group, period.first_epoch) for period in periods}
     for earlier, period in zip(parent.credit_periods, state.credit_periods, strict=True):
         for node_id in () if (period.group, period.first_epoch) in kept else period.members:
-            for epoch in () if node_id in state.banned else list_uncredited_epochs(earlier, node_id):
+            for epoch in list_creditable_epochs(state, earlier, node_id):
                 is_credited = epoch not in list_uncredited_epochs(period, node_id)
                 yield node_id, RetainedTask(epoch, period.group, CLAIM_BLOCK_COUNT, is_credited)
 

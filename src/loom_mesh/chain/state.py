@@ -384,6 +384,10 @@ class ChainState(Record, frozen=True, dict=True):
         """Return whether the nodes that hold their share of the old ledger are a quorum of `registry_size`."""
         return self._history_holder_count >= compute_quorum(registry_size)
 
+    def is_creditable(self, ban: Ban | None, epoch: int) -> bool:
+        """Return whether a task of `epoch` earns credit. A removal proves no fault, so it voids no earlier task."""
+        return ban is None or (self.has_protocol_2 and ban.offence == "removal" and epoch <= ban.epoch)
+
     def has_public_key(self, public_key: bytes) -> bool:
         return public_key in self._account_index
 

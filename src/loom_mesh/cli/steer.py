@@ -190,6 +190,8 @@ def _describe_side_effects(parent: ChainState, state: ChainState, steering: Stee
         names = {item.key_hash: "an unregistered account" for item in list_all_accounts(parent)}
         names |= {hash_public_key(item.identity.public_key): repr(item.identity.name) for item in state.accounts}
         fields.append(("Removes", names.get(change.key_hash, "a key without an account, which then cannot join")))
+        if len(state.registry) <= MIN_REGISTRY_SIZE and not state.banned.keys().isdisjoint(state.registry):
+            fields.append(("Problem", "a banned node stays registered and keeps its vote until one more node joins"))
     return fields
 
 

@@ -13,7 +13,7 @@ from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.credit import locate_attempt
 from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, ExpiredAccount, Identity, Upgrade, hash_public_key
-from loom_mesh.chain.retained_credit import get_key_hash, list_uncredited_epochs
+from loom_mesh.chain.retained_credit import get_key_hash, list_creditable_epochs
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.crypto.hashing import DIGEST_BYTES
@@ -165,6 +165,8 @@ def _list_settled_tasks(state: ChainState) -> list[tuple[int, int, int]]:
     for period in () if state.is_finished else state.credit_periods:
         if not period.key or locate_attempt(period, state.epoch)[0] < 1:
             for node_id in period.members:
-                if has_credit.get(node_id, True) and node_id not in state.banned:
-                    tasks += ((node_id, period.group, epoch) for epoch in list_uncredited_epochs(period, node_id))
+                if has_credit.get(node_id, True):
+                    tasks += (
+                        (node_id, period.group, epoch) for epoch in list_creditable_epochs(state, period, node_id)
+                    )
     return tasks

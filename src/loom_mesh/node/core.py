@@ -50,6 +50,7 @@ from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
+from loom_mesh.membership.banned_senders import BannedSenderFilter
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.machine import Membership, MembershipLog, TrainingEnded, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant
@@ -191,6 +192,7 @@ class NodeCore:
         )
         self._window = TrafficWindow(self.outbox, environment.transport.budget, self.local.plan, self.tip.state.epoch)
         self._ignored_keys: set[bytes] = set()  # Of the accounts that have sent an invalid signature.
+        self._banned_senders = BannedSenderFilter()
         self._latest_reception = self.outbox.time(), 0  # When the count of received bytes last changed, and that count.
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self._assembler: BlockAssembler | None = None
@@ -449,7 +451,8 @@ class NodeCore:
         ):
             return
         message = decode_message(payload)
-        if sender in state.banned and sender not in state.registry:
+        is_excluded = sender in state.banned and sender not in state.registry
+        if is_excluded and sender is not None and not self._banned_senders.is_allowed(state, sender, message):
             if isinstance(message, Poll):  # It may have been offline during its ban.
                 self._tickets.send_refusal(peer)
             return

@@ -174,7 +174,9 @@ class StatusReporter:
             if not (self._settings.ticket or local.state.find_expired_account(hash_public_key(local.key.public_key))):
                 return "this key is not in the registry and has no ticket, so the node only observes"
             return f"this node cannot join: {reason}; ask the run's operator"
-        if phase in ("finished", "banned") or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
+        if phase == "banned":
+            return "this node is banned; ask the run's operator"
+        if phase == "finished" or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
             return None
         if data_error:
             return f"this node cannot apply or vote on a block without the training data; {DATA_ADVICE}"
