@@ -9,3 +9,6 @@ client's epoch. A request for a delta had no timeout at all while its replay lac
 A request for a delta fails once peers supply neither the delta nor what the replay needs.
 
 **Tests.** `tests/api/test_old_epoch_requests.py`.
+
+**Not reproduced.** The 240 s did not recur. With one lost entry and one restored node, real processes answered 503 after 60 and 87 s
+before the fix, and after 69 s with it. Both causes come from the code, and only the unit tests show them.
