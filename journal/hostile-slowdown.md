@@ -9,9 +9,9 @@ an eighth of those that it asked for, so the chain could outrun its downloads ag
 
 **Fix.** Each server has its own bucket, which refills only while it is one of the scarce servers.
 
-**Bound.** Only one of at most two public nodes, or a member of a registry of under four, is heard. Each such identity can slow 64 epochs plus
+**Bound.** Only [a scarce server](few-public-nodes-outrun.md) is heard. Each such identity can slow 64 epochs plus
 those of one snapshot, and then an eighth of all. A slow epoch lasts four deltas on the planned uplink or 1 s, and at most 1.75 usual epochs.
 
-**Cost.** Two servers that ask at different times can slow a quarter of the epochs.
+**Cost.** Servers that ask at different times can each slow an eighth of the epochs.
 
 **Test.** `tests/sync/test_hostile_slowdown.py`.

@@ -5,6 +5,7 @@ import pytest
 from loom_mesh.network.chunks import ChunkRequest
 from loom_mesh.sync import weights
 from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.emulation.routing import AddressShares
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -46,6 +47,20 @@ def test_sole_public_node_serves_two_newcomers_behind_symmetric_nats():
         simulation.issue_ticket(host)
         simulation.start_process(host)
     assert count_epochs_until_registered(simulation, 50) < 50
+
+
+def test_three_public_nodes_with_a_slow_and_a_hostile_one_serve_newcomers_behind_symmetric_nats():
+    simulation = Simulation(create_small_config(node_count=8, outbound_only_fraction=5 / 8))
+    assert simulation.run_to_epoch(30)
+    hostile, slow, _ = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    simulation.replace_adversary(hostile, AdversaryConfig(("withhold_data",)))
+    slow.link.uplink_bytes_per_second *= 0.4
+    simulation._addresses._shares = AddressShares(1, 0, 0, 0)
+    for _ in range(2):
+        host = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, True))
+        simulation.issue_ticket(host)
+        simulation.start_process(host)
+    assert count_epochs_until_registered(simulation, 90) < 90
 
 
 @pytest.fixture(scope="module")

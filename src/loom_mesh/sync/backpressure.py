@@ -1,4 +1,4 @@
-"""Lengthens the epochs while a peer that only one or two nodes can serve stays behind.
+"""Lengthens the epochs while a peer that only a few nodes can serve stays behind.
 
 A chain that grows as fast as those nodes can send would outrun every download. Only they see the requests, so they
 ask the registry to delay its commit votes.
@@ -20,6 +20,7 @@ from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS, insert_bounded
 from loom_mesh.sync.streams import Stream
 
 MAX_SERVER_COUNT = 2
+MAX_MINORITY_SERVER_COUNT = 8  # They relay for all other nodes, and some may be slow or hostile.
 MAX_NODE_COUNT = 64  # Each registered node gets every SlowdownRequest.
 MIN_DOWNLOAD_EPOCHS = 12  # A shorter catch-up slows nothing.
 MAX_IDLE_EPOCHS = 8  # Between two requests of one catch-up.
@@ -41,7 +42,8 @@ class _Slowdown:
 
 def _is_scarce_server(state: ChainState, node_id: int | None) -> bool:
     servers = state.registry if len(state.registry) < MIN_REGISTRY_SIZE else state.roster.public_nodes
-    is_scarce = len(state.registry) < MIN_REGISTRY_SIZE or len(servers) <= MAX_SERVER_COUNT
+    max_count = MAX_MINORITY_SERVER_COUNT if 2 * len(servers) < len(state.registry) else MAX_SERVER_COUNT
+    is_scarce = len(state.registry) < MIN_REGISTRY_SIZE or len(servers) <= max_count
     return is_scarce and len(state.registry) <= MAX_NODE_COUNT and node_id in servers
 
 
