@@ -331,6 +331,13 @@ def test_slow_mirror_gives_way_to_a_faster_one(clock, fast_seconds):
     assert 0 < slow_total <= 0.2 * fast_total
 
 
+def test_one_slow_read_tries_no_other_mirror(clock):
+    store, locations = file_store.ReplicatedStore(["http://127.0.0.1/0", "http://127.0.0.1/1"]), set()
+    for seconds in [0.1] * 10 + [2] + [0.1] * 10:
+        store.read_verified(lambda mirror, seconds=seconds: (locations.add(mirror.location), clock.sleep(seconds)))
+    assert locations == {store.location}
+
+
 def test_first_mirror_is_kept_while_it_is_fast(clock):
     assert measure_reads(clock, [0.3, 0.1])[1] == 0
 

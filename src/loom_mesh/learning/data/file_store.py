@@ -25,7 +25,8 @@ MIN_HTTP_BYTES_PER_SECOND = 10_000
 MIN_BACKOFF_SECONDS = 0.25
 MAX_BACKOFF_SECONDS = 30.0
 MAX_RETRY_AFTER_SECONDS = 600.0
-SLOW_READ_SECONDS = 0.5  # After a longer read, the other mirrors get their turn.
+SLOW_READ_SECONDS = 0.5  # While a mirror's reads average longer, the other mirrors get their turn.
+READ_SAMPLE_WEIGHT = 1 / 8
 RETRY_TIMEOUT_SECONDS = 3.0  # A read starts no further attempt after this time.
 
 Result = TypeVar("Result")
@@ -117,6 +118,7 @@ class _Backoff:
         self.failure_time = -math.inf  # Of the latest read, if it failed.
         self._delay_seconds, self._retry_time, self._message = 0.0, -math.inf, ""
         self._is_temporary = False
+        self._mean_read_seconds, self._sample_time = 0.0, -math.inf
 
     def attempt_read(self, read_data: Callable[[], Result]) -> Result:
         start_time = time.monotonic()
@@ -127,10 +129,19 @@ class _Backoff:
                 self._record_failure(error, start_time)
             else:
                 self._delay_seconds, self.failure_time = 0.0, -math.inf
-                if (end_time := time.monotonic()) - start_time > SLOW_READ_SECONDS:
-                    self.slow_end_time = max(self.slow_end_time, _compute_demotion_end(start_time, end_time))
+                self._record_duration(start_time)
                 return result
         raise DataUnavailableError(self._message, max(0.0, self._retry_time - time.monotonic()), self._is_temporary)
+
+    def _record_duration(self, start_time: float) -> None:
+        """Reads that overlap count once."""
+        with self._lock:
+            end_time = time.monotonic()
+            if start_time >= self._sample_time:
+                self._mean_read_seconds += READ_SAMPLE_WEIGHT * (end_time - start_time - self._mean_read_seconds)
+                self._sample_time = end_time
+            if min(self._mean_read_seconds, end_time - start_time) > SLOW_READ_SECONDS:
+                self.slow_end_time = max(self.slow_end_time, _compute_demotion_end(start_time, end_time))
 
     def _record_failure(self, error: Exception, start_time: float) -> None:
         with self._lock:
