@@ -48,8 +48,9 @@ async def fetch_epochs(simulation, core, epochs):
     """Fetch each entry and delta as the HTTP API does. Virtual time advances only between steps of the replay."""
 
     def fetch_epoch(epoch, needs_delta):
-        core.fetch_epoch(epoch, needs_delta)
+        may_wait = core.fetch_epoch(epoch, needs_delta)
         simulation.advance_time(1)
+        return may_wait
 
     restorer = restoration.DeltaRestorer(core.archive, HashLearner(simulation.config.checkpoint_bytes), fetch_epoch)
     for epoch in epochs:

@@ -89,7 +89,7 @@ class DeltaRestorer:
 
     def _fetch_inputs(self, entry: LedgerEntry, missing_epoch: int) -> bool:
         """Return False if peers supply neither the delta of `entry` nor `missing_epoch`, which the replay needs."""
-        return self._fetch_epoch(entry.block.epoch, True) | self._fetch_epoch(missing_epoch, False)
+        return self._fetch_epoch(missing_epoch, False) or self._fetch_epoch(entry.block.epoch, True)
 
     async def _run_replay_step(self, entry: LedgerEntry) -> bool:
         """A failed replay ends the request only if no peer can supply the delta."""
