@@ -11,7 +11,7 @@ checkpoints was rejected, because each needs a download of the model or hundreds
 
 A tester found that the first version asked only after a start, so a suspended node missed the alarm.
 
-**Cost.** Two queries per epoch after a start, for 6 to 48 epochs. The reports are unverifiable. If a tenth of the members lie, they
+**Cost.** Two queries per epoch after a start, for 6 to 48 epochs. A survey without any answer is repeated with backoff. The reports are unverifiable. If a tenth of the members lie, they
 cause or hide one node's alarm with probability 3e-4 per start (calculated), or more if few members evaluate the loss.
 
 **Tests.** `tests/api/test_loss_baseline.py`, and `test_newcomer_detects_an_earlier_mild_divergence` in `tests/api/test_monitor.py`.

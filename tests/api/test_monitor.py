@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import math
 import time
 from types import SimpleNamespace
@@ -154,7 +155,7 @@ def test_newcomer_detects_an_earlier_mild_divergence(create_stored_chain, monkey
     monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)
 
     async def get_alarms(*surveys):
-        monitor = Monitor(chain, chain.learner, iter(surveys).__next__)
+        monitor = Monitor(chain, chain.learner, itertools.chain(surveys, itertools.repeat([])).__next__)
         async with monitor.follow_tip(1), asyncio.timeout(60):
             while not (monitor._losses and (chain.archive.read_value(BASELINE_KEY, dict) or {}).get("is_complete")):
                 await asyncio.sleep(0.01)
@@ -317,7 +318,9 @@ def test_suspended_node_asks_its_peers_for_the_losses_that_it_missed(create_stor
     monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)
 
     async def wait_for_alarm():
-        monitor = Monitor(chain, chain.learner, lambda: [LossReport(0, 2.0, 0, 1)])
+        monitor = Monitor(
+            chain, chain.learner, itertools.chain([[]], itertools.repeat([LossReport(0, 2.0, 0, 1)])).__next__
+        )  # The first fails.
         async with monitor.follow_tip(1), asyncio.timeout(60):
             while not (monitor._baseline and monitor._baseline.is_complete):
                 await asyncio.sleep(0.01)

@@ -11,6 +11,14 @@ from loom_mesh.node.runtime import NodeComponents, run_node
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 
 
+class ConstantLossLearner(HashLearner):
+    def get_weights(self, checkpoint):
+        return {}
+
+    def compute_validation_loss(self, weights, sequence_count=0):
+        return 3.0
+
+
 class DamagingCore(NodeCore):
     """The store reports damage in the process's first departure."""
 
@@ -24,7 +32,9 @@ class DamagingCore(NodeCore):
 
 
 if __name__ == "__main__":
-    options = NodeOptions(Path(sys.argv[1]), api_address=("127.0.0.1", 0))
+    options = NodeOptions(
+        Path(sys.argv[1]), api_address=("127.0.0.1", 0), loss_interval_epochs=int("--evaluate" in sys.argv)
+    )
     genesis = read_genesis(DataDirectory(options.data_directory))
     create_core = DamagingCore if "--damage-on-departure" in sys.argv else NodeCore
-    run_node(options, NodeComponents(learner=HashLearner(20_000), create_core=create_core))
+    run_node(options, NodeComponents(learner=ConstantLossLearner(20_000), create_core=create_core))

@@ -15,6 +15,9 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from loom_mesh.api.http_client import fetch_json
+from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.crypto.keys import NodeKey
@@ -158,6 +161,24 @@ def test_ipv6_mesh_resumes_after_all_nodes_are_killed(nodes):
         node.start_process()
     nodes[1].wait_for_epoch(latest_epoch + 1)
     assert_first_node_trains_and_votes(nodes)
+
+
+def test_node_raises_the_divergence_alarm_from_the_loss_of_a_peer(nodes):
+    nodes[1].stop_process()
+    with nodes[1].directory.open_store() as store:
+        store.write_batch({BASELINE_KEY: msgspec.msgpack.encode(LossBaseline(0, 2.0, 0, is_complete=True))})
+    nodes[1].start_process()
+    nodes[1].wait_for_epoch(nodes[0].get_latest_epoch() + 3)
+    nodes[0].stop_process()
+    nodes[0].command.append("--evaluate")
+    nodes[0].start_process()
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while len(events := nodes[0].read_events("started")) < 2 or not (
+        alarm := fetch_json(events[-1]["api_url"], "/v1/status", NodeStatus).training.alarms.get("divergence")
+    ):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    assert "from 2.000 to 3.000" in alarm
 
 
 def test_data_directory_is_exclusive_and_signals_stop_a_node_cleanly(nodes):

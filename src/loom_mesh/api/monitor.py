@@ -86,6 +86,7 @@ class Monitor:
             for task in filter(None, [sampling_task, self._curve_task]):
                 task.cancel()
             self._executor.shutdown(wait=False, cancel_futures=True)
+            await asyncio.wait([sampling_task])
 
     def get_status(self) -> NodeStatus:
         status, state = self.node.get_status(), self.node.tip.state
@@ -184,11 +185,15 @@ class Monitor:
             self._missed_epochs.set()
         else:
             await self._store_baseline(self._baseline.add_reports([]))
+        retry_seconds = SURVEY_INTERVAL_SECONDS
         while await self._missed_epochs.wait():
             self._missed_epochs.clear()
             while (reports := self._survey_losses()) is None:
                 await asyncio.sleep(max(SURVEY_INTERVAL_SECONDS, self.node.get_status().epoch_seconds))
             await self._store_baseline(self._baseline.add_reports(reports))
+            if not reports:  # The queries may have been lost, or no peer has a baseline yet.
+                retry_seconds *= 2
+                asyncio.get_running_loop().call_later(retry_seconds, self._missed_epochs.set)
 
     def _add_sample(self, sample: _Sample) -> None:
         """A stall that has ended says nothing about the current rate."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.checkpoints import Tip, compute_weights_root
 from loom_mesh.chain.genesis import Genesis
@@ -22,7 +23,7 @@ from loom_mesh.cli.node_files import store_known_peers
 from loom_mesh.cli.options import add_checkpoint_option, add_training_options, parse_path
 from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.cli.steering_changes import describe_change, describe_steering
-from loom_mesh.cli.successor_genesis import derive_genesis, load_first_checkpoint
+from loom_mesh.cli.successor_genesis import derive_genesis, find_inherited_loss, load_first_checkpoint
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
@@ -248,7 +249,7 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
             "missed migrations by release 0.2.0, follow each genesis-ID.json of a migrated node in turn"
         )
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
-    checkpoint, last_epoch = None, 0
+    checkpoint, last_epoch, lowest_loss = None, 0, None
     if predecessor.run_id in runs:
         trusted_checkpoint = predecessor.epoch, predecessor.block_hash
         with (
@@ -257,9 +258,14 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
         ):
             last_epoch = run.read_latest_epoch()
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
+            lowest_loss = find_inherited_loss(run, successor.config, predecessor)
     if checkpoint and compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes) != predecessor.weights_root:
         raise ChainError(predecessor.epoch, f"{arguments.genesis} starts from other weights than this epoch's")
     _switch_run(source, successor, learner, checkpoint, last_epoch)
+    if lowest_loss and not predecessor.lowest_loss:  # The migrating node has not evaluated the loss.
+        with directory.open_store() as store:
+            baseline = LossBaseline(0, lowest_loss, 0, is_complete=True)
+            Archive(ChainRules(successor), store).write_values({BASELINE_KEY: baseline})
 
 
 def _switch_run(

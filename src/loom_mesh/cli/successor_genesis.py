@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from loom_mesh.api.loss_baseline import find_lowest_loss
+from loom_mesh.api.loss_baseline import find_lowest_loss, read_baseline
 from loom_mesh.audit.ledger import add_late_credit, load_verified_state, load_verified_tip
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis, Member, Predecessor, create_genesis
@@ -38,13 +38,13 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     """
     epoch = select_epoch(run, None)
     if isinstance(run, ReleasedRun):
-        inheritance, lowest_loss = inherit_released_run(run.genesis, run.load_ledger(epoch)), None
+        inheritance = inherit_released_run(run.genesis, run.load_ledger(epoch))
     else:
         last_state = add_late_credit(run, load_verified_state(run, epoch))
-        inheritance, lowest_loss = inherit_current_run(run.rules.genesis, last_state), find_lowest_loss(run, last_state)
+        inheritance = inherit_current_run(run.rules.genesis, last_state)
         epoch_count = count_trained_epochs(last_state, functools.partial(load_verified_state, run))
         inheritance = inheritance._replace(state=replace(inheritance.state, trained_epoch_count=epoch_count))
-    members, old_data = inheritance.members, inheritance.config.data
+    members = inheritance.members
     if not epoch and isinstance(run, Archive) and run.rules.genesis.predecessor:
         members = list(run.rules.genesis.members)  # The previous migration has chosen them.
     if arguments.members:
@@ -61,7 +61,7 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     if len(members) < len(old_members) and not arguments.config:  # Fewer founders may not fill the old groups.
         config = replace(config, mesh=replace(config.mesh, group_count=None))
     predecessor = replace(predecessor, state=state)
-    if lowest_loss and has_same_content(config.data, old_data) and not predecessor.adoption:
+    if lowest_loss := find_inherited_loss(run, config, predecessor):
         predecessor = replace(predecessor, lowest_loss=lowest_loss)
     genesis = create_genesis(config, state.authority.admission_key, members, b"", predecessor=predecessor)
     if arguments.config:  # A migration with the old settings ends a halt, so it is never refused.
@@ -79,6 +79,14 @@ def count_trained_epochs(state: ChainState, read_state: Callable[[int], ChainSta
                 break
             epoch_count -= 1
     return epoch_count
+
+
+def find_inherited_loss(run: Archive | ReleasedRun, config: RunConfig, predecessor: Predecessor) -> float | None:
+    """Return the lowest loss that `run` records, if the successor has the same validation data and weights."""
+    if isinstance(run, ReleasedRun) or predecessor.adoption or read_baseline(run) is None:
+        return None
+    is_comparable = has_same_content(config.data, run.rules.genesis.config.data)
+    return find_lowest_loss(run, load_verified_state(run, predecessor.epoch)) if is_comparable else None
 
 
 def _read_config(path: Path, old: RunConfig, member_count: int, data_location: DataLocations) -> RunConfig:

@@ -469,7 +469,8 @@ class Membership:
         state = self._get_pending_state()
         editor = StateEditor(local.rules.genesis, local.rules.scheme, state)
         for operation in sort_by_priority(state, operations):
-            is_selected = is_reporter or not isinstance(operation, Equivocation | Forgery)
+            is_own = local.node_id is not None and _is_forwarded(local.state, operation, local.node_id)
+            is_selected = is_reporter or is_own or not isinstance(operation, Equivocation | Forgery | LateProof)
             if is_selected and editor.apply_operation(operation) and operation not in self._sent:
                 self._send_message(self._select_leaders(operation, local.state), Submission(operation))
 
