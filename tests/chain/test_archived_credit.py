@@ -80,10 +80,31 @@ def test_successor_credits_the_tasks_of_an_absent_key(create_chain, migration_co
 
 
 def test_task_that_a_migration_has_credited_cannot_be_proved_again(create_chain):
-    chain, public_key, results = start_chain(create_chain)
+    chain, _, results = start_chain(create_chain)
     migrate_chain(chain)
+    public_key = chain.keys[1].public_key
     assert get_credit(chain.state, public_key) >= TASK_COUNT
     assert not any(iterate_late_proofs(chain.state, public_key, results))
+
+
+@pytest.mark.parametrize("node_id", [0, 1], ids=["departed", "silent"])
+def test_migration_credits_an_absent_member_only_with_its_proof(create_chain, node_id):
+    chain, _, results = start_chain(create_chain)
+    chain.append_block(chain.create_attendance(absent=[1]))
+    assert 1 in chain.state.missed_heartbeats
+    migrate_chain(chain)
+    public_key = chain.keys[node_id].public_key
+    assert get_credit(chain.state, public_key) == 0
+    assert_proof_credits_once(chain, public_key, results)
+
+
+def test_migration_credits_no_task_after_a_crash_that_the_chain_has_not_noticed(create_chain, request):
+    chain, _, _ = start_chain(create_chain)
+    migrate_chain(chain)  # Node 1 has crashed after `TASK_COUNT` tasks, and no block holds its first miss yet.
+    credit = get_credit(chain.state, chain.keys[1].public_key)
+    reason = "a migration credits the open tasks of members without a miss unproven"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert credit <= TASK_COUNT
 
 
 def test_finished_run_credits_a_late_proof_once_across_a_migration(create_chain):

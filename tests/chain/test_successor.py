@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.accounts import list_all_accounts
+from loom_mesh.chain.archived_credit import list_owned_epochs
 from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
 from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
 from loom_mesh.chain.state import ChainState
@@ -150,8 +151,15 @@ class RunModel:
         assert chain.state.authority.steering_keys == (self.steering_key.public_key,)
         assert chain.state.controls == self.controls[self.epoch + self.depth]
         assert [item.change for item in chain.state.pending_steering] == [change for _, change, _ in self.schedule]
-        accounts = inherit_current_run(chain.genesis, chain.state).predecessor.accounts
-        assert {item.key_hash: (item.credit, item.is_banned) for item in accounts} == self.accounts
+        inheritance = inherit_current_run(chain.genesis, chain.state)
+        archive = inheritance.state.archived_tasks or ()  # Absent members have yet to prove these tasks.
+        assert {
+            item.key_hash: (
+                item.credit + sum(len(list_owned_epochs(tasks, item.key_hash)) for tasks in archive),
+                item.is_banned,
+            )
+            for item in inheritance.predecessor.accounts
+        } == self.accounts
 
 
 def draw_change(generator, keys, new_key):

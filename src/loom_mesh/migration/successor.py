@@ -154,13 +154,16 @@ def _relocate_steered_data(state: InheritedState, old: DataConfig, new: DataConf
 def _list_settled_tasks(state: ChainState) -> list[tuple[int, int, int]]:
     """Return the node id, group and epoch of the merged tasks whose receipts the old run can no longer finalize.
 
-    They are credited without a proof, except to the members that all recent receipts omit. Those must prove theirs.
+    They are credited without a proof, except to absent members and to those that all recent receipts omit. Those must
+    prove theirs, which protocol 1 does not allow.
     """
     has_credit: dict[int, bool] = {}
     for period in state.credit_periods:
         for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
             if epoch_mask or (period.key and locate_attempt(period, state.epoch)[0] > 0):
                 has_credit[node_id] = has_credit.get(node_id) or epoch_mask > 0
+    if state.has_protocol_2:  # A banned key cannot join the successor, and so could submit no proof.
+        has_credit |= dict.fromkeys({*state.missed_heartbeats, *state.removal_epochs} - state.banned.keys(), False)
     tasks: list[tuple[int, int, int]] = []
     for period in () if state.is_finished else state.credit_periods:
         if not period.key or locate_attempt(period, state.epoch)[0] < 1:
