@@ -1,9 +1,14 @@
+import itertools
+
 import pytest
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUNCHABLE
+from loom_mesh.chain.records import Kind
+from loom_mesh.network.messages import Contribution
 from loom_mesh.testbed.simulator.config import SimulationConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
@@ -47,3 +52,28 @@ def test_only_public_node_serves_more_than_the_chain_grows_with_the_payload_of_g
         lambda: not simulation.list_lagging_hosts(simulation.monitor.latest_state.epoch - 2), 60
     )
     assert simulation.monitor.latest_state.epoch <= 100
+
+
+def test_members_behind_symmetric_nats_vote_in_most_epochs_with_one_public_node():
+    def record_datagram(host, message_type, message, byte_count):
+        if isinstance(message, Contribution) and message.topic.kind in (Kind.PREPARE, Kind.COMMIT):
+            votes.add((host.index, message.topic.epoch))
+
+    simulation = Simulation(
+        create_small_config(node_count=16, outbound_only_fraction=15 / 16, symmetric_nat_fraction=0.2)
+    )
+    indices, votes = [host.index for host in simulation.hosts if host.link.addressing.is_symmetric], set()
+    simulation.monitor.record_datagram = record_datagram
+    assert len(indices) == 3 and simulation.run_to_epoch(45)
+    expected_votes = set(itertools.product(indices, range(26, 46)))
+    assert (vote_count := len(votes & expected_votes)) > 0.7 * len(expected_votes), vote_count
+
+
+def test_member_behind_a_symmetric_nat_repeats_a_subscription_that_its_only_source_has_lost():
+    simulation = Simulation(create_small_config(node_count=5, outbound_only_fraction=0.8, symmetric_nat_fraction=0.25))
+    assert simulation.run_to_epoch(20)
+    (host,) = (host for host in simulation.hosts if host.link.addressing.is_symmetric)
+    (source,) = host.process.core.consensus.broadcast.sources
+    broadcast = simulation.hosts[source].process.core.consensus.broadcast
+    del broadcast._subscribers[host.index]
+    assert simulation.run_to_epoch(26) and host.index in broadcast._subscribers

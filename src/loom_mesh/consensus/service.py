@@ -28,7 +28,7 @@ from loom_mesh.network.messages import (
 )
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.aggregation_tree import CONTRIBUTION_BYTES, FIRST_COPY_COUNT, AggregationTree
-from loom_mesh.overlay.broadcast import Broadcast, create_announcement, get_signed_content
+from loom_mesh.overlay.broadcast import SOURCE_COUNT, Broadcast, create_announcement, get_signed_content
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.ranking import rank_nodes
@@ -300,6 +300,9 @@ class ConsensusService:
             if attempt > self.instance.is_retrying_round():
                 self.broadcast.renew_subscription(attempt)
                 self._substitutes.handle_stall(self._local)
+            elif len(self.broadcast.sources) < SOURCE_COUNT and node_id not in self._aggregators.relays:
+                # The reply ends the epoch and counts as a delivery, and no other source would replace this one.
+                self.broadcast.renew_subscription(self._local.state.epoch)
             self._schedule_status(attempt + 1)
 
     def answer_signature_query(self, sender: int, query: SignatureQuery) -> None:

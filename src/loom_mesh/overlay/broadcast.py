@@ -117,7 +117,7 @@ class Broadcast:
 
     def renew_subscription(self, attempt: int) -> None:
         """Subscribe again to one source, which may have restarted and forgotten this node."""
-        self._send_subscriptions(self.sources[attempt % SOURCE_COUNT :][:1])
+        self._send_subscriptions(self.sources[attempt % min(SOURCE_COUNT, len(self.sources) or 1) :][:1])
 
     def estimate_quota(self, message_bytes: int) -> Quota:
         """Return the most that this node sends for one message, and that honest peers send to it."""

@@ -47,6 +47,16 @@ def _is_scarce_server(state: ChainState, node_id: int | None) -> bool:
     return is_scarce and len(state.registry) <= MAX_NODE_COUNT and node_id in servers
 
 
+def _has_overloaded_servers(state: ChainState) -> bool:
+    """Return whether one or two public nodes must each send every delta to several members behind symmetric NATs."""
+    servers = state.roster.public_nodes
+    is_scarce = 0 < len(servers) <= MAX_SERVER_COUNT and len(state.registry) <= MAX_NODE_COUNT
+    if not is_scarce or state.assignments[0].era.group_count == 1:
+        return False
+    dependent_count = sum(state.accounts[node_id].profile.reachability == OUTBOUND_ONLY for node_id in state.registry)
+    return dependent_count > len(servers)
+
+
 def _is_dependent_download(state: ChainState, peer: bytes, request: ChunkRequest) -> bool:
     node_id, key = state.find_node_id(peer), request.key
     if request.action == ChunkAction.CANCEL or (node_id in state.registry and key.index >= state.epoch):
@@ -94,8 +104,10 @@ class Backpressure:
             refill = TOKENS_PER_EPOCH * _is_scarce_server(local.state, server)  # Colluders could otherwise take turns.
             slowdown.token_count = min(self._max_token_count, slowdown.token_count + refill - is_charged)
             is_slow |= is_charged
-        if not is_slow:
+        if not (is_slow or _has_overloaded_servers(local.state)):
             return -math.inf
         transfer_seconds = TRANSFER_COUNT * self._layout.epoch_bytes / local.plan.uplink_bytes_per_second
-        seconds = min(max(transfer_seconds, MIN_SLOW_EPOCH_SECONDS), MAX_EPOCH_GROWTH * local.timing.epoch_seconds)
+        seconds = min(
+            max(transfer_seconds, is_slow * MIN_SLOW_EPOCH_SECONDS), MAX_EPOCH_GROWTH * local.timing.epoch_seconds
+        )
         return self._outbox.time() + seconds
