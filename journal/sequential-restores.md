@@ -6,11 +6,14 @@ voted again. Of 500 epochs, 217 were then on no disk, and no status had warned.
 **Cause.** Only a registration waited for [a quorum of holders](history-replicas.md#a-quorum-of-holders). A member that was still
 registered skipped the ledger and voted at once, so it looked recovered while its share arrived at two entries per epoch.
 
-**Fix.** Such a member withholds its recovery nonce until it holds its share, or the other holders are a quorum. It still declares
-that it lacks history, and its status says why it waits. Retired runs had the same gap for newcomers too, and now belong to the share.
+**Fix.** Such a member withholds its recovery nonce until it holds its share, or the other holders are a quorum. Its status
+says why it waits. Retired runs had the same gap for newcomers too, and now belong to the share.
 
 The chain does not enforce this, so it also works under protocol 1; a hostile node could misstate its share anyway. Making every
 restored member wait was rejected: one lost disk would leave a mesh of four without fault tolerance for the whole download.
+
+The first version still sent heartbeats and presences. A tester of the fix saw that departures then counted on its vote: with two of
+seven waiting, one departure halted the run for good. A waiting member now sends neither, so it counts as absent, and may be evicted.
 
 **Cost.** After two disk losses in quick succession, the second node abstains until either has its share. A further fault in that
 time pauses or halts a small mesh. Joins to a successor can wait for the entries of earlier runs. Deltas delay nothing: they can be recomputed.

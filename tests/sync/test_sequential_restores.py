@@ -30,7 +30,7 @@ def test_restored_member_votes_without_its_share_only_while_a_quorum_holds_their
         assert all(list_event_epochs(simulation, host, "skipped") for host in (first, second))
         assert not has_vote_log(second)
         assert "restore no other node" in second.process.core.get_status().stall_reason
-        assert simulation.monitor.latest_state.accounts[second.index].profile.lacks_history
+        assert second.index in simulation.monitor.latest_state.missed_heartbeats
     assert simulation.run_until(lambda: has_vote_log(second))
     assert count_min_entry_holders(simulation.hosts) >= 3
     assert simulation.monitor.records.violations == []
@@ -66,3 +66,21 @@ def test_lost_retired_run_delays_a_registration_only_once(monkeypatch):
         simulation.hosts[1].settings.key.transport_key, RetiredRunMessage(0, CustodyQuery(False, (), ()))
     )
     assert sync.lacks_history() and not sync.lacks_ledger_share()
+
+
+def test_departure_beside_waiting_members_keeps_a_quorum_of_voters(monkeypatch):
+    simulation = start_mesh(40, node_count=7)
+    voters, waiting, leaver = simulation.hosts[:2], simulation.hosts[2:4], simulation.hosts[-1]
+    monkeypatch.setattr(Plan, "history_peer_bytes", 0)
+    for host in voters:
+        simulation.restart_process(host, "empty")
+    assert simulation.run_until(lambda: all(map(has_vote_log, voters)))
+    for host in waiting:
+        simulation.restart_process(host, "empty")
+    assert simulation.run_until(lambda: all(host.process.core.get_status().is_caught_up for host in waiting))
+    advance_epochs(simulation, 6)
+    assert not any(map(has_vote_log, waiting))
+    simulation.announce_departure(leaver)
+    leaver.process.clock.call_later(0, leaver.process.core.request_deregistration)
+    assert simulation.run_until(lambda: leaver.index not in simulation.monitor.latest_state.registry)
+    advance_epochs(simulation, 4)

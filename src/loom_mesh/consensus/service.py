@@ -76,6 +76,7 @@ class ConsensusService:
         self._is_replaying = False
         self.broadcast = Broadcast(outbox, local, rank_nodes(local), self._substitutes.list_broadcast_receivers)
         self.instance: Consensus | None = None
+        self.is_abstaining = False  # For many epochs, so no heartbeat may suggest that this node votes.
 
     def update_local_state(self, local: LocalState) -> None:
         self._local = local
@@ -257,7 +258,8 @@ class ConsensusService:
 
     def _send_heartbeat(self, epoch: int) -> None:
         if aggregation := self._heartbeats.get(epoch):
-            aggregation.cast_vote(b"")
+            if not self.is_abstaining:
+                aggregation.cast_vote(b"")
             level_seconds = (
                 self._local.timing.estimate_overdue_seconds(len(self._local.state.registry))
                 + 2 * self._local.timing.hop_seconds

@@ -40,12 +40,12 @@ class Registration(NamedTuple):
     author_count: float  # Bounds the nodes that have the same cause to send one now.
 
 
-def must_await_history(state: ChainState, node_id: int | None, profile: Profile) -> bool:
-    """Return whether a member without a vote log must fetch its share of the old ledger before it votes again.
+def must_await_history(state: ChainState, node_id: int | None) -> bool:
+    """Return whether a member without a vote log and its share of the old ledger must fetch that before it votes.
 
     Otherwise members that lose their disks one at a time would all count as recovered, and none would hold the ledger.
     """
-    if not (profile.lacks_history and node_id in state.registry):
+    if node_id not in state.registry:
         return False
     holder_count = sum(other != node_id and not state.accounts[other].profile.lacks_history for other in state.registry)
     return holder_count < compute_quorum(len(state.registry))
@@ -72,8 +72,8 @@ def create_registration(
         if state.has_protocol_2:
             join = prove_transport_key(join, key)
         return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
-    if nonce and must_await_history(state, node_id, profile):
-        nonce = b""  # The chain still learns the profile.
+    if nonce and profile.lacks_history and must_await_history(state, node_id):
+        return None  # A Presence without the nonce would cancel its misses, and departures would count on its vote.
     account, miss_limit = state.accounts[node_id], SUSPECT_MISS_COUNT - expects_reports(local)
     profile = replace(profile, tokens_per_second=profile.tokens_per_second or account.profile.tokens_per_second)
     departed = state.find_assignment(departure_epoch)

@@ -53,7 +53,7 @@ from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_by
 from loom_mesh.membership.banned_senders import BannedSenderFilter
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.machine import Membership, MembershipLog, TrainingEnded, WriteMembershipLog
-from loom_mesh.membership.registration import Applicant
+from loom_mesh.membership.registration import Applicant, must_await_history
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
@@ -764,7 +764,10 @@ class NodeCore:
             self.membership.update_profile(reachability=reachability)
         if rate := self._uplink.select_new_rate(self.transport.uplink_bytes_per_second, state.epoch):
             self.membership.update_profile(uplink_bytes_per_second=rate)
-        self.membership.update_profile(lacks_history=self._sync.lacks_ledger_share())
+        self.membership.update_profile(lacks_history=(lacks_history := self._sync.lacks_ledger_share()))
+        self.consensus.is_abstaining = self._reporter.is_awaiting_history = (
+            lacks_history and not self._votes.has_log() and must_await_history(state, self.local.node_id)
+        )
         is_voter = self._is_voter() and self._votes.has_log()
         if is_voter or self.ledger.tip_epoch >= max(0, state.epoch - MAX_BASE_LAG_EPOCHS):
             self._votes.call_with_stored_nonce(functools.partial(self.membership.submit_registration, state))

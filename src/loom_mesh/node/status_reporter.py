@@ -8,7 +8,7 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.learning.interface import Update
 from loom_mesh.membership.late_proofs import list_archived_epochs
-from loom_mesh.membership.registration import explain_refused_admission, must_await_history
+from loom_mesh.membership.registration import explain_refused_admission
 from loom_mesh.network.interface import Transport
 from loom_mesh.node.credit_log import CreditLog
 from loom_mesh.node.environment import NodeSettings
@@ -44,6 +44,7 @@ class StatusReporter:
             self._credit_log.limit_earlier_tasks(max(ledger.state.epoch, log_epoch))
         self._credit_state = local.state
         self._late_epochs: set[int] = set()  # Late proofs have credited them.
+        self.is_awaiting_history = False  # The core sets it.
         self._refusal_epoch: int | None = None  # The ledger's epoch when a peer last refused this key.
         self._sync_start = self._outbox.time(), local.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
@@ -165,7 +166,7 @@ class StatusReporter:
             idle_seconds = min(idle_seconds, self._weights.measure_idle_seconds())
         if self._storage_error:
             return f"a write to the data directory failed, so check its disk and free space: {self._storage_error}"
-        if self._is_awaiting_history():
+        if self.is_awaiting_history and phase != "finished":
             return (
                 "this node has lost its store, and votes again once it has fetched its old epochs, which too few nodes "
                 "hold; until then, stop or restore no other node"
@@ -207,12 +208,6 @@ class StatusReporter:
         if local.node_id in local.state.registry and not self._votes.has_log():
             advice = "Keep the node running; if a third of the nodes lack vote logs, only `loom migrate` continues"
         return f"{self._explain_mesh_delay(phase, consensus)}. {advice}"
-
-    def _is_awaiting_history(self) -> bool:
-        state, node_id = self.local.state, self.local.node_id
-        if node_id is None or self._votes.has_log() or state.is_finished:
-            return False
-        return must_await_history(state, node_id, state.accounts[node_id].profile)
 
     def _lacks_public_node(self, min_silent_seconds: float) -> bool:
         local, node_ids = self.local, self.local.state.roster.public_nodes
