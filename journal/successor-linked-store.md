@@ -14,6 +14,9 @@ now creates its target again if that of `store/` exists, and otherwise names the
 
 `cp -a` copies such a link, so a rehearsal shared the store of a running node. A linked store now has its own lock.
 
+A tester of these fixes restored a backup, which has no links, beside a surviving disk: the node created a second store under another
+random name. The name now follows from the key, so `node` and `migrate` link it again. A link into an unmounted `store/` is now an error.
+
 **Still open.** A Windows junction is not followed. Existing stores are not moved.
 
 **Test.** `test_successor_uses_the_disk_of_a_linked_store` and the tests with `disk` after it in `tests/cli/test_second_migration.py`.

@@ -277,3 +277,35 @@ def test_overwritten_genesis_is_no_migration(run_loom, create_stored_chain):
     shutil.copy(Path("creator", name), "follower/genesis.json")
     assert "stored" in run_loom(f"{MIGRATE} follower --genesis creator/genesis.json").stdout
     assert "needs no migration" in run_loom(f"{MIGRATE} follower --genesis creator/genesis.json").stdout
+
+
+@pytest.fixture
+def mounted_successor(run_loom, monkeypatch):
+    monkeypatch.setattr(os.path, "ismount", lambda path: Path(path).name == "store")
+    monkeypatch.setattr("loom_mesh.cli.node._run_when_allowed", lambda *arguments: None)
+    for command in (
+        "keygen --advertise 127.0.0.1:8",
+        "init run.toml default/member.json",
+        "node --device numpy --genesis genesis.json",
+        f"{MIGRATE} default --members default/member.json",
+    ):
+        assert run_loom(command).exit_status == 0
+    return DataDirectory(Path("default"))
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+@pytest.mark.parametrize("command", ["node --device numpy", f"{MIGRATE} default"])
+def test_restored_directory_finds_the_successor_store_on_its_surviving_disk(run_loom, mounted_successor, command):
+    target = mounted_successor.store_path.resolve()
+    mounted_successor.store_path.unlink()  # A backup has only the key and the JSON files.
+    assert run_loom(command).exit_status == 0
+    assert mounted_successor.store_path.resolve() == target
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+def test_successor_does_not_start_before_its_disk_is_mounted(run_loom, mounted_successor, monkeypatch):
+    shutil.rmtree("default/store")
+    mounted_successor.first_store_path.mkdir()
+    monkeypatch.setattr(os.path, "ismount", lambda path: False)
+    result = run_loom("node --device numpy")
+    assert result.exit_status == 2 and "mount its disk" in result.stderr

@@ -71,6 +71,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise ValueError(f"{directory.path} holds no run: {directory.genesis_path.name} is missing{advice}")
     arguments.training_data = arguments.training_data or read_data_locations(directory)
     with directory.hold_lock():
+        directory.restore_store_links()
         if successor and successor.run_id != _read_run_id(directory):
             _follow_successor(directory, successor, arguments)
         elif arguments.config or arguments.members or _is_released(directory):

@@ -2,14 +2,15 @@
 
 import contextlib
 import os
-import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
 import filelock
 import msgspec
 
+from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.filesystem.directories import create_directory, sync_directory
+from loom_mesh.node.key_file import read_key_file
 from loom_mesh.storage.disk import DiskStore
 
 LOCK_TIMEOUT_SECONDS = 0.5  # `is_locked` holds the lock for a moment.
@@ -66,28 +67,46 @@ class DataDirectory:
 
     def link_successor_store(self, genesis_seed: bytes) -> None:
         """If the current store is a symbolic link or a mount point, create the successor's store on that disk."""
+        self.restore_store_links()
         path, current_path = self.get_successor_store_path(genesis_seed), self.store_path
         if path.is_symlink() and not path.exists():
             self._recreate_link_target(path)
         if not os.path.lexists(current_path):  # The first run of a new key can be a successor.
             current_path = self.first_store_path
-        is_elsewhere = current_path.is_dir() and (current_path.is_symlink() or os.path.ismount(current_path))
-        if os.path.lexists(path) or not is_elsewhere:
-            return
-        parent = current_path.resolve()
+        if not os.path.lexists(path) and (target := self._select_link_target(path, current_path)):
+            create_directory(target)
+            self._create_link(path, target)
+
+    def restore_store_links(self) -> None:
+        """A backup lacks the links of successors, whose stores survive on another disk."""
+        for genesis_path in self.path.glob("genesis*.json"):
+            (run := DataDirectory(self.path)).genesis_path = genesis_path
+            if not os.path.lexists(path := run.store_path):
+                target = self._select_link_target(path, self.first_store_path)
+                if target and target.is_dir():
+                    self._create_link(path, target)
+
+    def _select_link_target(self, path: Path, earlier_path: Path) -> Path | None:
+        """Return None unless the store `earlier_path` is on another disk. Several nodes can share that."""
+        if not (earlier_path.is_dir() and (earlier_path.is_symlink() or os.path.ismount(earlier_path))):
+            return None
+        parent = earlier_path.resolve()
         if not os.path.ismount(parent) and os.access(parent.parent, os.W_OK):
             parent = parent.parent
-        target = parent / f"{path.name}-{secrets.token_hex(4)}"  # Several nodes can share `parent`.
-        create_directory(target)
+        identity = read_key_file(self.key_path) if self.key_path.exists() else bytes(self.path.resolve())
+        return parent / f"{path.name}-{hash_values('store name', identity)[:4].hex()}"
+
+    def _create_link(self, path: Path, target: Path) -> None:
         if target.is_relative_to(self.path.resolve()):  # A container has the directory at another path.
             target = target.relative_to(self.path.resolve())
         path.symlink_to(target, target_is_directory=True)
         sync_directory(self.path)
 
     def _recreate_link_target(self, path: Path) -> None:
-        """If the target of `store/` exists, its disk was replaced by an empty one, and the node catches up."""
-        target = path.resolve()
-        if not (self.first_store_path.is_dir() and target.parent.is_dir()):
+        """If the disk of `store/` is present, it was replaced by an empty one, and the node catches up."""
+        target, first_target = path.resolve(), self.first_store_path.resolve()
+        is_present = os.path.ismount(first_target) if target.parent == first_target else first_target.is_dir()
+        if not (is_present and target.parent.is_dir()):
             raise FileNotFoundError(
                 f"{path} links to {target}, which is missing; mount its disk, or create that directory if it is lost"
             )
