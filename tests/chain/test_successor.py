@@ -112,7 +112,7 @@ class RunModel:
         self.depth, self.steering_key = chain.genesis.config.mesh.pipeline_depth, chain.admission_key
         self.controls = dict.fromkeys(range(1, self.depth + 1), chain.state.controls)  # By epoch.
         self.accounts = {hash_public_key(key.public_key): (0, False) for key in chain.keys}
-        self.schedule = []
+        self.schedule, self.present_hashes = [], set(self.accounts)
 
     def append_block(self, chain, operations):
         self.epoch += 1
@@ -153,13 +153,14 @@ class RunModel:
         assert [item.change for item in chain.state.pending_steering] == [change for _, change, _ in self.schedule]
         inheritance = inherit_current_run(chain.genesis, chain.state)
         archive = inheritance.state.archived_tasks or ()  # Absent members have yet to prove these tasks.
+        counts = {key: sum(len(list_owned_epochs(tasks, key)) for tasks in archive) for key in self.accounts}
         assert {
-            item.key_hash: (
-                item.credit + sum(len(list_owned_epochs(tasks, item.key_hash)) for tasks in archive),
-                item.is_banned,
-            )
+            item.key_hash: (item.credit + counts[item.key_hash], item.is_banned)
             for item in inheritance.predecessor.accounts
         } == self.accounts
+        node_ids = set(chain.state.registry).difference(chain.state.banned, chain.state.retained_leavers)
+        self.present_hashes &= {hash_public_key(chain.keys[node_id].public_key) for node_id in node_ids}
+        assert not any(counts[key_hash] for key_hash in self.present_hashes)
 
 
 def draw_change(generator, keys, new_key):
