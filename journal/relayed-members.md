@@ -18,6 +18,10 @@ Every copy passes one uplink, so the choice of aggregators decides. Simulated on
 On real processes behind Linux routers with random ports, the chain listed all members as punchable, and the mesh stayed halted. The relay
 therefore also serves a pair after four failed attempts to connect. The newcomer then registered after 99 s (one run).
 
+An independent tester then found a regression on real processes: ten nodes that had resumed over punched holes stayed halted. Pairs that used the
+relay never tried to connect again, and the relay dropped messages once its consensus account was spent. Attempts now continue, and only the relay's
+queue and each member's inbound quota bound what it forwards. That script then passed (one run).
+
 **Cost.** The relay can exceed its cap until it is registered. Release 0.2.0 neither relays nor reads relayed messages.
 
 **Limit.** A larger mesh needs a faster relay than the stand-in's 2 kB/s. A member whose clock was set back gets no `RESYNC` through it.

@@ -4,15 +4,16 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
+from loom_mesh.network.sessions import Path
 from tests.network.test_connectivity import add_home_node, is_delivered, start_hosts
 
 
-@pytest.fixture
-def mesh(network):
+def start_relayed_mesh(network, reachability):
     lost, relay = network.add_node(PUBLIC, is_founder=True), network.add_node(None)
-    sender, receiver = (add_home_node(network, OUTBOUND_ONLY) for _ in range(2))
+    sender, receiver = (add_home_node(network, reachability) for _ in range(2))
     network.registry[relay.key[:4]] = [relay.key]  # It holds a ticket.
     network.get_delays = lambda packet: [] if packet.destination == lost.address else [0.05]
     for host in (sender, receiver):
@@ -21,6 +22,11 @@ def mesh(network):
         host.endpoint.set_stalled(True)
     start_hosts(network, (relay, sender, receiver), seconds=40)
     return SimpleNamespace(relay=relay, sender=sender, receiver=receiver)
+
+
+@pytest.fixture
+def mesh(network):
+    return start_relayed_mesh(network, OUTBOUND_ONLY)
 
 
 def capture_envelope(mesh):
@@ -66,3 +72,20 @@ def test_restarted_receiver_drops_a_relayed_replay(mesh, has_stored_sequences):
     assert receiver.endpoint.has_relay(mesh.sender.key)
     send_envelopes(mesh, [envelope])
     assert receiver.payloads == [b"plain text"]
+
+
+def test_relayed_bytes_neither_need_nor_spend_the_budget_of_the_relay(mesh):
+    budget = mesh.relay.endpoint.budget
+    assert budget.try_spend(TrafficAccount.CONSENSUS, budget.get_available_bytes(TrafficAccount.CONSENSUS))
+    previous_bytes = budget.count_window_bytes()
+    assert is_delivered(mesh.sender, mesh.receiver, byte_count=1500)
+    assert budget.count_window_bytes() - previous_bytes < 1500
+
+
+def test_punchable_members_keep_trying_to_connect_while_they_use_the_relay(network):
+    mesh = start_relayed_mesh(network, PUNCHABLE)
+    session = mesh.sender.endpoint._sessions.open_session(mesh.receiver.key)
+    session.path = Path(attempt_count=4)
+    assert mesh.sender.endpoint.has_relay(mesh.receiver.key)
+    assert is_delivered(mesh.sender, mesh.receiver, byte_count=100, timeout_seconds=3)
+    assert mesh.sender.endpoint.is_connected(mesh.receiver.key)

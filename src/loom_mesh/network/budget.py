@@ -133,6 +133,11 @@ class TrafficBudget:
         """The endpoint has dropped `byte_count` received bytes. Anyone can send such bytes, so no account pays."""
         self._dropped_bytes += byte_count
 
+    def exclude_relayed(self, byte_count: int) -> None:
+        """This node has received `byte_count` bytes for another one, and forwards them. No account pays."""
+        self._start_sent_bytes += byte_count
+        self._start_received_bytes += byte_count
+
     def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
         """Set what `account` is guaranteed in this window and in later ones."""
         self._quotas[account] = Quota(outbound_bytes, inbound_bytes)

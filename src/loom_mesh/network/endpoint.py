@@ -87,7 +87,7 @@ class Endpoint:
         self._reassembler = Reassembler(clock, limits, self._send_nack)
         self._paths = PathManager(clock, limits, address_book, self._sessions, self)
         self._connectivity = Connectivity(self._paths)
-        self._relay = MessageRelay(self._paths, limits.datagram_bytes)
+        self._relay = MessageRelay(self._paths, limits.datagram_bytes, self._has_short_queue)
         self._replay_guard = ReplayGuard(self._paths, self._meter, limits)
 
     def start(self, advertised_address: Address | None, is_outbound_only: bool) -> None:
@@ -418,6 +418,9 @@ class Endpoint:
                 return False
         return self._meter.try_count_path_request(session, request)
 
+    def _has_short_queue(self) -> bool:
+        return self.get_queued_bytes(Priority.CONTROL) <= _MAX_PATH_QUEUE_SECONDS * self.uplink_bytes_per_second
+
     # PathSender
 
     def queue_message(self, message: OutboundMessage) -> None:
@@ -432,7 +435,7 @@ class Endpoint:
     def send_path_message(
         self, session: Session, address: Address, message: PathMessage, max_bytes: float = math.inf
     ) -> int:
-        if self.get_queued_bytes(Priority.CONTROL) > _MAX_PATH_QUEUE_SECONDS * self.uplink_bytes_per_second:
+        if not self._has_short_queue():
             return 0  # The peer would have asked another node by the time that this arrived.
         is_request = isinstance(message, Lookup | DialRequest | AddressRecord)
         if is_request and self._flow_control.is_throttled(session, TrafficAccount.TRANSPORT):

@@ -4,10 +4,11 @@ Only a block can register another public node, and members behind symmetric NATs
 relay forwards a datagram that is encrypted for its target, so it can drop or delay it, but not read or forge it.
 """
 
+from collections.abc import Callable
+
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network import wire
-from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.pacer import OutboundMessage
 from loom_mesh.network.paths import PathManager
@@ -21,7 +22,9 @@ _FAILED_ATTEMPT_COUNT = 4
 
 
 class MessageRelay:
-    def __init__(self, paths: PathManager, datagram_bytes: int) -> None:
+    def __init__(self, paths: PathManager, datagram_bytes: int, has_short_queue: Callable[[], bool]) -> None:
+        """Only `has_short_queue` and the inbound quota of each member bound what this node forwards."""
+        self._has_short_queue = has_short_queue
         self._paths, self._book, self._sessions, self._datagram_bytes = (
             paths,
             paths.book,
@@ -48,6 +51,8 @@ class MessageRelay:
         """Return False if the message must take the direct path."""
         if self._paths.find_address(target) or (relay := self.find_relay(target.transport_key)) is None:
             return False
+        if target.path.attempt_count:  # The relay may have been unable to introduce the two before.
+            self._paths.attempt_connection(target)
         if (sequence := target.allocate_sequence(self._paths.sender.get_sequence_time())) is not None:
             header = wire.encode_header(Kind.MESSAGE, self._book.key.transport_key, introduce=False)
             datagram = wire.encrypt_datagram(
@@ -71,9 +76,9 @@ class MessageRelay:
         if sender.transport_key in table.entries:
             byte_count = wire.compute_wire_bytes(len(envelope), self._datagram_bytes)
             for target in filter(None, map(self._sessions.get_session, table.find_keys(prefix))):
-                if self._paths.is_active(target) and self._paths.sender.budget.try_spend(
-                    TrafficAccount.CONSENSUS, byte_count
-                ):
+                if self._paths.is_active(target) and self._has_short_queue():
+                    # Only a block renews the budget, and this node needs all of it to follow and to register.
+                    self._paths.sender.budget.exclude_relayed(byte_count)
                     self._submit_envelope(target, envelope, Priority.CONTROL)
         return None
 
