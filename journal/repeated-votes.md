@@ -10,6 +10,10 @@ and 28 kB in three failed rounds.
 voter adds only one aggregator per two retries, and with four in a later view, one per six. While later rounds run, nodes repeat their
 status less often and do not poll.
 
+A phase that lacks one vote for 120 s now costs the busiest of 24, 64 and 256 nodes 3.8, 13 and 27 kB, from 6.4, 21 and 48 (votes alone,
+mean of four seeds). Two pauses of real processes behind NAT showed no gain in the literal window: 1.98 and 1.97% of the model before, and
+2.03 and 2.07% after, with P5 kept in all four runs.
+
 **Cost.** Aggregators that acknowledge and then withhold the certificate delay it longer, if they are the first four. A node reports
 `is_caught_up` false in a long later round.
 

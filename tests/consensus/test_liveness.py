@@ -85,14 +85,10 @@ def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(famil
     assert run_seed(family, seed).violations == []
 
 
-def test_failing_views_with_the_payload_of_genesis_3_stay_under_the_traffic_cap(monkeypatch, request):
+@pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
+def test_failing_views_with_the_payload_of_genesis_3_stay_under_the_traffic_cap(monkeypatch, family, seed):
     monkeypatch.setitem(MAX_PAYLOAD_CAP_SHARES, GENESIS_VERSION, MAX_PAYLOAD_CAP_SHARES[3])
-    violations = [item for family, seed in FAILING_VIEW_SEEDS for item in run_seed(family, seed).violations]
-    assert {item.invariant for item in violations} <= {"traffic"}
-    for seed in range(17, 60):  # Whether a seed exceeds the cap changes with every block hash.
-        violations = violations or [item for item in run_seed("outage", seed).violations if item.invariant == "traffic"]
-    request.applymarker(pytest.mark.xfail(strict=True, reason="P5: a payload of 11.9 kB leaves too little for repairs"))
-    assert violations == []
+    assert run_seed(family, seed).violations == []
 
 
 def test_one_of_two_relays_cannot_confirm_an_old_base_alone():

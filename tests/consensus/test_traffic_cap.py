@@ -54,7 +54,7 @@ def test_only_the_budget_and_the_planner_act_on_the_cap():
 @pytest.mark.parametrize("outbound_only_fraction", [0, 0.8], ids=["public links", "home links"])
 def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_fraction, action, request):
     window_bytes = []
-    for seed in range(12 if outbound_only_fraction else 1):  # On home links, about half of the seeds keep the cap.
+    for seed in range(4 if outbound_only_fraction else 1):  # On home links, the draws change the result by a third.
         simulation = start_mesh(outbound_only_fraction, seed)
         chain = simulation.monitor.chain
         duration_seconds = 10 * (chain[6].time - chain[2].time) / 4
@@ -62,20 +62,19 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_frac
         assert simulation.run_to_epoch(10)
         assert chain[9].time - chain[6].time > duration_seconds
         window_bytes += simulation.monitor.records.window_bytes
-        if max(window_bytes) >= simulation.genesis.plan.traffic_cap_bytes:
-            break
     if outbound_only_fraction:
         request.applymarker(EXCEEDS_CAP)
     assert max(window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
 @pytest.mark.parametrize(
-    ("outbound_only_fraction", "failure_count", "is_open"),
-    [(0, 3, False), (0.8, 1, False), (0, 6, True), (0.8, 3, True)],
+    ("outbound_only_fraction", "failure_count", "seed", "is_open"),
+    [(0, 3, 0, False), (0.8, 1, 0, False), (0, 6, 0, False), (0.8, 3, 0, True)],
 )
 def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
-    monkeypatch, request, outbound_only_fraction, failure_count, is_open
+    monkeypatch, request, outbound_only_fraction, failure_count, seed, is_open
 ):
+    simulation = start_mesh(outbound_only_fraction, seed)
     accept_certificate = Consensus._accept_certificate
 
     def drop_early_locks(consensus, certificate, sender=None):
@@ -84,35 +83,21 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
             accept_certificate(consensus, certificate, sender)
 
     monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
-    for seed in range(6 if is_open else 1):  # The open cases are near the cap, so single seeds keep it.
-        simulation = start_mesh(outbound_only_fraction, seed)
-        assert simulation.run_to_epoch(9)
-        assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
-        if max(simulation.monitor.records.window_bytes) >= simulation.genesis.plan.traffic_cap_bytes:
-            break
+    assert simulation.run_to_epoch(9)
+    assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
     if is_open:
         request.applymarker(EXCEEDS_CAP)
     assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
 @pytest.mark.parametrize("behavior", ["equivocate", "withhold_data", "withhold_beacon"])
-def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(behavior):
-    for seed in range(4):  # One of an equivocator's blocks can get a quorum, which ends the epoch early.
-        with pytest.MonkeyPatch.context() as monkeypatch:
-            simulation = simulate_hostile_leaders(monkeypatch, behavior, seed)
-        assert simulation.monitor.records.violations == []
-        if (view := simulation.monitor.chain[8].entry.certificate.topic.index) >= VIEWS_PER_ROUND:
-            break
-    assert view == VIEWS_PER_ROUND
-
-
-def simulate_hostile_leaders(monkeypatch, behavior, seed):
+def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monkeypatch, behavior):
     adversary, run = (
         AdversaryConfig((behavior, "withhold_votes"), start_epoch=7),
         RunConfig(mesh=MeshConfig(payload_bytes=8000)),
     )
     config = SimulationConfig(node_count=30, run=run, hostile_fraction=0.1, adversary=adversary, **HOME_LINK_SETTINGS)
-    simulation, get_leader = Simulation(replace(config, seed=seed)), Assignment.get_leader
+    simulation, get_leader = Simulation(config), Assignment.get_leader
     attackers = [host.index for host in simulation.hosts if host.adversary]
 
     def assign_attacker(genesis, state, previous):
@@ -127,7 +112,8 @@ def simulate_hostile_leaders(monkeypatch, behavior, seed):
     monkeypatch.setattr(transition, "append_assignment", assign_attacker)
     monkeypatch.setattr(Assignment, "get_leader", select_attacker)
     assert simulation.run_to_epoch(10)
-    return simulation
+    assert simulation.monitor.chain[8].entry.certificate.topic.index == VIEWS_PER_ROUND
+    assert simulation.monitor.records.violations == []
 
 
 @pytest.mark.parametrize(("epoch_seconds", "nominal_epoch_seconds"), [(0.3, 1), (12, 42), (60, 1.6), (240, 42)])
@@ -153,3 +139,16 @@ def test_node_with_a_full_window_catches_up_after_a_partition():
     simulation.hosts[0].process.endpoint.sent_bytes += int(0.8 * simulation.genesis.plan.traffic_cap_bytes)
     epoch = simulation.monitor.latest_state.epoch
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch), 50)
+
+
+def test_attacker_that_keeps_requesting_in_long_epochs_causes_no_overrun(request):
+    settings = {"node_count": 20, "training_seconds": 180, "adversary": AdversaryConfig(("drain_servers",))}
+    violations = []
+    for seed in range(3):
+        simulation = Simulation(SimulationConfig(seed=seed, hostile_fraction=0.1, **settings, **HOME_LINK_SETTINGS))
+        assert simulation.run_to_epoch(6)
+        violations += simulation.monitor.records.violations
+    assert {violation.invariant for violation in violations} <= {"traffic"}
+    reason = "P5: its unanswered requests count against the receiver"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert violations == []

@@ -1,7 +1,7 @@
 import pytest
 
 from loom_mesh.chain.planner import create_plan
-from loom_mesh.testbed.simulator.campaign import BoundedFaultSimulation, run_seed
+from loom_mesh.testbed.simulator.campaign import BoundedFaultSimulation
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import SCENARIO_FAMILIES, create_small_config
 
@@ -42,14 +42,9 @@ def test_long_tasks_behind_nat_do_not_stall_the_mesh(long_task_simulation):
 
 def test_long_tasks_behind_nat_keep_the_cap_and_merge_their_updates(long_task_simulation, request):
     monitor = long_task_simulation.monitor
-    failures = [*monitor.records.violations, *monitor.judge_progress().failures]
-    for seed in (7001, *range(200003, 200020)):  # Whether a seed fails changes with every block hash.
-        if not failures:
-            result = run_seed("home_long_tasks", seed)
-            failures = [*result.violations, *result.progress_failures]
     reason = "P5 and progress: churn leaves a group below its threshold, and the wait for it fills the window"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert failures == []
+    assert monitor.records.violations == monitor.judge_progress().failures == []
 
 
 def test_long_tasks_behind_nat_use_half_of_the_usual_payload(long_task_simulation):

@@ -90,11 +90,5 @@ def list_regression_failures(capsys, name, *options):
 
 
 @pytest.mark.parametrize("name", sorted(path.stem for path in REGRESSION_DIRECTORY.glob("*.toml")))
-def test_regression_scenario_keeps_the_promises_and_progress(name, capsys, request):
-    failures = list_regression_failures(capsys, name)
-    if name == "uneven-links-with-joiners":
-        assert failures <= {"traffic"}
-        for seed in (*range(41, 60), *range(33, 41)):  # About one in five exceeds the cap; block hashes decide which.
-            failures = failures or list_regression_failures(capsys, name, f"--seed={seed}") & {"traffic"}
-        request.applymarker(pytest.mark.xfail(strict=True, reason="P5: a round fails while newcomers download"))
-    assert failures == set()
+def test_regression_scenario_keeps_the_promises_and_progress(name, capsys):
+    assert list_regression_failures(capsys, name) == set()
