@@ -22,6 +22,9 @@ An independent tester then found a regression on real processes: ten nodes that 
 relay never tried to connect again, and the relay dropped messages once its consensus account was spent. Attempts now continue, and only the relay's
 queue and each member's inbound quota bound what it forwards. That script then passed (one run).
 
+Two of four further real runs halted when only one member had the block that registers the relay, and so ignored the envelopes of the others. Nodes
+now forward and answer envelopes for ten minutes after that block.
+
 **Cost.** The relay can exceed its cap until it is registered. Release 0.2.0 neither relays nor reads relayed messages.
 
 **Limit.** A larger mesh needs a faster relay than the stand-in's 2 kB/s. A member whose clock was set back gets no `RESYNC` through it.

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, PeerEntry, PeerTable
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.sessions import Path
@@ -89,3 +89,14 @@ def test_punchable_members_keep_trying_to_connect_while_they_use_the_relay(netwo
     assert mesh.sender.endpoint.has_relay(mesh.receiver.key)
     assert is_delivered(mesh.sender, mesh.receiver, byte_count=100, timeout_seconds=3)
     assert mesh.sender.endpoint.is_connected(mesh.receiver.key)
+
+
+def test_relay_and_receiver_that_know_its_registration_still_answer_a_sender_that_does_not(mesh, network):
+    assert is_delivered(mesh.sender, mesh.receiver, byte_count=100)
+    table = PeerTable({**network.table.entries, mesh.relay.key: PeerEntry(mesh.relay.node_key.public_key, PUBLIC)})
+    for host in (mesh.relay, mesh.receiver):
+        host.endpoint.address_book.get_peer_table = lambda: table
+    network.advance_time(3)
+    assert not any(host.endpoint.address_book.lacks_public_nodes for host in (mesh.relay, mesh.receiver))
+    assert is_delivered(mesh.sender, mesh.receiver, byte_count=101)
+    assert is_delivered(mesh.receiver, mesh.sender, byte_count=102)

@@ -4,6 +4,7 @@ Only a block can register another public node, and members behind symmetric NATs
 relay forwards a datagram that is encrypted for its target, so it can drop or delay it, but not read or forge it.
 """
 
+import math
 from collections.abc import Callable
 
 from loom_mesh.chain.reachability import can_connect, is_public
@@ -11,7 +12,7 @@ from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network import wire
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.pacer import OutboundMessage
-from loom_mesh.network.paths import PathManager
+from loom_mesh.network.paths import MAPPING_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 from loom_mesh.network.wire import Kind
 
@@ -19,12 +20,16 @@ from loom_mesh.network.wire import Kind
 _ENVELOPE_MARKER = b"\xc1"
 _DATAGRAM_OFFSET = len(_ENVELOPE_MARKER) + KEY_PREFIX_BYTES
 _FAILED_ATTEMPT_COUNT = 4
+# Members finalize the block that registers the relay at different times, and those that lack it still send envelopes.
+_TRANSITION_SECONDS = 600.0
 
 
 class MessageRelay:
     def __init__(self, paths: PathManager, datagram_bytes: int, has_short_queue: Callable[[], bool]) -> None:
         """Only `has_short_queue` and the inbound quota of each member bound what this node forwards."""
         self._has_short_queue = has_short_queue
+        self._envelope_time = -math.inf  # Of the latest one that arrived while no registered public node answered.
+        self._reply_paths: dict[bytes, tuple[Session, float]] = {}  # By author, the relay and time of its last message.
         self._paths, self._book, self._sessions, self._datagram_bytes = (
             paths,
             paths.book,
@@ -33,9 +38,10 @@ class MessageRelay:
         )
 
     def find_relay(self, target_key: bytes) -> Session | None:
-        """Return an unregistered public peer, if messages to `target_key` need one."""
+        """Return a public peer that forwards, if messages to `target_key` need one."""
         if not self._book.lacks_public_nodes:
-            return None
+            relay, time = self._reply_paths.get(target_key, (None, -math.inf))
+            return relay if self._paths.clock.time() < time + MAPPING_SECONDS else None
         entries = self._book.get_peer_table().entries
         own, target = entries.get(self._book.key.transport_key), entries.get(target_key)
         if own is None or target is None:
@@ -64,16 +70,22 @@ class MessageRelay:
         return True
 
     def is_envelope(self, payload: bytes) -> bool:
-        return self._book.lacks_public_nodes and payload.startswith(_ENVELOPE_MARKER)
+        return payload.startswith(_ENVELOPE_MARKER) and (
+            self._book.lacks_public_nodes or self._paths.clock.time() < self._envelope_time + _TRANSITION_SECONDS
+        )
 
     def handle_envelope(self, sender: Session, envelope: bytes) -> tuple[bytes, bytes] | None:
         """Return the author's key and the payload if this node is the target. Otherwise forward `envelope`."""
         prefix, table = envelope[len(_ENVELOPE_MARKER) : _DATAGRAM_OFFSET], self._book.get_peer_table()
         if not self._sessions.is_registered(sender.transport_key):
             return None
-        if self._book.key.transport_key in table.entries:
-            return None if sender.transport_key in table.entries else self._open_datagram(envelope[_DATAGRAM_OFFSET:])
-        if sender.transport_key in table.entries:
+        own_key, now = self._book.key.transport_key, self._paths.clock.time()
+        self._envelope_time = now if self._book.lacks_public_nodes else self._envelope_time
+        if prefix == own_key[:KEY_PREFIX_BYTES]:
+            if self._may_relay(sender.transport_key) and (opened := self._open_datagram(envelope[_DATAGRAM_OFFSET:])):
+                self._reply_paths[opened[0]] = sender, now
+                return opened
+        elif sender.transport_key in table.entries and self._may_relay(own_key):
             byte_count = wire.compute_wire_bytes(len(envelope), self._datagram_bytes)
             for target in filter(None, map(self._sessions.get_session, table.find_keys(prefix))):
                 if self._paths.is_active(target) and self._has_short_queue():
@@ -81,6 +93,10 @@ class MessageRelay:
                     self._paths.sender.budget.exclude_relayed(byte_count)
                     self._submit_envelope(target, envelope, Priority.CONTROL)
         return None
+
+    def _may_relay(self, transport_key: bytes) -> bool:
+        table = self._book.get_peer_table()
+        return transport_key not in table.entries or table.is_public_node(transport_key)
 
     def _submit_envelope(self, receiver: Session, envelope: bytes, priority: Priority) -> None:
         self._paths.submit_message(OutboundMessage(receiver, Kind.MESSAGE, envelope, priority, None, False))
