@@ -22,6 +22,9 @@ peer handles the node's polls, downloads, claims and proofs, for 128 epochs from
 uncredited; `test_successor_credits_the_open_tasks_of_a_removed_key` is a strict xfail. A fix needs the offence in `ExpiredAccount`,
 and an admission of banned keys to the transport.
 
+A first version granted those tasks at a migration instead. An independent tester of the fix removed a crashed node, whose credit
+then rose from 12 to 16. `test_removal_before_a_migration_creates_no_credit` shows that.
+
 **No bug.** A registry of four keeps a banned node, because a smaller one tolerates no fault. It still votes, so four real nodes survived
 a further crash. `loom steer submit` now says so.
 

@@ -98,6 +98,16 @@ def test_migration_credits_an_absent_member_only_with_its_proof(create_chain, no
     assert_proof_credits_once(chain, public_key, results)
 
 
+@pytest.mark.parametrize("node_id", [0, 1], ids=["departed", "silent"])
+def test_removal_before_a_migration_creates_no_credit(create_chain, node_id):
+    chain, _, _ = start_chain(create_chain)
+    public_key = chain.keys[node_id].public_key
+    chain.append_block(chain.create_attendance(absent=[1]))
+    chain.append_block(steer_chain(chain, RemoveKey(hash_public_key(public_key))))
+    migrate_chain(chain, chain.keys[2:])
+    assert get_credit(chain.state, public_key) == 0
+
+
 def test_migration_credits_no_task_after_a_crash_that_the_chain_has_not_noticed(create_chain, request):
     chain, _, _ = start_chain(create_chain)
     migrate_chain(chain)  # Node 1 has crashed after `TASK_COUNT` tasks, and no block holds its first miss yet.

@@ -162,8 +162,8 @@ def _list_settled_tasks(state: ChainState) -> list[tuple[int, int, int]]:
         for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
             if epoch_mask or (period.key and locate_attempt(period, state.epoch)[0] > 0):
                 has_credit[node_id] = has_credit.get(node_id) or epoch_mask > 0
-    if state.has_protocol_2:  # A banned key cannot join the successor, and so could submit no proof.
-        has_credit |= dict.fromkeys({*state.missed_heartbeats, *state.removal_epochs} - state.banned.keys(), False)
+    if state.has_protocol_2:
+        has_credit |= dict.fromkeys({*state.missed_heartbeats, *state.removal_epochs, *state.banned}, False)
     tasks: list[tuple[int, int, int]] = []
     for period in () if state.is_finished else state.credit_periods:
         if not period.key or locate_attempt(period, state.epoch)[0] < 1:
