@@ -84,6 +84,9 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _check_overwritten_genesis(directory: DataDirectory) -> None:
     """Raise ValueError if a successor's genesis has replaced that of a stored run without a migration."""
+    with contextlib.suppress(CorruptStoreError, FileNotFoundError), directory.open_store(read_only=True) as store:
+        if store.read_record(_LOCATION_KEY):  # Other stores can remain from before the restore of a backup.
+            return
     for run_id in read_genesis(directory).ancestor_run_ids:
         retired_path = DataDirectory(directory.path, run_id).genesis_path
         for path in () if retired_path.exists() else directory.path.glob("store*"):
