@@ -12,6 +12,8 @@ from loom_mesh.storage import layout
 from loom_mesh.sync import custody, history_scan, history_server, replicas
 from loom_mesh.sync.inventory import EpochSet
 from loom_mesh.sync.service import SyncService
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
 from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders, script_replicas, start_successor
 
@@ -72,6 +74,24 @@ def test_leaver_hands_over_the_latest_epochs_if_their_quorum_leaves_too():
     assert stop_hosts(simulation, leavers)
     for host, tip_epoch in zip(leavers, tip_epochs, strict=True):
         assert max(list_event_epochs(simulation, host, "handed_over")) >= tip_epoch
+
+
+def test_leaver_hands_over_to_a_lagging_member_to_which_it_cannot_connect(request):
+    config = create_small_config(node_count=4, outbound_only_fraction=0.75, symmetric_nat_fraction=1 / 3)
+    simulation = Simulation(config)
+    (lagging_host,) = (host for host in simulation.hosts if host.link.addressing.is_symmetric)
+    assert simulation.run_to_epoch(20)
+    simulation.set_paused(lagging_host, True)
+    assert simulation.run_to_epoch(28)
+    *others, last = sorted(
+        set(simulation.hosts) - {lagging_host}, key=lambda host: (host.link.is_outbound_only, host.index)
+    )
+    assert stop_hosts(simulation, others)
+    simulation.set_paused(lagging_host, False)
+    stop_hosts(simulation, [last], timeout_seconds=600)
+    reason = "without a public node, no path joins the two, and the leaver exits"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert "custody" not in list_invariants(simulation)
 
 
 def test_checker_fails_departures_without_a_handover(monkeypatch):

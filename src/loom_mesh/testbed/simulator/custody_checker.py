@@ -3,22 +3,10 @@
 import itertools
 from collections.abc import Callable
 
-from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
 from loom_mesh.testbed.simulator.host import Host
-
-
-def _find_node_id(state: ChainState, host: Host) -> int | None:
-    return state.find_node_id(host.settings.key.transport_key)
-
-
-def _can_reach_any(state: ChainState, host: Host, node_ids: list[int]) -> bool:
-    if (own_id := _find_node_id(state, host)) is None:
-        return True
-    own, *others = (state.accounts[node_id].profile.reachability for node_id in (own_id, *node_ids))
-    return any(can_connect(own, other) for other in others)
 
 
 class CustodyChecker:
@@ -59,8 +47,9 @@ class CustodyChecker:
         others = [other for other in self._hosts if other is not host]
         excluded = self._concurrent_leavers[host] if self._is_leaver(host) else ()
         staying = (other for other in others if other.is_running and not (self._is_leaver(other) or other in excluded))
-        node_ids = [node_id for other in staying if (node_id := _find_node_id(state, other)) in state.registry]
-        remaining_count = len(node_ids) if is_deleted or _can_reach_any(state, host, node_ids) else 0
+        remaining_count = sum(
+            state.find_node_id(other.settings.key.transport_key) in state.registry for other in staying
+        )
         # A host behind NAT may reach only a few public ones.
         min_count = min((remaining_count + 2) // 3, 1 if host.link.is_outbound_only else REPLICA_COUNT // 3 + 1)
         min_count -= len(self.hosts_with_lost_disks - {host})
