@@ -11,7 +11,10 @@ last view of that round opens it. Seed 22 then had 64 to 72 instead of 82 kB, to
 
 Signing the timeout at once was rejected without a measurement: the last view's block can evict absent nodes, and the default block cannot.
 
-**Cost.** One more broadcast per pause. A late node no longer waits for a delta that only an earlier view proposed.
+A reviewer saw that the first version also ended a node's wait for the delta. A third of nodes that do not train, and so time out early,
+could then have aborted every long task. The views are now skipped only after that wait, and not by a node whose wait ends with the whole delta.
 
-**Test.** `test_timeouts_of_over_a_third_open_the_last_view_of_the_round` in `tests/consensus/test_voting_rules.py`, and seed 22 in
+**Cost.** One more broadcast per pause.
+
+**Test.** The two tests of the timeouts of over a third in `tests/consensus/test_voting_rules.py`, and seed 22 in
 `tests/consensus/test_liveness.py`.

@@ -307,3 +307,18 @@ def test_timeouts_of_over_a_third_open_the_last_view_of_the_round(mesh, signer_c
     assert mesh.has_voted(Kind.PREPARE, last_view, block) == (3 * signer_count > REGISTRY_SIZE)
     assert not mesh.has_voted(Kind.TIMEOUT, last_view, None)
     assert mesh.host.process.core.consensus.instance.log.timeout_certificate is None
+
+
+def test_timeouts_of_over_a_third_do_not_end_the_wait_for_a_task(mesh):
+    mesh.stop_process(mesh.host)
+    mesh.start_process(mesh.host)
+    mesh.host.process.endpoint.send_message = mesh._handle_sent_message
+    mesh.scheduler.advance_time(0.1)
+    instance = mesh.host.process.core.consensus.instance
+    timeouts = mesh.create_certificate(Kind.TIMEOUT, VIEWS_PER_ROUND - 1, None, REGISTRY_SIZE - QUORUM + 1)
+    mesh.deliver_message(mesh.peers[0], replace(timeouts, topic=replace(timeouts.topic, group=PARTIAL_TIMEOUT_GROUP)))
+    assert (instance.view, instance.is_ready) == (0, False)
+    while not instance.is_ready:
+        assert mesh.scheduler.now < 1000
+        mesh.scheduler.advance_time(0.1)
+    assert instance.view == VIEWS_PER_ROUND - 1

@@ -179,6 +179,8 @@ class Consensus:
             self.is_ready, self._held_share = True, held_share
             self._view_time = self._block_time = math.inf
             self._outbox.emit(ApplyHeldDelta(self._restart_view_timer))
+            if held_share < 1:
+                self._skip_expired_views()
             self._propose_block()
 
     def sign_template(self, epoch: int, body_digest: bytes, on_signed: Callable[[BlockTemplate], None]) -> None:
@@ -465,11 +467,15 @@ class Consensus:
             self._outbox.emit(IgnoreSender(sender))
 
     def _accept_partial_timeout(self, certificate: Certificate, sender: int | None) -> None:
-        """The last view keeps its whole duration, because its block can still evict the absent nodes."""
+        """It does not end the wait for the delta, since its signers may not know how long the tasks take."""
         self._partial_timeout = certificate
         self._broadcast.publish_message(certificate, sender)
-        if self.view < self.log.last_view:
-            self.is_ready = True
+        if self.is_ready:
+            self._skip_expired_views()
+
+    def _skip_expired_views(self) -> None:
+        """The last view keeps its whole duration, because its block can still evict the absent nodes."""
+        if self._partial_timeout and self.view < self._partial_timeout.topic.index:
             self._open_view(self.log.last_view)
             self._block_time = self._outbox.time()
             self._continue_view()
