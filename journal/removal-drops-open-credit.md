@@ -14,9 +14,11 @@ With long credit periods, or for a node that is offline, the loss is a whole per
 | **Ban at once, and still accept proofs** | Chosen |
 
 **Fix (protocol 2).** After a removal, tasks up to the ban's epoch stay creditable, retained and archived. While such a task is open, a
-peer handles the node's polls, downloads, claims and proofs, for 128 epochs from its first message. A ban for an offence still voids them.
+peer handles the node's polls, downloads, claims and proofs, for 128 epochs. A ban for an offence still voids them.
 
-**Cost.** A removed node with a task that it never ran can download the chain for those epochs, again after each restart of a peer.
+**Cost.** A removed node with a task that it never ran can download the chain for those epochs. They first counted from its next
+message, and an independent tester of the fix exported the final model with a key that had been removed 191 epochs earlier. They now
+count from the ban, so a node that returns later cannot prove its open tasks. That is a strict expected failure.
 
 **Limit.** An expired account, as in a successor run, records a ban but not its offence. Tasks that are still unproved then stay
 uncredited; `test_successor_credits_the_open_tasks_of_a_removed_key` is a strict xfail. A fix needs the offence in `ExpiredAccount`,

@@ -34,13 +34,17 @@ def test_removed_node_gets_credit_up_to_its_ban(monkeypatch, node_count, period_
     assert simulation.get_credit(owner) == ban_epoch
 
 
-def test_node_that_was_removed_while_offline_proves_its_tasks_when_it_returns():
+@pytest.mark.parametrize("return_epoch", [60, 60 + PROOF_WINDOW_EPOCHS])
+def test_node_that_was_removed_while_offline_proves_its_tasks_when_it_returns(return_epoch, request):
     simulation = start_simulation()
     (task_count,) = crash_hosts(simulation, [owner := simulation.hosts[-1]])
     task_count = min(task_count, remove_host(simulation, owner))  # The last task follows the ban.
-    assert simulation.run_to_epoch(60)
+    assert simulation.run_to_epoch(return_epoch)
     assert simulation.get_credit(owner) < task_count
     simulation.start_process(owner)
+    if return_epoch > PROOF_WINDOW_EPOCHS:
+        reason = "a proof needs the chain, which a removed key gets only for a limited time"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert simulation.run_until(lambda: simulation.get_credit(owner) == task_count, 300)
     assert owner.index not in simulation.monitor.latest_state.registry
 
@@ -55,6 +59,7 @@ def test_only_a_removed_node_with_open_credit_may_send_and_only_within_the_windo
     )
     assert sender_filter.is_allowed(state, 0, poll)
     assert not sender_filter.is_allowed(state, 0, Submission(RemoveKey(bytes(16))))
-    assert not sender_filter.is_allowed(replace(state, epoch=state.epoch + PROOF_WINDOW_EPOCHS + 1), 0, poll)
+    for late_filter in (sender_filter, BannedSenderFilter()):
+        assert not late_filter.is_allowed(replace(state, epoch=state.epoch + PROOF_WINDOW_EPOCHS + 1), 0, poll)
     for changes in ({"banned": {0: Ban("forgery", 5)}}, {"credit_periods": ()}, {"has_left_protocol_1": False}):
         assert not BannedSenderFilter().is_allowed(replace(state, **changes), 0, poll)

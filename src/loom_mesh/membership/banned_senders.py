@@ -6,7 +6,7 @@ from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks, li
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.messages import ChunkMessage, Claim, LateProofReport, Poll, PollReply, Submission
 
-# From the first message after the ban. A task that the node never ran stays open, and must not grant access for good.
+# From the ban. A task that the node never ran stays open, and must not grant access for good.
 PROOF_WINDOW_EPOCHS = 128
 
 
@@ -27,14 +27,11 @@ def _is_needed_for_proof(message: object) -> bool:
 
 class BannedSenderFilter:
     def __init__(self) -> None:
-        self._first_epochs: dict[bytes, int] = {}  # By key hash.
         self._decisions: dict[int, tuple[int, bool]] = {}  # By node id: an epoch, and whether it has open credit then.
 
     def is_allowed(self, state: ChainState, node_id: int, message: object) -> bool:
         """`state` bans `node_id`."""
-        if not _is_needed_for_proof(message):
-            return False
-        if state.epoch > self._first_epochs.setdefault(get_key_hash(state, node_id), state.epoch) + PROOF_WINDOW_EPOCHS:
+        if not _is_needed_for_proof(message) or state.epoch > state.banned[node_id].epoch + PROOF_WINDOW_EPOCHS:
             return False
         if node_id not in self._decisions or self._decisions[node_id][0] != state.epoch:
             self._decisions[node_id] = state.epoch, _has_open_credit(state, node_id)
