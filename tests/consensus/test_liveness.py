@@ -91,6 +91,21 @@ def test_failing_views_with_the_payload_of_genesis_3_stay_under_the_traffic_cap(
     assert run_seed(family, seed).violations == []
 
 
+@pytest.mark.parametrize(
+    ("family", "seed", "reason"),
+    [
+        ("outage", 8007, "P5: a pause that is too short for a renewal, and a failed round"),
+        ("staggered", 8001, "P5: polls that confirm checkpoint 0"),
+    ],
+    ids=["outage", "staggered"],
+)
+def test_epoch_of_a_minute_stays_under_the_traffic_cap(request, family, seed, reason):
+    violations = run_seed(family, seed).violations
+    assert {item.invariant for item in violations} <= {"traffic"}
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert violations == []
+
+
 def test_one_of_two_relays_cannot_confirm_an_old_base_alone():
     assert run_seed("consensus", 101268).violations == []
 

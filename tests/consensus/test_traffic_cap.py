@@ -69,7 +69,7 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_frac
 
 @pytest.mark.parametrize(
     ("outbound_only_fraction", "failure_count", "seed", "is_open"),
-    [(0, 3, 0, False), (0.8, 1, 0, False), (0, 6, 0, False), (0.8, 3, 0, True)],
+    [(0, 3, 0, False), (0.8, 1, 0, False), (0, 6, 0, False), (0, 6, 1, True), (0.8, 3, 0, True)],
 )
 def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
     monkeypatch, request, outbound_only_fraction, failure_count, seed, is_open

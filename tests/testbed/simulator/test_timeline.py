@@ -92,3 +92,11 @@ def list_regression_failures(capsys, name, *options):
 @pytest.mark.parametrize("name", sorted(path.stem for path in REGRESSION_DIRECTORY.glob("*.toml")))
 def test_regression_scenario_keeps_the_promises_and_progress(name, capsys):
     assert list_regression_failures(capsys, name) == set()
+
+
+def test_uneven_links_with_joiners_keep_the_cap_and_progress_on_another_seed(capsys, request):
+    failures = list_regression_failures(capsys, "uneven-links-with-joiners", "--seed=49")
+    assert failures <= {"traffic", "progress"}
+    reason = "P5 and progress: rounds fail while newcomers download"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert failures == set()

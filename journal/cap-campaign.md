@@ -1,0 +1,27 @@
+# What still exceeds the traffic cap
+
+Simulated, on seeds from 8000, with [half the payload behind NAT](payload-behind-nat.md) and before the last fixes to relays and view timers.
+No seed stalled, forked or evicted an honest node. The goal of 24 seeds per family without an overrun was not met.
+
+| Family | Seeds | Over the cap of 81.4 kB | Under 90% merged |
+|---|---|---|---|
+| `recovery`, `staggered` | 11 each | 0; an earlier `staggered` seed has 83 kB | 0 |
+| `consensus` | 11 | 0 | 1 |
+| `outage` | 12 | 1 (88 kB) | 0 |
+| `mixed` | 11 | 1 (87 kB) | 0 |
+| `long_tasks` | 11 | 1 (100 kB) | 0 |
+| `home` | 14 | 2 (91 and 108 kB) | 0 |
+| `home_long_tasks` | 14 | 6 (86 to 340 kB) | 3 |
+| `many_groups` | 1 | 0 | 0 |
+
+The `consensus` and `home` seeds that failed pass on the final code, whose draws differ.
+
+| Cause | Example |
+|---|---|
+| A pause just too short for a renewal, and then a failed round | `outage` 8007, `mixed` 8007 |
+| Founders repeat their polls, because confirmations of checkpoint 0 expire before a third has answered | `staggered` 8001 |
+| Epochs of over 400 s behind NAT, while a group is late or below its threshold | `home_long_tasks` 8004 |
+| An attacker keeps requesting below the flood quota: up to 95 kB in one long epoch | `home_long_tasks` 8003 and 8007 |
+
+Such requests probably also close the victim's accounts: seed 8007 merges only 60% of its updates, from 32% before these fixes. Leaving a
+peer that ignores throttles out of the budget was not tried.
