@@ -26,10 +26,18 @@ The cause was that [servers refused downloads](catch-up-refused-in-long-epochs.m
 by epoch 870 without that fix. With it, 18 to 21 nodes were registered in over 99% of the samples, and at least 16. That run was stopped after
 45 minutes, at epoch 2,309 and before the final checks. Its median memory rose from 34 to 43 MB.
 
-## Memory
+## One hour, and its memory
 
-A census of every object that a simulated node's core and endpoint reach gave 576, 709 and 699 kB at epochs 100, 300 and 600 of this
-scenario. The growth is the audit window of 256 epochs. On real processes, the live allocations of a node that is never restarted
-were flat too. The median rose because the test bed forks each restarted node from the launcher, which kept every ledger entry decoded:
-about 100 objects per epoch, which the child then reported as its own. The launcher now keeps them encoded
-(`tests/testbed/cluster/test_observer.py`).
+A run of 62 minutes on four shared cores was steered to end at epoch 4,620. It kept 17 to 21 nodes registered. Its memory was not flat: the median
+private memory rose from 32 to 47 MB, and the live Python allocations from 830,000 to 862,000.
+
+| Source | Evidence | Change |
+|---|---|---|
+| The core and the endpoint | A simulated census gave 576, 709 and 699 kB at epochs 100, 300 and 600; the audit window fills for 256 | None |
+| The cache of `compute_power` | Four allocations per epoch for 4,096 epochs, about all the growth of a node that was never restarted | 256 entries, after this run (`tests/learning/test_long_run_memory.py`) |
+| Retained credit in the chain state | 6 to 20 kB, encoded | None; the number of absentees is limited |
+| The launcher's heap, which a restarted node inherits | It kept every entry decoded, about 100 allocations per epoch in `benchmark-16.toml` | Kept encoded, before this run (`tests/testbed/cluster/test_observer.py`) |
+
+Restarted nodes still begin with more allocations the later they start, and that remainder was not traced. Private memory also counts inherited pages
+once the other forks have rewritten them or ended. The anonymous resident memory of a node that ran throughout stayed at 269.5 MB over the last 22 minutes,
+but free space in the inherited heap can hide a small leak from that figure.
