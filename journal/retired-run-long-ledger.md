@@ -19,4 +19,8 @@ that the old run id does not cover; they are reset.
 
 **Cost.** Each downloaded entry is written twice.
 
+**Result.** Real processes on three cores: a run of 0.1.0 with 17,806 epochs and a ledger of 9 MB. Its only holder left the successor
+after 775 s. The three stores that were then compared had every entry and delta.
+An export from another node's URL took 29 minutes, and had the original's weights.
+
 **Tests.** Those of genesis version 2, and `test_summary_may_grow_with_the_accounts`, in `tests/sync/test_retired_runs.py`.
