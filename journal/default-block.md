@@ -54,6 +54,9 @@ answers a repeated vote with the certificate that ends it, and the voter subscri
 At 16 nodes, 2 of 16 seeds still stall. In one, two voters lack a third public peer to confirm their tip. In the other, a
 voter that is three epochs behind does not catch up from the only honest public node.
 
+Eight later seeds with two withholding public nodes, one honest public node and exactly a quorum had no stall in ten epochs each. Their slowest
+epochs took 20 to 144 s.
+
 ## Open
 
 - An attacker that withholds a prepare certificate, and releases it to a quarter of the voters at the right moment, can fail

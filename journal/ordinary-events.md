@@ -12,15 +12,24 @@ node gets `--peer` only if its status asks for that and it knows no running publ
 | Release 0.2.0, four to seven nodes | 32 | 7: four halts after the departure of a public node, three nodes that never voted |
 | `179464c` | 41 | 14, nearly all with one public node or one founder |
 | `69424eb`, seeds from 2000 | 422 | 8: two halts, and otherwise lagging nodes |
+| `6e23057`, seeds from 3000 | 268 | 4: one halt, three handovers |
+| `528f274`, seeds from 4000 | 98 | 0 |
+| `20ce493`, seeds from 5000 | 132 | 0 |
+| `40afe32`, seeds from 6000 | 377 | 1: a halt. Three more seeds were still running at the end |
 
-Both of those halts pass since. The campaign found [misclassified NATs](sole-helper-misclassifies-nats.md), [outrun downloads](chain-outruns-downloads.md),
+The two halts of `69424eb` pass since, and so do its six lagging seeds at `40afe32`. The campaign found [misclassified NATs](sole-helper-misclassifies-nats.md), [outrun downloads](chain-outruns-downloads.md),
 [a crash](fewer-groups-crash.md), [a dead relay](dead-relay-blocks-training.md), [an unknown address](unknown-public-address.md)
 and [a starved download](votes-starve-download.md).
 
+Later runs found [a stale base](weak-first-confirmation.md), [a founder without a log](public-founder-without-log.md),
+[a short handover](handover-without-voters.md), [an endless catch-up](endless-catch-up.md), [a lost introduction](lost-introduction.md)
+and [rare votes](rare-votes-behind-symmetric-nat.md).
+
 ## Open
 
-- Seeds 2061, 2242 and 2320: two or three nodes behind symmetric NATs share one or two public nodes, and some vote rarely.
-- Seeds 2174 and 2209: a node that is about 180 epochs behind has not voted 130 epochs later. History repair competes with its
-  snapshot, but postponing the repair cured neither seed.
-- Seed 2032: while no public node is registered, epochs take minutes, because restarted nodes wait for a delta that cannot come.
-- `tests/membership/test_open_halts.py` holds the pauses that the invariant allows.
+- Seed 6319 halts a registry of two with both members running. The founders' public nodes had left, a public newcomer had just joined, and
+  both members restarted. The one behind NAT gets no answer from the newcomer, and its status asks for `--peer`. It was found too late for a
+  diagnosis or an attempt, and whether `--peer` ends it is untested: `tests/testbed/simulator/test_ordinary_events.py`.
+- Seed 3034: [a leaver without a path](handover-without-voters.md) to the remaining node.
+- Seed 2032 passes with today's draws, but its slow epochs without a registered public node were not traced.
+- `tests/membership/test_open_halts.py` holds [the pauses](pauses-below-two-thirds.md) that the invariant allows.
