@@ -34,7 +34,7 @@ private memory rose from 32 to 47 MB, and the live Python allocations from 830,0
 | Source | Evidence | Change |
 |---|---|---|
 | The core and the endpoint | A simulated census gave 576, 709 and 699 kB at epochs 100, 300 and 600; the audit window fills for 256 | None |
-| The cache of `compute_power` | Four allocations per epoch for 4,096 epochs, about all the growth of a node that was never restarted | None yet; it stops under 1 MB. With 256 entries, the expected failure in `tests/learning/test_long_run_memory.py` passes |
+| The cache of `compute_power` | Four allocations per epoch for 4,096 epochs, about all the growth of a node that was never restarted | 256 entries, after this run (`tests/learning/test_long_run_memory.py`) |
 | Retained credit in the chain state | 6 to 20 kB, encoded | None; the number of absentees is limited |
 | The launcher's heap, which a restarted node inherits | It kept every entry decoded, about 100 allocations per epoch in `benchmark-16.toml` | Kept encoded, before this run (`tests/testbed/cluster/test_observer.py`) |
 

@@ -1,15 +1,13 @@
 import gc
 import sys
 
-import pytest
-
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.hyperparameters import compute_power, compute_rate_share
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 
 
-def test_rate_schedule_retains_nothing_per_epoch(request):
+def test_rate_schedule_retains_nothing_per_epoch():
     settings = EpochSettings(2, 2, 500, 0, 0, 8, final_epoch=3000)
 
     def count_blocks_after(epochs):
@@ -20,7 +18,4 @@ def test_rate_schedule_retains_nothing_per_epoch(request):
 
     compute_power.cache_clear()
     block_count = count_blocks_after(range(1, 1000))
-    growth = count_blocks_after(range(1000, 3000)) - block_count
-    reason = "the cache of compute_power gains an entry per epoch until it has 4,096"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert growth < 2000
+    assert count_blocks_after(range(1000, 3000)) - block_count < 2000

@@ -72,7 +72,7 @@ class Hyperparameters:
     weight_decay: float  # At the full rate. It follows the schedule, which keeps the norm of the weights steady.
 
 
-@functools.lru_cache(4096)
+@functools.lru_cache(256)  # The rate schedule adds an entry in every epoch.
 def compute_power(base: float, exponent: float) -> float:
     """Return `base ** exponent` with equal bits on every platform, which the C library does not promise."""
     return float(decimal.Context(prec=12).power(decimal.Decimal(f"{base:.9e}"), decimal.Decimal(f"{exponent:.9e}")))
