@@ -28,8 +28,8 @@ and [rare votes](rare-votes-behind-symmetric-nat.md).
 ## Open
 
 - Seed 6319 halts a registry of two with both members running. The founders' public nodes had left, a public newcomer had just joined, and
-  both members restarted. The one behind NAT gets no answer from the newcomer, and its status asks for `--peer`. It was found too late for a
-  diagnosis or an attempt, and whether `--peer` ends it is untested: `tests/testbed/simulator/test_ordinary_events.py`.
+  both members restarted. The one behind NAT gets no answer from the newcomer, and its status asks for `--peer`. It never lost contact with a former public
+  founder, which still runs. The likely cause, from the trace, is that it never learns the newcomer's address. No fix was tried, and whether `--peer` ends it is untested: `tests/testbed/simulator/test_ordinary_events.py`.
 - Seed 3034: [a leaver without a path](handover-without-voters.md) to the remaining node.
 - Seed 2032 passes with today's draws, but its slow epochs without a registered public node were not traced.
 - `tests/membership/test_open_halts.py` holds [the pauses](pauses-below-two-thirds.md) that the invariant allows.

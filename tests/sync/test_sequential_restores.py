@@ -36,6 +36,17 @@ def test_restored_member_votes_without_its_share_only_while_a_quorum_holds_their
     assert simulation.monitor.records.violations == []
 
 
+def test_status_permits_no_further_restore_while_a_restored_member_abstains():
+    def is_restore_permitted():
+        status = host.process.core.get_status()
+        return status.phase != "syncing" and not (status.stall_reason or status.lacks_history)
+
+    simulation = start_mesh(6)
+    simulation.restart_process(host := simulation.hosts[0], "empty")
+    assert simulation.run_until(is_restore_permitted)
+    assert host.process.core._votes.has_log()
+
+
 def test_restored_member_also_waits_for_its_share_of_a_retired_run(monkeypatch):
     monkeypatch.setattr(test_retired_runs, "LAST_EPOCH", 8)
     simulation = test_retired_runs.migrate_mesh(monkeypatch, old := start_mesh(8))

@@ -18,6 +18,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.ledger import Ledger
 from loom_mesh.sync.weights import WeightSync
 
+_NONCE_REASON = "this node has no vote log, and votes once a block holds its nonce; until then, restore no other node"
 SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.
 PUBLIC_NODE_ADVICE = (
     "no registered public node answers; start one of them, or start any node with --advertise and name it with "
@@ -177,8 +178,11 @@ class StatusReporter:
             return f"this node cannot join: {reason}; ask the run's operator"
         if phase == "banned":
             return "this node is banned; ask the run's operator"
-        if phase == "finished" or idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
+        if phase == "finished":
             return None
+        if idle_seconds < STALL_EPOCH_COUNT * local.timing.epoch_seconds:
+            is_abstaining = phase not in ("syncing", "registering") and not self._votes.has_log()
+            return _NONCE_REASON if is_abstaining else None
         if data_error:
             return f"this node cannot apply or vote on a block without the training data; {DATA_ADVICE}"
         if self._refusal_epoch == self._ledger.state.epoch:
