@@ -108,6 +108,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One version for all changed rules](protocol-2.md)
 - [Two abandoned starts blocked an invitation](abandoned-joins.md)
 - [A member that stayed offline lost the credit of merged work](absent-member-loses-credit.md)
+- [The status permitted a restore that halted the mesh](abstention-not-shown.md)
 - [A filtered node was declared public](address-dependent-filtering.md)
 - [An adoption cleared a true divergence alarm](adoption-clears-alarm.md)
 - [An adoption never activated](adoption-single-source.md)
@@ -120,6 +121,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Audits were dropped on saturated cores](audits-on-saturated-cores.md)
 - [A voter that a paused mesh needed asked for its deltas every two minutes](backoff-in-a-pause.md)
 - [`loom watch` and the metrics were silent on a banned node](banned-node-looks-healthy.md)
+- [What still exceeds the traffic cap](cap-campaign.md)
 - [Servers refused downloads for most of a long epoch](catch-up-refused-in-long-epochs.md)
 - [A small mesh outran its newcomers](chain-outruns-downloads.md)
 - [An honest node trained three epochs behind](chain-pace.md)

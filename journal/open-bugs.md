@@ -2,53 +2,52 @@
 
 The [README](../README.md#known-issues) describes them. Each test here is a strict expected failure under `tests/`.
 
-| Bug | Test file |
-|---|---|
-| An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py`, `cli/test_restored_keys.py` |
-| Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` |
-| Deltas beyond the disk limit have fewer than `f + 1` holders | `sync/test_repair.py` |
-| A long retired run of 0.1.0 is not copied | `sync/test_retired_runs.py` |
-| A member that is absent at the end loses credit | `chain/test_result_proofs.py` |
-| An audit misses a forged slice late in an era | `audit/test_audit_replay.py` |
-| Many late founders train on checkpoint 0 | `sync/test_first_start.py` |
-| The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` |
-| A divergence before a node's first start | `api/test_monitor.py` |
-| Quick churn; two of four leave; symmetric NATs without a public node; a restart of all | `membership/test_open_halts.py` |
-| A migration forgets a very recent address | `cli/test_second_migration.py` |
-| A long mirror outage | `learning/test_learner.py` |
-| Evictions on slow uplinks | `membership/test_slow_uplinks.py` |
-| The cap and the merged share with long tasks behind NAT | `testbed/simulator/test_campaign.py` |
-| The cap in pauses and failed rounds | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_timeline.py` |
+| Bug | Test file | A fix |
+|---|---|---|
+| An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py`, `cli/test_restored_keys.py` | [Is impossible](disk-snapshots.md) |
+| Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` | [Needs the brief's bound](departure-rate.md) |
+| Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](delta-holders.md) up to 1,000 nodes |
+| A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](handover-without-voters.md) |
+| A removed node loses open credit | `chain/test_archived_credit.py`, `membership/test_removed_credit.py` | [Was not tried](removal-drops-open-credit.md) |
+| An audit misses a forged slice late in an era | `audit/test_audit_replay.py` | [Failed twice](audit-misses-forged-slice.md) |
+| A migration credits a member that has just crashed | `chain/test_archived_credit.py` | [Would lose other credit](migration-open-credit.md) |
+| The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](invalid-signature-cost.md) |
+| A registry of two halts (seed 6319) | `testbed/simulator/test_ordinary_events.py` | [Was not tried](ordinary-events.md) |
+| Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](pauses-below-two-thirds.md) |
+| Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
+| Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](credit-delay.md) |
+| Runs and keys of 0.2.0 | `cli/test_protocol_1_run.py`, `learning/test_learner.py`, `cli/test_new_founders.py` | Would change frozen rules, or could fork |
+| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_timeline.py`, `testbed/simulator/test_campaign.py` | [Is open](cap-campaign.md) |
 
-Of 42 new campaign seeds, none stalled, and four exceeded the cap: one of four each in `mixed`, `home` and `home_long_tasks`
-(93, 85 and 206 kB), and the only one of `many_groups` (87 kB). Four older seeds with 180 s tasks all exceed it, three of them
-merge only 55 to 86%, and seed 200010 did not finish. All are simulated, at intermediate commits.
-
-Seed 22 of `outage` is [a regression](replays-await-evidence.md).
+Of 96 new campaign seeds at an intermediate commit, none stalled, and eleven exceeded the cap, six of them in `home_long_tasks`.
+Several tests of the cap pass by under 4 kB, so any change of the protocol can flip them.
 
 ## Without a test
 
-- A successor does not follow a `store/` that is a mount point. A downloaded retired run opens only by URL.
-- Retired runs whose parts are too large for the successor's cap, and open credit that later absentees displace.
-- The open seeds of [ordinary events](ordinary-events.md), in which a node keeps lagging.
-- A second migration from a node that is ahead voids the tickets of the replaced successor.
-- An invitation can name crashed founders. A departed node of 0.2.0 in a registry of four delays `steer upgrade`.
+- A successor does not follow a `store/` that is a Windows junction.
+- Restores in quick succession can lose deltas, which nodes then recompute.
+- With exactly a quorum and one honest public node, [single epochs take minutes](default-block.md).
+- The overruns of the families `home`, `mixed` and `long_tasks` have no test of their own.
 - [Remaining denial of service](remaining-denial-of-service.md) and [replays after a restart](replays-after-restart.md).
 
 ## Not measured
 
-- [Replacing every node](replacing-every-node.md): 100 nodes were replaced once, not three times, and only the run of five was verified.
-- The soak ran for 45 minutes, without its final checks, and its median memory rose from 34 to 43 MB.
-- 24 seeds per campaign family, 4,000 simulated nodes, and the real scenarios of the cap.
+- [Replacing every node](replacing-every-node.md) three times in a mesh of 100.
+- `benchmark-16.toml` on new seeds, the final checks of [the soak](soak.md), and the cause of its remaining rise in memory.
+- 24 seeds per campaign family, 500 of `ordinary` on one commit, 4,000 simulated nodes, and the real scenarios of the cap.
+- The cost in loss of [the smaller payload behind NAT](payload-behind-nat.md) and of [repeated shared batches](long-mirror-outage.md).
+- A catch-up with the [archived tasks](archived-credit.md) of a long run.
 
 ## Leads
 
-- Deferred departures can outlast the reserve of `--daily-traffic`. With 16 of 20 nodes at that limit, one of two runs halted.
-- The chain's pace recovers slowly after a steered pause or a much larger task.
-- Recorded fault runs show credit that arrives after more than five epochs, and a few statuses without a stall reason.
-- `loom verify URL` took minutes on saturated cores. With stalling auditors, a run of 130 epochs needed 129 more blocks.
-- A stopped node in a registry of four stays an auditor (from the code).
-- A slow but correct mirror is never left. A whole input file can fall into the held-out tokens.
+- A downlink below the planned uplink rate causes repeated replies, which can keep a node behind.
+- `loom verify URL` takes minutes on saturated cores. Stalling auditors delay the end of a run.
+- `merged_share` counts a merged update without a commitment as omitted, and `loom replay` refuses omitted updates that can earn credit.
+- An audit of gossip slices holds every group's residual in memory.
+- `loom steer remove` cannot name an expired account, which has only a hash. A removed key's later offence is not recorded.
+- An absent member's tasks of protocol 1 may be lost in a migration just after the upgrade.
+- A node that missed two migrations by 0.2.0 is told that the genesis is no successor.
+- `prepare` skips a `.json` corpus without a text field if its first record exceeds 1 MiB. A whole input file can fall into the held-out tokens.
 
 ## Tests that a second reader found weaker
 
@@ -57,3 +56,6 @@ Seed 22 of `outage` is [a regression](replays-await-evidence.md).
 - The test of an absent node's credit checks its tasks up to its removal, and waits for its catch-up instead of a fixed epoch.
 - The test of an old ticket hides an entry to force the skip, and that of a founder's own chain compares a later epoch.
 - `test_killed_node_recovers` [waits for a lost vote log](recovery-test-precondition.md).
+- The test of slow nodes [now has 30 epochs](slow-node-test.md), after a fix had flipped it. Its bound does not hold on every seed.
+- An absent member's credit is tested once it returns, and the newcomer's alarm with a stubbed survey, beside one test of a real node.
+- The custody checker does not count a concurrent leaver that restarts. No campaign draws `request_slowdown`.

@@ -22,9 +22,8 @@ from loom_mesh.crypto.keys import verify_update_signature
 Task = tuple[bytes, int, int]  # The owner's key hash, the group and the epoch.
 
 _COMMITMENT = struct.Struct(f"<B{KEY_COMMITMENT_BYTES}s")  # The epoch minus `first_epoch`, and the commitment's prefix.
-_OWNER = struct.Struct(
-    f"<{KEY_HASH_BYTES}sQ"
-)  # Bit i stands for `first_epoch + i`. A result depends on up to 64 tasks.
+# Bit i stands for `first_epoch + i`. A result depends on up to 64 tasks.
+_OWNER = struct.Struct(f"<{KEY_HASH_BYTES}sQ")
 
 
 def _unpack_table(layout: struct.Struct, data: bytes) -> dict[Any, Any]:
