@@ -58,4 +58,6 @@ Several tests of the cap pass by under 4 kB, so any change of the protocol can f
 - `test_killed_node_recovers` [waits for a lost vote log](recovery-test-precondition.md).
 - The test of slow nodes [now has 30 epochs](slow-node-test.md), after a fix had flipped it. Its bound does not hold on every seed.
 - An absent member's credit is tested once it returns, and the newcomer's alarm with a stubbed survey, beside one test of a real node.
+- The expected failure for uneven links with joiners, seed 49, also merges only 79% of its updates. It merged 93% before these changes to
+  the traffic; that is one selected seed, and whether they or the new draws cause it is unknown.
 - The custody checker does not count a concurrent leaver that restarts. No campaign draws `request_slowdown`.

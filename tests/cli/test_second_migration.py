@@ -230,6 +230,15 @@ def test_ticket_lists_absent_nodes_last_and_needs_a_present_one(stored_chain):
         list_ticket_peers(genesis, replace(state, missed_heartbeats=dict.fromkeys(range(4), EVICTION_MISS_COUNT)), None)
 
 
+def test_ticket_names_a_node_with_misses_whose_url_answers(stored_chain, monkeypatch):
+    genesis, address = stored_chain.genesis, stored_chain.genesis.members[2].address
+    network, public_key = SimpleNamespace(public_addresses=[address]), stored_chain.keys[2].public_key.hex()
+    status = SimpleNamespace(public_key=public_key, network=network)
+    monkeypatch.setattr("loom_mesh.cli.admit.fetch_json", lambda *arguments: status)
+    state = replace(stored_chain.tip.state, missed_heartbeats=dict.fromkeys(range(4), EVICTION_MISS_COUNT))
+    assert list_ticket_peers(genesis, state, "http://127.0.0.1:1").entries[0][1] == address
+
+
 @pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
 def test_successor_starts_after_its_linked_disk_is_replaced(run_loom, monkeypatch):
     monkeypatch.setattr(os.path, "ismount", lambda path: Path(path).name == "disk")

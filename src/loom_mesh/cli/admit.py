@@ -84,6 +84,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None) -> PeerList:
     """A data directory knows many public nodes, and a node's API names only that node. The founders follow."""
     entries: list[tuple[bytes, Address]] = []
+    keys: list[bytes] = []  # Of the node that answers at `location`. It has misses while it awaits its history.
     if location and is_url(location):
         status = fetch_json(location, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
         keys = [key for key, entry in state.peer_table.entries.items() if entry.public_key.hex() == status.public_key]
@@ -98,7 +99,7 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
     miss_counts = {
         state.accounts[node_id].identity.transport_key: count
         for node_id, count in state.missed_heartbeats.items()
-        if count >= SUSPECT_MISS_COUNT
+        if count >= SUSPECT_MISS_COUNT and state.accounts[node_id].identity.transport_key not in keys
     }
     registered.sort(key=lambda entry: miss_counts.get(entry[0], 0))  # A registry of four evicts nobody.
     if miss_counts.get(registered[0][0], 0) >= EVICTION_MISS_COUNT:
