@@ -25,6 +25,7 @@ Several tests of the cap pass by under 4 kB, so any change of the protocol can f
 ## Without a test
 
 - A successor does not follow a `store/` that is a Windows junction.
+- `loom invite` refuses the data directory of the only public node while that awaits its history. Its URL works.
 - Restores in quick succession can lose deltas, which nodes then recompute.
 - With exactly a quorum and one honest public node, [single epochs take minutes](default-block.md).
 - The overruns of the families `home`, `mixed` and `long_tasks` have no test of their own.
@@ -41,7 +42,10 @@ Several tests of the cap pass by under 4 kB, so any change of the protocol can f
 ## Leads
 
 - A downlink below the planned uplink rate causes repeated replies, which can keep a node behind.
-- `loom verify URL` takes minutes on saturated cores. Stalling auditors delay the end of a run.
+- `loom verify URL` takes minutes on saturated cores. So did `loom invite` without a trusted checkpoint at a newcomer's URL, over four, after
+  a mesh of five had been replaced twice in 2,200 epochs.
+- A member that awaits its history does not declare that on the chain. A restore finds a successor's store only beside `store/`.
+- Stalling auditors delay the end of a run.
 - `merged_share` counts a merged update without a commitment as omitted, and `loom replay` refuses omitted updates that can earn credit.
 - An audit of gossip slices holds every group's residual in memory.
 - `loom steer remove` cannot name an expired account, which has only a hash. A removed key's later offence is not recorded.

@@ -41,3 +41,6 @@ private memory rose from 32 to 47 MB, and the live Python allocations from 830,0
 Restarted nodes still begin with more allocations the later they start, and that remainder was not traced. Private memory also counts inherited pages
 once the other forks have rewritten them or ended. The anonymous resident memory of a node that ran throughout stayed at 269.5 MB over the last 22 minutes,
 but free space in the inherited heap can hide a small leak from that figure.
+
+The first tests of these two changes counted all allocations of the process, and one failed in one of its repeated runs. They now
+count those of the files concerned, against the same limits.

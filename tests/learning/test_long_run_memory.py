@@ -1,10 +1,8 @@
-import gc
-import sys
-
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.hyperparameters import compute_power, compute_rate_share
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
+from tests.allocations import trace_allocations
 
 
 def test_rate_schedule_retains_nothing_per_epoch():
@@ -13,9 +11,9 @@ def test_rate_schedule_retains_nothing_per_epoch():
     def count_blocks_after(epochs):
         for epoch in epochs:
             compute_rate_share(MODEL_PRESETS["tiny"], TrainingConfig(), settings, epoch)
-        gc.collect()
-        return sys.getallocatedblocks()
+        return count_blocks()
 
     compute_power.cache_clear()
-    block_count = count_blocks_after(range(1, 1000))
-    assert count_blocks_after(range(1000, 3000)) - block_count < 2000
+    with trace_allocations("*loom_mesh*learning*") as count_blocks:
+        block_count = count_blocks_after(range(1, 1000))
+        assert count_blocks_after(range(1000, 3000)) - block_count < 2000

@@ -1,11 +1,10 @@
-import gc
-import sys
 from types import SimpleNamespace
 
 import msgspec
 
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.testbed.cluster.observer import Observer
+from tests.allocations import trace_allocations
 
 EPOCH_COUNT = 60
 
@@ -16,13 +15,11 @@ def test_launcher_retains_few_objects_per_epoch_for_restarted_nodes_to_inherit(c
     image = SimpleNamespace(
         history=None, rules=archive.rules, population=SimpleNamespace(scenario=SimpleNamespace(seed=1))
     )
-    observer = Observer(image, None)
-    for encoding in encodings:
-        observer.append_entry(msgspec.msgpack.decode(encoding, type=LedgerEntry))
-    assert observer.read_entry(7) == archive.read_entry(7)
-    state = observer.state
-    gc.collect()
-    block_count = sys.getallocatedblocks()
-    del observer
-    gc.collect()
-    assert block_count - sys.getallocatedblocks() < 3 * state.epoch
+    with trace_allocations("*observer.py") as count_blocks:  # This file, and the observer's.
+        observer = Observer(image, None)
+        for encoding in encodings:
+            observer.append_entry(msgspec.msgpack.decode(encoding, type=LedgerEntry))
+        assert observer.read_entry(7) == archive.read_entry(7)
+        state, block_count = observer.state, count_blocks()
+        del observer
+        assert 0 < block_count - count_blocks() < 3 * state.epoch
