@@ -41,6 +41,13 @@ Several tests of the cap pass by under 4 kB, so any change of the protocol can f
 
 ## Leads
 
+- Seen once each in a client record of 60,465 requests, which otherwise showed only [a restore that halted a mesh](abstention-not-shown.md)
+  and the delay of credit:
+  - A member behind NAT with an emptied store stayed 700 epochs behind, just before a block that adopted weights without `--url`. It never
+    chose a later snapshot, and its status blamed the training data. See `_read_adopted_checkpoint` in `node/assembler.py`.
+  - A node that was stopped on a full disk lost the credit of two merged tasks.
+  - A request during a clean stop got status 500.
+- On saturated cores, seven founders need over two minutes to hand 900 epochs to three newcomers.
 - A downlink below the planned uplink rate causes repeated replies, which can keep a node behind.
 - `loom verify URL` takes minutes on saturated cores. So did `loom invite` without a trusted checkpoint at a newcomer's URL, over four, after
   a mesh of five had been replaced twice in 2,200 epochs.
