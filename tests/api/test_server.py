@@ -293,3 +293,29 @@ def test_concurrent_requests_restore_the_latest_delta(create_stored_chain, reque
 
     asyncio.run(restore_concurrently())
     assert chain.archive.list_missing_parts(entry) == []
+
+
+@pytest.mark.parametrize("iteration_count", range(8))
+def test_connection_that_arrives_during_the_stop_never_reaches_the_handler(iteration_count):
+    """asyncio needs several iterations of the event loop to pass an accepted connection to the server."""
+    late_requests, is_stopped = [], False
+
+    async def handle_request(target, resources):
+        if is_stopped:
+            late_requests.append(target)
+        return http_server.Response(b"")
+
+    async def stop_during_request(connection):
+        nonlocal is_stopped
+        async with http_server.serve_http(handle_request, ("127.0.0.1", 0)) as address:
+            connection.connect(address)
+            connection.sendall(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+        is_stopped = True
+        for _ in range(20):
+            await asyncio.sleep(0)
+
+    with socket.socket() as connection:
+        asyncio.run(stop_during_request(connection))
+    assert not late_requests

@@ -62,9 +62,10 @@ def create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> R
 async def serve_http(handle_request: Handler, address: Address) -> AsyncIterator[Address]:
     """Serve until the context exits, and yield the bound address."""
     connections: set[asyncio.Task[None]] = set()
+    is_stopped = False  # asyncio may deliver a connection that it accepted before `server.close()`.
 
     def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if len(connections) >= MAX_CONNECTION_COUNT:
+        if is_stopped or len(connections) >= MAX_CONNECTION_COUNT:
             writer.transport.abort()
             return
         task = asyncio.create_task(_serve_connection(handle_request, reader, writer))
@@ -79,6 +80,7 @@ async def serve_http(handle_request: Handler, address: Address) -> AsyncIterator
     try:
         yield server.sockets[0].getsockname()[:2]
     finally:
+        is_stopped = True
         server.close()
         for task in connections:
             task.cancel()
