@@ -3,11 +3,14 @@
 import argparse
 import json
 import sys
+from pathlib import Path
 
 import msgspec
 
 from loom_mesh.cli.formatting import escape_text, print_fields
 from loom_mesh.cli.options import parse_path
+
+MAX_LISTED_FILE_COUNT = 5
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -49,8 +52,16 @@ def _import_model(arguments: argparse.Namespace) -> None:
     print(f"[training]\nlearning_rate_scale = {IMPORTED_LEARNING_RATE_SCALE}")
 
 
+def _describe_held_out(token_count: int, paths: list[Path]) -> str:
+    names = ", ".join(map(str, paths[:MAX_LISTED_FILE_COUNT]))
+    if len(paths) > MAX_LISTED_FILE_COUNT:
+        names += f" and {len(paths) - MAX_LISTED_FILE_COUNT:,} more"
+    return f"{token_count:,} tokens" + (f", including all of {names}" if paths else "")
+
+
 def _prepare_data(arguments: argparse.Namespace) -> None:
     from loom_mesh.learning.data.prepare import prepare_shards
+    from loom_mesh.learning.data.sampling import count_validation_tokens
 
     options = {
         name: getattr(arguments, name) for name in ("tokenizer", "separator_token", "text_field", "fill_in_middle_rate")
@@ -69,6 +80,10 @@ def _prepare_data(arguments: argparse.Namespace) -> None:
             ("Skipped records", f"{len(summary.skipped_record_errors):,}"),
             ("Not read", omitted_files or "0"),
             ("Tokens", f"{summary.token_count:,}"),
+            (
+                "Held out",
+                _describe_held_out(count_validation_tokens(summary.token_count), summary.list_held_out_files()),
+            ),
             ("Shards", summary.shard_count),
         ]
     )

@@ -415,3 +415,28 @@ def test_long_document_is_intact_with_a_tokenizer_that_removes_whitespace(tmp_pa
     (tmp_path / "input.txt").write_text(" ".join([word] * word_count), encoding="utf-8")
     _, summary = prepare_tokens(tmp_path / "input.txt", tmp_path / "output", tokenizer=tmp_path)
     assert (summary.altered_document_count, summary.token_count) == (0, (len(word) + 1) * word_count + 1)
+
+
+@pytest.mark.parametrize("record_bytes", [2**21, 2**22 + 1], ids=["above_read_length", "above_max_record_length"])
+@pytest.mark.parametrize("later_lines", [b'{"body": "text"}\n', JSON_LINES], ids=["without_text", "with_text"])
+def test_json_corpus_with_a_long_first_record_is_not_skipped(tmp_path, monkeypatch, record_bytes, later_lines):
+    monkeypatch.setattr(documents, "MAX_RECORD_LENGTH", 2**22)
+    (tmp_path / "other.txt").write_text("text " * (2**20 if later_lines == JSON_LINES else 1))
+    (tmp_path / "train.json").write_bytes(b'{"body": "%b"}\n' % (b"a" * record_bytes) + later_lines)
+    with pytest.raises(DataError, match=r"train\.json, line 1"):
+        prepare_shards([tmp_path], tmp_path / "output")
+
+
+@pytest.mark.parametrize("indent", [None, 1])
+def test_long_single_json_object_is_skipped(tmp_path, json_lines_path, indent):
+    (tmp_path / "package-lock.json").write_text(json.dumps({"lock": [{"a": "b" * 999}] * 3000}, indent=indent) + "\n")
+    assert len(prepare_shards([tmp_path], tmp_path / "output").skipped_file_errors) == 1
+
+
+@pytest.mark.parametrize(("last_file_bytes", "is_held_out"), [(49, True), (50, False)])
+def test_command_names_the_files_that_are_held_out_entirely(tmp_path, capsys, last_file_bytes, is_held_out):
+    (tmp_path / "a.txt").write_text("a" * (998 - last_file_bytes))
+    (tmp_path / "b.txt").write_text("b" * last_file_bytes)  # The hash of its name sorts it last.
+    assert main(["data", "prepare", str(tmp_path), "--output-directory", str(tmp_path / "output")]) == 0
+    files = f", including all of {tmp_path / 'b.txt'}" * is_held_out
+    assert re.search(f"Held out +50 tokens{re.escape(files)}\n", capsys.readouterr().out)

@@ -30,6 +30,7 @@ DEFAULT_TEXT_FIELDS = ("content", "text", "code")
 MAX_RECORD_LENGTH = 2**26  # Of JSON. A record is parsed whole, which takes several times its size.
 MAX_CHUNK_LENGTH = 2**22  # A longer document is processed in chunks.
 _READ_LENGTH = 2**20
+_LINE_END_LENGTH = 64
 _PROGRESS_RECORD_COUNT = 256
 _PARQUET_BATCH_ROWS = 4
 # Unlike faster and streaming parsers, it accepts NaN, lone surrogates and huge integers, which other fields often hold.
@@ -86,10 +87,17 @@ def _read_source_file(path: Path) -> Iterator[str]:
 class _JsonLinesReader:
     def __init__(self, stream: IO[bytes]) -> None:
         self._stream, self.line_number = stream, 0
+        self._line_end = b""
+
+    def read_later_lines(self) -> bytes:
+        """Return the end of the current line, and whole lines of at least `_READ_LENGTH` bytes after it."""
+        while not self._line_end.endswith(b"\n") and (remainder := self._stream.readline(_READ_LENGTH)):
+            self._line_end = (self._line_end + remainder)[-_LINE_END_LENGTH:]
+        return self._line_end + self._stream.read(_READ_LENGTH) + self._stream.readline(MAX_RECORD_LENGTH)
 
     def __iter__(self) -> Iterator[Any]:
         while line := self._stream.readline(MAX_RECORD_LENGTH + 1):
-            self.line_number += 1
+            self.line_number, self._line_end = self.line_number + 1, line[-_LINE_END_LENGTH:]
             _check_record_length(len(line))
             try:
                 yield msgspec.json.decode(line)
@@ -172,6 +180,13 @@ def _resembles_corpus(head: bytes, text_field: str | None, is_malformed: bool) -
 
 
 def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
+    try:
+        yield from _read_json_records(path, text_field)
+    except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
+        raise DataError(f"cannot read {path}: {error}") from error
+
+
+def _read_json_records(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
     with path.open("rb", buffering=0) as file:
         stream: Any = file
         if has_suffix(path.name, [".gz"]):
@@ -181,12 +196,11 @@ def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None,
         elif has_suffix(path.name, [".zst", ".zstd"]):
             stream = zstd.ZstdFile(file, options={zstd.DecompressionParameter.window_log_max: 31})
         stream = io.BufferedReader(stream, _READ_LENGTH)
-        head, has_records = b"", False
+        head, has_records = stream.peek().removeprefix(codecs.BOM_UTF8), False
+        reader = _JsonArrayReader(stream) if head.lstrip().startswith(b"[") else _JsonLinesReader(stream)
         try:
-            head = stream.peek().removeprefix(codecs.BOM_UTF8)
             if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
                 raise DataError(f"{path} is UTF-16 text; save it as UTF-8")
-            reader = _JsonArrayReader(stream) if head.lstrip().startswith(b"[") else _JsonLinesReader(stream)
             for record_index, record in enumerate(reader):
                 origin = f"{path}, line {reader.line_number}"
                 if not isinstance(record, dict):
@@ -202,11 +216,11 @@ def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None,
                 message = f"{path}, line {reader.line_number}: expected one JSON object per record: {error}"
             is_plain_json = has_suffix(path.name, [".json"])
             has_long_record = is_malformed and not is_plain_json and b"\n" not in head and len(head) > _READ_LENGTH // 2
+            if isinstance(reader, _JsonLinesReader) and not has_records:  # The first record may fill `head`.
+                head = reader.read_later_lines()
             is_corpus = has_records or has_long_record or _resembles_corpus(head, text_field, is_malformed)
             has_objects = not is_plain_json or re.search(rb"\}\s*\n\{|\A\s*\[\s*\{", head)
             raise (DataError if is_corpus else NoCorpusError if has_objects else SingleValueError)(message) from error
-        except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
-            raise DataError(f"cannot read {path}: {error}") from error
 
 
 def _read_parquet(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:

@@ -47,6 +47,7 @@ class EncodedBatch(NamedTuple):
     unknown_token_count: int
     dropped_documents: list[Document]  # Their text would have produced a special token.
     alterations: list[Alteration]
+    file_token_counts: Counter[Path]
 
 
 def batch_items(items: Iterable[Item], get_size: Callable[[Item], int], batch_size: int) -> Iterator[list[Item]]:
@@ -170,4 +171,9 @@ def encode_documents(tokenizer: Tokenizer, fill_in_middle_rate: float, documents
         _find_alteration(tokenizer, documents[index], itertools.chain(*encoded_splits[index]))
         for index in np.flatnonzero(is_kept).tolist()
     )
-    return EncodedBatch(tokens.tobytes(), unknown_count, dropped_documents, list(filter(None, alterations)))
+    file_counts: Counter[Path] = Counter()
+    for document, length in itertools.compress(zip(documents, lengths, strict=True), is_kept.tolist()):
+        file_counts[document.path] += length
+    return EncodedBatch(
+        tokens.tobytes(), unknown_count, dropped_documents, list(filter(None, alterations)), file_counts
+    )

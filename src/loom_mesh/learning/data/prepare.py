@@ -26,6 +26,7 @@ from loom_mesh.learning.data.documents import (
 )
 from loom_mesh.learning.data.encoding import Document, EncodedBatch, batch_items, encode_documents
 from loom_mesh.learning.data.output_directory import create_output_directory
+from loom_mesh.learning.data.sampling import count_validation_tokens
 from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest
 from loom_mesh.learning.data.shard_writer import ShardWriter
 from loom_mesh.learning.data.source_files import find_files, has_suffix
@@ -58,6 +59,16 @@ class PreparationSummary:
     skipped_file_errors: list[str] = field(default_factory=list)
     skipped_record_errors: list[str] = field(default_factory=list)
     omitted_file_counts: collections.Counter[str] = field(default_factory=collections.Counter)  # By suffix or kind.
+    file_token_counts: collections.Counter[Path] = field(default_factory=collections.Counter)  # In stream order.
+
+    def list_held_out_files(self) -> list[Path]:
+        """Return the files that lie entirely in the validation split, the largest first."""
+        paths, remaining_count = [], count_validation_tokens(self.token_count)
+        for path, token_count in reversed(self.file_token_counts.items()):
+            if (remaining_count := remaining_count - token_count) < 0:
+                break
+            paths.append(path)
+        return sorted(paths, key=self.file_token_counts.__getitem__, reverse=True)
 
     def skip_record(self, path: Path, record_number: int, reason: str) -> None:
         self.skipped_record_errors.append(f"{path}, record {record_number}: {reason}")
@@ -237,6 +248,7 @@ def _collect_tokens(batches: Iterable[EncodedBatch], summary: PreparationSummary
     altered_digest = b""
     for batch in batches:
         summary.unknown_token_count += batch.unknown_token_count
+        summary.file_token_counts.update(batch.file_token_counts)
         summary.document_count -= len(batch.dropped_documents)
         for document in batch.dropped_documents:
             summary.skip_record(document.path, document.record_number, _SPECIAL_TOKEN_REASON)

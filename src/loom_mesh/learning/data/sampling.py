@@ -38,6 +38,10 @@ def permute_index(index: int, count: int, key: bytes) -> int:
             return index
 
 
+def count_validation_tokens(token_count: int) -> int:
+    return min(token_count * VALIDATION_PERCENT // 100, MAX_VALIDATION_TOKEN_COUNT)
+
+
 def _check_batch_shape(sequence_count: int, sequence_length: int) -> None:
     if sequence_count < 1 or sequence_length < 1:
         raise DataError(f"{sequence_count=} and {sequence_length=} must be positive")
@@ -94,8 +98,7 @@ class TokenStreamDataset(Dataset):
     def __init__(self, token_count: int) -> None:
         self.token_count = token_count
         self.row_offset = 0  # See `DataConfig.row_offsets`.
-        validation_token_count = min(token_count * VALIDATION_PERCENT // 100, MAX_VALIDATION_TOKEN_COUNT)
-        self.training_token_count = token_count - validation_token_count
+        self.training_token_count = token_count - count_validation_tokens(token_count)
 
     def _locate_split(self, split: Split, row_length: int) -> tuple[int, int]:
         """Return the first offset of a window in `split`, and the number of such offsets."""
