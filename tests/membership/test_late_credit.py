@@ -8,11 +8,14 @@ from msgspec.structs import replace
 from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.chain import credit
 from loom_mesh.chain.genesis import create_genesis
+from loom_mesh.chain.records import ChangeTraining
+from loom_mesh.membership.machine import MembershipLog
 from loom_mesh.migration.successor import inherit_current_run
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+from tests.node.test_status_reporter import submit_change
 from tests.sync.test_old_epochs import store_initial_weights
 
 
@@ -93,3 +96,21 @@ def test_followers_restore_late_credit_that_the_migrating_node_did_not_know(monk
     simulation.stop_process(simulation.hosts[5])
     assert simulation.get_credit(owner) < task_count
     assert simulation.run_until(lambda: read_credit(simulation.hosts[0], owner) == task_count, 60)
+
+
+@pytest.mark.parametrize("is_migrated", [False, True])
+def test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks(monkeypatch, is_migrated):
+    simulation = Simulation(create_small_config({"group_count": 1, "era_epochs": 8}, node_count=6))
+    assert simulation.run_to_epoch(10)
+    (owner := simulation.hosts[-1]).disk.is_full = True
+    assert simulation.run_to_epoch(14)
+    archive = owner.process.core.archive
+    (task_count,) = crash_hosts(simulation, [owner])
+    assert max(archive.read_value("membership_log", MembershipLog).results) < task_count
+    submit_change(simulation, ChangeTraining(is_paused=True))  # The owner earns no further credit.
+    assert simulation.run_to_epoch(40)
+    owner.disk.is_full = False
+    simulation.start_process(owner)
+    if is_migrated:
+        simulation = migrate_simulation(monkeypatch, simulation)
+    assert simulation.run_until(lambda: simulation.get_credit(owner) == task_count, 600)

@@ -14,7 +14,7 @@ import pytest
 
 from loom_mesh.storage import disk
 from loom_mesh.storage.disk import DATABASE_NAME, CorruptStoreError, DiskStore, UnsupportedFormatError
-from loom_mesh.storage.interface import VOTE_LOG_KEY, StorageError
+from loom_mesh.storage.interface import RESERVED_RECORD_BYTES, RESERVED_RECORD_KEY, VOTE_LOG_KEY, StorageError
 from loom_mesh.storage.memory import MemoryStore
 
 LARGE_BLOB = random.Random(0).randbytes(disk.MAX_INLINE_BLOB_BYTES + 1)
@@ -288,3 +288,17 @@ def test_reader_on_a_read_only_mount_follows_a_node_that_starts_later(tmp_path, 
         with DiskStore(tmp_path / "store") as writer:
             writer.write_batch({"new": b"2"})
             assert (reader.read_record("new"), reader.read_record("old"), reader.is_corrupt) == (b"2", b"1", False)
+
+
+def test_reserved_record_needs_no_free_space_and_survives_reopening(directory):
+    with DiskStore(directory) as store:
+        assert store.read_record(RESERVED_RECORD_KEY) is None
+        initial_status = (directory / RESERVED_RECORD_KEY).stat()
+        for value in (bytes(RESERVED_RECORD_BYTES), b"short"):
+            store.write_reserved_record(value)
+            status = (directory / RESERVED_RECORD_KEY).stat()
+            assert (status.st_ino, status.st_size) == (initial_status.st_ino, initial_status.st_size)
+            assert store.read_record(RESERVED_RECORD_KEY) == value
+    for read_only in (False, True):
+        with DiskStore(directory, read_only=read_only) as store:
+            assert store.read_record(RESERVED_RECORD_KEY) == b"short"

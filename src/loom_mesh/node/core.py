@@ -52,7 +52,7 @@ from loom_mesh.exchange.service import Exchange, is_exchange_message
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
 from loom_mesh.membership.banned_senders import BannedSenderFilter
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
-from loom_mesh.membership.machine import Membership, MembershipLog, TrainingEnded, WriteMembershipLog
+from loom_mesh.membership.machine import Membership, TrainingEnded, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant, must_await_history
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
@@ -81,6 +81,7 @@ from loom_mesh.network.messages import (
 from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
 from loom_mesh.node.effect_runner import EffectRunner
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
+from loom_mesh.node.membership_store import MembershipStore, read_membership_log
 from loom_mesh.node.rollback_check import RollbackCheck, RollbackCheckEnded
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.store_writer import StoreWriter
@@ -116,7 +117,6 @@ MAX_TICK_SECONDS = 20
 MAX_KEEPALIVE_SECONDS = 80  # A path that is used less often is cheaper to open again.
 STALL_EPOCHS, STALL_SECONDS = 2, 60  # After their sum without a block, a node that has timed out lets its paths close.
 SUBMISSION_HOPS = 6  # By then a new body has arrived, which shows what needs no repeat.
-MEMBERSHIP_LOG_KEY = "membership_log"
 
 
 class NodeCore:
@@ -168,12 +168,11 @@ class NodeCore:
         profile = replace(profile, lacks_history=self._sync.lacks_ledger_share())
         self._uplink = UplinkDeclaration(profile.uplink_bytes_per_second or local.plan.uplink_bytes_per_second)
         applicant = Applicant(settings.name, settings.ticket, profile)
-        membership_log = self.archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog) or MembershipLog()
+        membership_log = read_membership_log(self.archive)
+        self._membership_store = MembershipStore(environment, self._writer)
         self.membership = Membership(self.outbox, local, applicant, membership_log)
         self._retired_logs = {
-            run_id: log
-            for run_id, archive in environment.retired_archives.items()
-            if (log := archive.read_value(MEMBERSHIP_LOG_KEY, MembershipLog))
+            run_id: read_membership_log(archive) for run_id, archive in environment.retired_archives.items()
         }
         archives = environment.retired_archives.values()  # The node that migrated a run may have lacked some proofs.
         self._retired_proofs = [proof for archive in archives for proof in archive.read_late_proofs()]
@@ -296,7 +295,7 @@ class NodeCore:
             case TrainingEnded():
                 self._trainer.stop()
             case WriteMembershipLog(log):
-                self._writer.write_values({MEMBERSHIP_LOG_KEY: log})
+                self._membership_store.write_log(log)
             case LateCreditChanged(state):
                 self._reporter.record_credit(state)
             case WriteValues(values, blobs, on_synced):
@@ -330,6 +329,7 @@ class NodeCore:
                 self._handle_delta_progress(epoch)
             case StorageFailed(error):
                 self._reporter.record_storage_error(error)
+                self._membership_store.handle_storage_error()
             case DeriveBlock(template, on_derived):
                 if self._assembler and template.epoch == self.tip.state.epoch + 1:
                     self._assembler.derive_block(template, on_derived)

@@ -19,8 +19,8 @@ from typing import Any, Self
 
 from loom_mesh.filesystem.directories import create_directory, measure_free_disk_bytes, sync_directory
 from loom_mesh.storage.files import open_atomic_file, sync_file, write_atomic_file
-from loom_mesh.storage.interface import VOTE_LOG_KEY, StorageError
-from loom_mesh.storage.record_mirror import read_mirror, write_mirror
+from loom_mesh.storage.interface import RESERVED_RECORD_BYTES, RESERVED_RECORD_KEY, VOTE_LOG_KEY, StorageError
+from loom_mesh.storage.record_mirror import allocate_mirror, read_mirror, write_mirror
 
 logger = logging.getLogger(__name__)
 
@@ -112,8 +112,12 @@ class DiskStore:
                 self._writer.executemany("REPLACE INTO records VALUES (?, ?, ?)", record_rows)
                 self._writer.executemany("REPLACE INTO blobs VALUES (?, ?)", blob_rows)
 
+    def write_reserved_record(self, value: bytes) -> None:
+        with self._guard_write():
+            write_mirror(self.directory / RESERVED_RECORD_KEY, value)
+
     def read_record(self, key: str) -> bytes | None:
-        if key == VOTE_LOG_KEY and (mirrored := read_mirror(self.directory / key)):
+        if key in (VOTE_LOG_KEY, RESERVED_RECORD_KEY) and (mirrored := read_mirror(self.directory / key)):
             return mirrored
         for checksum, value in self._query_rows("SELECT checksum, value FROM records WHERE key = ?", key):
             if isinstance(value, bytes) and checksum == _compute_checksum(key, value):
@@ -362,6 +366,8 @@ class DiskStore:
         for path in self._list_own_files():
             if path.name not in referenced_names:
                 path.unlink()
+        with contextlib.suppress(OSError):  # The disk may be full already.
+            allocate_mirror(self.directory / RESERVED_RECORD_KEY, RESERVED_RECORD_BYTES)
 
 
 def _compute_checksum(key: str, value: bytes) -> bytes:

@@ -5,6 +5,8 @@ from typing import Protocol
 
 VOTE_LOG_KEY = "vote_log"  # An older value of this record could make the node sign twice, so it has a second copy.
 RECOVERY_NONCE_KEY = "recovery_nonce"
+RESERVED_RECORD_KEY = "reserved_record"
+RESERVED_RECORD_BYTES = 16_000
 
 
 class StorageError(OSError):
@@ -15,6 +17,12 @@ class Store(Protocol):
     """Thread-safe. Each write is atomic and synced before it returns. A corrupt value reads as None."""
 
     def write_batch(self, records: Mapping[str, bytes], blobs: Iterable[bytes] = ()) -> None: ...
+
+    def write_reserved_record(self, value: bytes) -> None:
+        """Overwrite the record `RESERVED_RECORD_KEY`, for which even a full disk has `RESERVED_RECORD_BYTES`.
+
+        It is not atomic: after a power failure, the record may read as None.
+        """
 
     def read_record(self, key: str) -> bytes | None: ...
 

@@ -4,6 +4,8 @@ from collections.abc import Iterable, Mapping
 from hashlib import sha256
 from threading import Lock
 
+from loom_mesh.storage.interface import RESERVED_RECORD_KEY
+
 
 class MemoryStore:
     def __init__(self) -> None:
@@ -25,6 +27,10 @@ class MemoryStore:
         with self._lock:
             self.records.update(records)
             self.blobs.update(blobs_by_digest)
+
+    def write_reserved_record(self, value: bytes) -> None:
+        with self._lock:
+            self.records[RESERVED_RECORD_KEY] = value
 
     def read_record(self, key: str) -> bytes | None:
         with self._lock:

@@ -11,6 +11,15 @@ _DIGEST_BYTES = 32
 _LENGTH_BYTES = 4
 
 
+def allocate_mirror(path: Path, value_bytes: int) -> None:
+    """Extend the file without changing its value, so that a later one of `value_bytes` needs no free block."""
+    with path.open("ab") as file:
+        if (missing_bytes := _DIGEST_BYTES + _LENGTH_BYTES + value_bytes - file.tell()) > 0:
+            file.write(os.urandom(missing_bytes))  # A file system cannot compress random bytes.
+            sync_file(file)
+            sync_directory(path.parent)
+
+
 def write_mirror(path: Path, value: bytes) -> None:
     """Overwrite the file in place, which takes one sync. A torn write reads as None."""
     is_new = not path.exists()

@@ -37,6 +37,9 @@ class RetiredStore:
     def delete_blobs(self, digests: Iterable[bytes]) -> None:
         raise StorageError("the blobs of a retired run cannot be deleted")
 
+    def write_reserved_record(self, value: bytes) -> None:
+        raise StorageError("cannot write the reserved record of a retired run")
+
     def write_snapshot(self, epoch: int, blobs: Iterable[bytes]) -> None:
         raise StorageError(f"cannot write the snapshot of {epoch=} of a retired run")
 
