@@ -22,14 +22,11 @@ The two halts of `69424eb` pass since, and so do its six lagging seeds at `40afe
 and [a starved download](votes-starve-download.md).
 
 Later runs found [a stale base](weak-first-confirmation.md), [a founder without a log](public-founder-without-log.md),
-[a short handover](handover-without-voters.md), [an endless catch-up](endless-catch-up.md), [a lost introduction](lost-introduction.md)
-and [rare votes](rare-votes-behind-symmetric-nat.md).
+[a short handover](handover-without-voters.md), [an endless catch-up](endless-catch-up.md), [a lost introduction](lost-introduction.md),
+[rare votes](rare-votes-behind-symmetric-nat.md) and [a missing record](missing-address-record.md) (seed 6319).
 
 ## Open
 
-- Seed 6319 halts a registry of two with both members running. The founders' public nodes had left, a public newcomer had just joined, and
-  both members restarted. The one behind NAT gets no answer from the newcomer, and its status asks for `--peer`. It never lost contact with a former public
-  founder, which still runs. The likely cause, from the trace, is that it never learns the newcomer's address. No fix was tried, and whether `--peer` ends it is untested: `tests/testbed/simulator/test_ordinary_events.py`.
 - Seed 3034: [a leaver without a path](handover-without-voters.md) to the remaining node.
 - Seed 2032 passes with today's draws, but its slow epochs without a registered public node were not traced.
 - `tests/membership/test_open_halts.py` holds [the pauses](pauses-below-two-thirds.md) that the invariant allows.

@@ -92,7 +92,7 @@ class Connectivity:
             case AddressRecord():
                 self._directory.handle_record(session, source, message)
             case RecordStored():
-                self._directory.handle_record_stored(session, message)
+                self._directory.handle_record_stored(session, source, message)
             case Lookup() if is_registered:
                 self._directory.handle_lookup(session, source, message)
             case LookupReply():

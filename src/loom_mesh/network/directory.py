@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
+from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.interface import Address
 from loom_mesh.network.path_messages import AddressRecord, Connect, Lookup, LookupReply, NodeAddresses, RecordStored
 from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, STALLED_KEEPALIVE_SECONDS, PathManager
@@ -64,9 +65,13 @@ class Directory:
                 if self._paths.is_active(early[0]):
                     self.handle_lookup(*early)
 
-    def handle_record_stored(self, session: Session, stored: RecordStored) -> None:
+    def handle_record_stored(self, session: Session, address: Address, stored: RecordStored) -> None:
         book, publication = self._book, self._publications.get(session.transport_key)
-        if publication is None or book.own_record is None:
+        if book.own_record is None:
+            return
+        if publication is None:
+            if not (stored.number or book.get_peer_table().is_public_node(session.transport_key)):
+                self._send_requested_record(session, address, book.own_record)
             return
         if stored.number >= publication.number:
             # A node that has lost its disk learns here which numbers it has used.
@@ -97,14 +102,35 @@ class Directory:
                 if is_forwarded:
                     short_key = requester_key[:KEY_PREFIX_BYTES] if requester_key in table.entries else requester_key
                     paths.forward_message(target, target.path.address, Connect(short_key, lookup.addresses))
+            if record and target and record.number <= (lookup.number or 0):
+                self._request_outdated_record(target, record)
             if record or is_forwarded:
                 continue
             if referral := self._find_referral(key, requester_key):
                 paths.send_reply(session, address, LookupReply(lookup.prefix, referral))
             elif (session, address, lookup) not in self._early_lookups:
                 self._early_lookups.append((session, address, lookup))
-            elif target and target.path.address:  # The record is overdue, so this node has lost it in a restart.
+            elif target and target.path.address:  # The record is overdue: it was lost, or never sent here.
                 paths.send_reply(target, target.path.address, RecordStored(0))
+
+    def _send_requested_record(self, session: Session, address: Address, record: AddressRecord) -> None:
+        """A member that reaches no registered public node asks its other contacts, which get no publication."""
+        paths, now = self._paths, self._paths.clock.time()
+        is_due = now >= session.path.next_record_time and paths.sessions.is_registered(session.transport_key)
+        if is_due and record.signature and paths.send_reply(session, address, record):
+            session.path.next_record_time = now + KEEPALIVE_SECONDS
+
+    def _request_outdated_record(self, target: Session, record: AddressRecord) -> None:
+        """Ask a public node that sends from an address outside `record`, if it does not publish to this node."""
+        table, address = self._book.get_peer_table(), target.path.address
+        if (
+            address
+            and self._paths.is_active(target)
+            and table.is_public_node(target.transport_key)
+            and not table.is_public_node(self._book.key.transport_key)
+            and address not in list_recorded_public_addresses(record, self._book.policy)
+        ):
+            self._paths.send_reply(target, address, RecordStored(0))
 
     def _find_referral(self, transport_key: bytes, requester_key: bytes) -> AddressRecord | None:
         """Return the record of the first known directory node of `transport_key`, unless this node is one itself."""

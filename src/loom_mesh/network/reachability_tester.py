@@ -190,7 +190,9 @@ class ReachabilityTester:
                 (session.transport_key, address)
                 for session in filter(paths.is_active, paths.sessions)
                 if (address := session.path.address) and book.policy.get_family(address) == family
+                # In a stall, a ticket holder may be the only peer that knows this node's address.
                 if session.transport_key in table.entries
+                or (paths.is_stalled and paths.sessions.is_registered(session.transport_key))
             ]
         elif paths.probed_key and not family:
             members = filter(self._is_remote_member, paths.sessions)

@@ -62,6 +62,7 @@ class Path:
     next_attempt_time: float = -math.inf
     challenge_time: float = -math.inf
     needs_record: bool = False  # The peer still knows this public node by a previous address.
+    next_record_time: float = -math.inf  # From then on, the peer gets the record again on request.
     retry_timer: Timer | None = None
     asked_keys: tuple[bytes, ...] = ()  # Directory nodes that were asked for this peer.
     pending_lookups: dict[bytes, bytes] = field(default_factory=dict)  # Keys that this peer was asked for, by prefix.

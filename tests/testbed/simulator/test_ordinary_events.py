@@ -24,9 +24,5 @@ def test_invariant_fails_if_a_newcomer_never_votes(monkeypatch):
     assert any("do not vote" in item.description for item in simulation.monitor.records.violations)
 
 
-def test_registry_of_two_resumes_after_its_new_public_node_and_its_founder_restart(request):
-    violations = run_seed(ORDINARY_FAMILY, 6319).violations
-    assert {item.invariant for item in violations} <= {"liveness"}
-    reason = "the member behind NAT gets no answer from the public node of the latest block"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert violations == []
+def test_registry_of_two_resumes_after_its_new_public_node_and_its_founder_restart():
+    assert run_seed(ORDINARY_FAMILY, 6319).violations == []
