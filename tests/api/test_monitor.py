@@ -2,6 +2,8 @@ import asyncio
 import itertools
 import math
 import time
+from collections import defaultdict
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -15,7 +17,7 @@ from loom_mesh.api.http_client import fetch_json, stream_response
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.api.metrics import format_metrics
 from loom_mesh.api.monitor import Monitor, limit_time_share
-from loom_mesh.api.status import NodeStatus
+from loom_mesh.api.status import NodeStatus, TrainingStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
 from loom_mesh.cli.main import main
@@ -84,7 +86,33 @@ def test_watch_writes_scalars_for_tensorboard(create_stored_chain, start_api, tm
     assert main(["watch", url, "--tensorboard", str(tmp_path / "logs")]) == 0
     assert f"epoch 1: loss {loss:.3f}" in capsys.readouterr().out
     summary = pytest.importorskip("tensorboardX.summary").scalar("validation_loss", loss)
-    assert summary.SerializeToString() in next((tmp_path / "logs").glob("events.out.tfevents.*")).read_bytes()
+    assert summary.SerializeToString() in next((tmp_path / "logs").glob("*/events.out.tfevents.*")).read_bytes()
+
+
+def test_watch_writes_no_step_that_makes_tensorboard_drop_later_ones(stored_chain, tmp_path, monkeypatch):
+    def create_status(epoch, loss_epoch, **fields):
+        training = TrainingStatus(3.0, loss_epoch)
+        return replace(stored_chain.get_status(), finalized_epoch=epoch, training=training, **fields)
+
+    def write_event(writer, event):
+        for value in event.summary.value:
+            steps[Path(writer._file_name).parent.name, value.tag].append(event.step)
+
+    steps, run_id, successor_id = defaultdict(list), stored_chain.run_id[:16], "ab" * 8
+    statuses = [
+        create_status(0, 0, is_caught_up=False),
+        create_status(50, 0),  # Its dashboard had it evaluate the initial weights.
+        create_status(51, 51),
+        create_status(0, 0, is_caught_up=False),
+        create_status(49, 48),  # Its peers have yet to report a later epoch.
+        create_status(60, 60),
+        create_status(1, 1, run_id=4 * successor_id),
+    ]
+    monkeypatch.setattr("loom_mesh.cli.watch._poll_statuses", lambda _: statuses)
+    monkeypatch.setattr("tensorboardX.event_file_writer.EventsWriter.write_event", write_event)
+    assert main(["watch", "--tensorboard", str(tmp_path / "logs")]) == 0
+    assert (steps[run_id, "registered_nodes"], steps[run_id, "validation_loss"]) == ([50, 51, 60], [51, 60])
+    assert steps[successor_id, "registered_nodes"] == steps[successor_id, "validation_loss"] == [1]
 
 
 @pytest.mark.parametrize(("cpu_seconds", "expected_delay"), [(0.5, 4.5), (100, 225)])
@@ -164,6 +192,23 @@ def test_newcomer_detects_an_earlier_mild_divergence(create_stored_chain, monkey
 
     assert asyncio.run(get_alarms(None, [LossReport(0, peer_loss, 0, 1)])) == expected_alarms
     assert asyncio.run(get_alarms([])) == expected_alarms  # After a restart at which no peer answers.
+
+
+def test_newcomer_surveys_its_peers_although_it_evaluated_the_initial_weights(create_stored_chain, monkeypatch):
+    chain = create_stored_chain()
+    chain.status_fields = {"is_caught_up": False}
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)
+
+    async def get_alarms():
+        monitor = Monitor(chain, chain.learner, lambda: [LossReport(0, 2.0, 0, 1)])
+        async with monitor.follow_tip(1), asyncio.timeout(60):
+            await monitor._evaluate_tip(chain.tip)  # As for the loss curve of an open dashboard.
+            chain.append_epochs(3).status_fields = {}
+            while not (3 in monitor._losses and monitor._baseline.is_complete):
+                await asyncio.sleep(0.01)
+            return list(monitor.get_status().training.alarms)
+
+    assert asyncio.run(get_alarms()) == ["divergence"]
 
 
 def test_nan_logits_raise_the_alarm(create_stored_chain, start_api, monkeypatch):

@@ -155,8 +155,6 @@ class Monitor:
     async def _sample_tips(self, loss_interval_epochs: int) -> None:
         epoch, evaluation, probe = None, None, None
         async with asyncio.TaskGroup() as tasks:
-            if loss_interval_epochs:
-                tasks.create_task(self._complete_baseline(loss_interval_epochs))
             while True:
                 await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
                 if epoch == self.node.tip.state.epoch:
@@ -165,6 +163,8 @@ class Monitor:
                 if not status.is_caught_up:  # Epochs then arrive at the rate of the download.
                     self._samples.clear()
                     continue
+                if epoch is None and loss_interval_epochs:
+                    tasks.create_task(self._complete_baseline(self.node.tip.state.epoch, loss_interval_epochs))
                 if epoch is not None and self.node.tip.state.epoch > epoch + loss_interval_epochs:
                     self._missed_epochs.set()
                 epoch = self.node.tip.state.epoch
@@ -177,11 +177,11 @@ class Monitor:
                 elif is_due and epoch >= self._probe_epoch + PROBE_INTERVAL_EPOCHS and (probe is None or probe.done()):
                     self._probe_epoch, probe = epoch, tasks.create_task(self._probe_divergence(self.node.tip))
 
-    async def _complete_baseline(self, loss_interval_epochs: int) -> None:
+    async def _complete_baseline(self, caught_up_epoch: int, loss_interval_epochs: int) -> None:
         """The loss may have had its minimum while this node was stopped, suspended or behind."""
-        while not (self._losses and self._baseline):
+        while not (self._baseline and any(epoch > caught_up_epoch - loss_interval_epochs for epoch in self._losses)):
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
-        if min(self._losses) > self._baseline.adoption_epoch + loss_interval_epochs:
+        if caught_up_epoch > self._baseline.adoption_epoch + loss_interval_epochs:
             self._missed_epochs.set()
         else:
             await self._store_baseline(self._baseline.add_reports([]))

@@ -3,8 +3,10 @@
 import argparse
 import contextlib
 import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from loom_mesh.api.http_client import ApiError
 from loom_mesh.api.metrics import list_training_samples
@@ -16,48 +18,67 @@ from loom_mesh.learning.data.optional_dependency import import_data_dependency
 from loom_mesh.node.data_directory import DataDirectory
 
 POLL_INTERVAL_SECONDS = 1.0
+RUN_NAME_BYTES = 8
 
 
 class _ScalarWriter:
-    """Writes in the caller's thread. A failed write ends the thread of a `SummaryWriter`, which then blocks forever."""
+    """Writes in the caller's thread. A failed write ends the thread of a `SummaryWriter`, which then blocks forever.
+
+    TensorBoard drops the points at and above the step of each new one, so steps only rise within a run's directory.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._summary = import_data_dependency("tensorboardX.summary", extra="tensorboard")
         self._events = import_data_dependency("tensorboardX.event_file_writer", extra="tensorboard")
         directory.mkdir(parents=True, exist_ok=True)
-        self._writer = self._events.EventsWriter(str(directory / "events"))
+        self._directory = directory
+        self._writers: dict[str, Any] = {}
+        self._next_epochs: Counter[tuple[str, str]] = Counter()  # By run and tag.
 
-    def add_scalar(self, name: str, value: float, epoch: int | None) -> None:
-        summary = self._summary.scalar(name, value)
-        self._writer.write_event(self._events.event_pb2.Event(wall_time=time.time(), step=epoch, summary=summary))
-        self._writer.flush()
+    def add_status(self, status: NodeStatus) -> None:
+        run_name, loss_epoch = bytes.fromhex(status.run_id)[:RUN_NAME_BYTES].hex(), status.training.loss_epoch or 0
+        for name, value, _ in list_training_samples(status):
+            is_loss = name == "validation_loss"
+            epoch = loss_epoch if is_loss else status.finalized_epoch
+            if epoch >= self._next_epochs[run_name, name]:
+                if status.is_caught_up:
+                    self._add_scalar(run_name, name, value, epoch)
+                if status.is_caught_up or is_loss:  # The loss of an old epoch outlasts the catch-up.
+                    self._next_epochs[run_name, name] = epoch + 1
 
     def close(self) -> None:
-        self._writer.close()
+        for writer in self._writers.values():
+            writer.close()
+
+    def _add_scalar(self, run_name: str, name: str, value: float, epoch: int) -> None:
+        if run_name not in self._writers:
+            (self._directory / run_name).mkdir(exist_ok=True)
+            self._writers[run_name] = self._events.EventsWriter(str(self._directory / run_name / "events"))
+        writer, summary = self._writers[run_name], self._summary.scalar(name, value)
+        writer.write_event(self._events.event_pb2.Event(wall_time=time.time(), step=epoch, summary=summary))
+        writer.flush()
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_selection(parser)
-    parser.add_argument("--tensorboard", type=parse_path, metavar="DIR", help="write event files for TensorBoard here")
+    parser.add_argument(
+        "--tensorboard", type=parse_path, metavar="DIR", help="write TensorBoard events here, by run id"
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     with contextlib.ExitStack() as cleanup:
-        writer, printed_lines = None, set[str]()
+        writer, printed_epoch, printed_lines = None, None, set[str]()
         if arguments.tensorboard:
             writer = cleanup.enter_context(contextlib.closing(_ScalarWriter(arguments.tensorboard)))
-        reported_epochs: dict[str, int | None] = {}
         for status in _poll_statuses(arguments):
             stall_reason = status.activity if status.phase == "banned" else status.stall_reason
             alerts = {f"{label}: {text}" for label, text in [*list_alerts(status), ("Stall", stall_reason)] if text}
             lines, printed_lines = sorted(alerts - printed_lines), alerts
-            for name, value, _ in list_training_samples(status):
-                epoch = status.training.loss_epoch if name == "validation_loss" else status.finalized_epoch
-                if writer and reported_epochs.get(name) != epoch:
-                    writer.add_scalar(name, value, epoch)
-                reported_epochs[name] = epoch
-            if reported_epochs.get("summary") != status.finalized_epoch:
-                reported_epochs["summary"] = status.finalized_epoch
+            if writer:
+                writer.add_status(status)
+            if printed_epoch != status.finalized_epoch:
+                printed_epoch = status.finalized_epoch
                 fields = "; ".join(f"{label.lower()} {text}" for label, text in list_training_fields(status.training))
                 lines.append(f"epoch {status.finalized_epoch}: {fields}")
             for line in lines:
