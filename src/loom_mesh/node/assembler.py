@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -24,7 +24,7 @@ from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, has_leader
 from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.exchange.epoch_exchange import EpochExchange
-from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.node.environment import Environment, JobQueue
@@ -38,6 +38,11 @@ from loom_mesh.sync.fetcher import BlobFetcher
 BLOCK_BYTES = 400
 
 BlockCallback = Callable[[Block | None], None]
+Result = TypeVar("Result")
+
+
+class _AdoptedWeightsError(Exception):
+    """The store neither holds the checkpoint that the block adopts, nor the deltas that reproduce it."""
 
 
 class AssembledBlock(NamedTuple):
@@ -80,6 +85,7 @@ class BlockAssembler:
         self._on_derived: Callable[[Block], None] | None = None
         self._checkpoints: dict[Manifest, tuple[Checkpoint, bytes]] = {}  # The latest one; only jobs use it.
         self.assembled: AssembledBlock | None = None
+        self.missing_adoption: AdoptWeights | None = None  # Set while jobs wait for the weights that the block adopts.
 
     def close(self) -> None:
         self._timers.close()
@@ -102,7 +108,7 @@ class BlockAssembler:
             self._outbox.record_event("applied", epoch=self._epoch, seconds=self._outbox.time() - start_time)
             on_applied()
 
-        self._outbox.submit_job(JobQueue.MERGING, job, handle_result)
+        self._submit_job(job, handle_result)
 
     def build_block(self, view: int, is_empty: bool, on_built: Callable[[Block], None]) -> None:
         body: Body = ()
@@ -307,7 +313,30 @@ class BlockAssembler:
                 self._environment.learner, change
             )
         except ChainError as error:
-            raise DataUnavailableError(f"this node lacks the weights that the run adopts: {error}") from None
+            raise _AdoptedWeightsError from error
+
+    def _submit_job(self, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+        """A job that lacks its input runs again until `close`, which a later snapshot may cause."""
+
+        def run_job() -> Callable[[], None]:
+            try:
+                return functools.partial(handle_result, job())
+            except _AdoptedWeightsError:
+                return schedule_retry
+            except (DataError, DataUnavailableError):
+                if not self._timers.is_closed:
+                    raise
+                return lambda: None
+
+        def handle_result(result: Result) -> None:
+            self.missing_adoption = None
+            on_done(result)
+
+        def schedule_retry() -> None:
+            self.missing_adoption = self._parent.state.assignments[0].adoption
+            self._timers.schedule(job, self._local.timing.epoch_seconds, lambda: self._submit_job(job, on_done))
+
+        self._outbox.submit_job(JobQueue.MERGING, run_job, lambda handle_outcome: handle_outcome())
 
     def _apply_block(
         self, block: Block, body: Body, manifest: Manifest, on_done: Callable[[AssembledBlock | None], None]
@@ -334,7 +363,7 @@ class BlockAssembler:
             else:
                 on_done(result)
 
-        self._outbox.submit_job(JobQueue.MERGING, run_job, handle_result)
+        self._submit_job(run_job, handle_result)
 
     def _handle_applied(self, target: _Target, result: AssembledBlock | None) -> None:
         target.is_applying = False

@@ -262,6 +262,7 @@ class NodeCore:
         idle_seconds = self.outbox.time() - self._finalization_time
         is_current = self._poller.is_tip_current() and not self._rollback_check.is_running
         data_error = self._runner.get_data_error()
+        self._reporter.missing_adoption = self._assembler.missing_adoption if self._assembler else None
         status = self._reporter.build_status(
             self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes, is_current, data_error
         )
@@ -430,6 +431,8 @@ class NodeCore:
         if is_stalled:
             self._window.renew_allowance(timing.epoch_seconds, self.ledger.certified_epoch)
         self.apply_stored_entries()
+        if self._assembler and self._assembler.missing_adoption:
+            self._sync.weights.request_adopted_weights(self._assembler.missing_adoption)
 
     def _check_account(self, epoch_seconds: float) -> None:
         """Peers ignore a node whose account has expired, until it introduces itself."""

@@ -2,7 +2,7 @@
 
 from loom_mesh.api.status import DATA_ADVICE, STALL_EPOCH_COUNT, NodeStatus, Phase
 from loom_mesh.chain.checkpoints import create_commitment
-from loom_mesh.chain.records import hash_public_key
+from loom_mesh.chain.records import AdoptWeights, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
@@ -46,6 +46,7 @@ class StatusReporter:
         self._credit_state = local.state
         self._late_epochs: set[int] = set()  # Late proofs have credited them.
         self.is_awaiting_history = False  # The core sets it.
+        self.missing_adoption: AdoptWeights | None = None  # The core sets it.
         self._refusal_epoch: int | None = None  # The ledger's epoch when a peer last refused this key.
         self._sync_start = self._outbox.time(), local.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
@@ -221,6 +222,11 @@ class StatusReporter:
 
     def _explain_mesh_delay(self, phase: Phase, consensus: Consensus | None) -> str:
         state = self.local.state
+        if self.missing_adoption:
+            return (
+                f"epoch {state.epoch + 1} adopts the weights of epoch {self.missing_adoption.source_epoch}, which this "
+                "node lacks; it downloads them or a later snapshot from its peers"
+            )
         if consensus is None or (phase == "syncing" and self._ledger.reported_epoch > state.epoch):
             return f"peers are slow to send the chain after epoch {state.epoch}"
         if consensus.commit_certificate:

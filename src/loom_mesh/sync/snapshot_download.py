@@ -12,11 +12,17 @@ from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
 
 class SnapshotDownload:
     def __init__(
-        self, outbox: Outbox, archive: Archive, channel: Channel, epoch: int, on_progress: Callable[[], None]
+        self,
+        outbox: Outbox,
+        archive: Archive,
+        channel: Channel,
+        epoch: int,
+        root: bytes,
+        on_progress: Callable[[], None],
     ) -> None:
         self._outbox, self._store, self._channel, self._on_progress = outbox, archive.store, channel, on_progress
         self._chunk_bytes = archive.rules.genesis.plan.chunk_bytes
-        self.epoch, self.root = epoch, archive.read_weights_root(epoch)
+        self.epoch, self.root = epoch, root
         self._queue = deque([(self.root, False)])  # Each digest, and whether it is a leaf.
         self._pending: dict[bytes, bool] = {}  # The same, from the request until the blob is synced.
         self.stored_bytes = 0

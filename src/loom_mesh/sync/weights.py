@@ -1,13 +1,21 @@
-"""Brings the weights up to the ledger, from the base that leaves the least to download: the tip or a snapshot."""
+"""Brings the weights up to the ledger, from the base that leaves the least to download: the tip or a snapshot.
+
+If the block after the tip adopts weights that this node cannot recompute, it downloads those too.
+"""
 
 import contextlib
 import functools
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from loom_mesh.chain.checkpoints import Tip
-from loom_mesh.chain.records import list_part_digests
+from loom_mesh.chain.records import AdoptWeights, list_part_digests
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.learning.interface import Learner
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox, StorageFailed
 from loom_mesh.storage.archive import Archive
@@ -44,7 +52,12 @@ class WeightSync:
         self._outbox, self._archive, self._learner, self._ledger = outbox, archive, learner, ledger
         self._fetcher, self._channel, self._checkpoint_bytes = fetcher, channel, checkpoint_bytes
         self._snapshot: SnapshotDownload | None = None
+        self._adoption: SnapshotDownload | None = None  # Of the weights that the block after the tip adopts.
+        self._adoption_epoch = 0  # Of that block.
+        self._is_adoption_submitted = False  # A job has stored the complete download as a snapshot, or will do so.
         self._is_loading = False
+        self._part_epochs: dict[bytes, int] = {}  # By the digest of each requested part.
+        self._backlog_epoch = ledger.state.epoch  # That of the ledger when the tip last advanced or equalled it.
         self._next_delta_epoch = self._loaded_count = 0
         self._progress_time, self._progress_epoch = outbox.time(), ledger.tip_epoch
         self._download_time, self._ledger_epoch = outbox.time(), ledger.state.epoch
@@ -67,7 +80,20 @@ class WeightSync:
         with contextlib.suppress(ChainError):
             for epoch in filter(self._is_usable_snapshot, list(self._loose_roots)[-1:]):
                 self._start_snapshot(epoch)
+        controls = self._ledger.state.controls
+        is_next = controls.adoption_epoch == self._ledger.tip_epoch + 1
+        if is_next and controls.adoption and controls.adoption.source_epoch in self._loose_roots:
+            self.request_adopted_weights(controls.adoption)
         self._delete_loose_chunks()
+
+    def request_adopted_weights(self, change: AdoptWeights) -> None:
+        """Download the weights of `change`, which the block after the tip performs. A later snapshot may not exist."""
+        self._end_obsolete_adoption()
+        if not (self._adoption or self._snapshot):
+            self._adoption = self._create_download(change.source_epoch, change.weights_root, self._handle_adopted_chunk)
+            self._adoption_epoch, self._is_adoption_submitted = self._ledger.tip_epoch + 1, False
+            self._outbox.record_event("adopted_weights_requested", epoch=change.source_epoch)
+        self._continue_adoption()
 
     def predict_snapshot_epoch(self) -> int:
         """Return the oldest snapshot that this node may choose once its ledger is complete, or 0 for none."""
@@ -80,8 +106,11 @@ class WeightSync:
         now, ledger = self._outbox.time(), self._ledger
         if ledger.tip_epoch >= ledger.estimate_latest_epoch():
             self._loaded_count = 0
+        self._end_obsolete_adoption()
+        if self._progress_epoch != ledger.tip_epoch:
+            del self._failure_counts[None]
         if self._is_loading or not self._progress_epoch == ledger.tip_epoch < ledger.state.epoch:
-            self._progress_time, self._progress_epoch = now, ledger.tip_epoch
+            self._progress_time, self._progress_epoch, self._backlog_epoch = now, ledger.tip_epoch, ledger.state.epoch
         elif now - self._progress_time > timeout_seconds:
             self._failure_counts[self.snapshot_epoch] += 1
             self._progress_time = now
@@ -100,7 +129,7 @@ class WeightSync:
         epochs = filter(self._is_usable_snapshot, [self._snapshot.epoch, *served] if self._snapshot else served)
         if (base_epoch := self._select_base(list(epochs), ledger.stored_epoch)) != self.snapshot_epoch:
             self._fetcher.cancel_fetches(self._handle_part)
-            self._next_delta_epoch = 0
+            self._next_delta_epoch, self._part_epochs = 0, {}
             self._start_snapshot(base_epoch)
             self._delete_loose_chunks()
         if (snapshot := self._snapshot) is None:
@@ -145,29 +174,77 @@ class WeightSync:
         while self._next_delta_epoch <= self._ledger.stored_epoch and self._fetcher.count_fetches() < MAX_PENDING_COUNT:
             for digest in list_part_digests(archive.read_entry(self._next_delta_epoch).manifest):
                 if not archive.store.has_blob(digest):
+                    self._part_epochs.setdefault(digest, self._next_delta_epoch)
                     self._fetcher.fetch_blob(
                         digest, archive.layout.part_bytes, self._handle_part, self._next_delta_epoch
                     )
             self._next_delta_epoch += 1
 
     def _handle_part(self, digest: bytes) -> None:
-        self._handle_progress()
+        """The deltas of new blocks arrive even if the block after the tip can never be applied."""
+        if self._part_epochs.pop(digest, 0) <= self._backlog_epoch:
+            self._record_progress()
+        self.continue_download()
 
-    def _handle_progress(self) -> None:
+    def _handle_chunk(self) -> None:
+        self._record_progress()
+        self.continue_download()
+
+    def _record_progress(self) -> None:
         self._progress_time = self._download_time = self._outbox.time()
         del self._failure_counts[self.snapshot_epoch]
-        self.continue_download()
+
+    def _create_download(self, epoch: int, root: bytes, on_progress: Callable[[], None]) -> SnapshotDownload:
+        self._loose_roots.pop(epoch, None)
+        self._loose_roots[epoch] = root
+        self._outbox.write_values({DOWNLOADS_KEY: dict(self._loose_roots)})
+        return SnapshotDownload(self._outbox, self._archive, self._channel, epoch, root, on_progress)
 
     def _start_snapshot(self, epoch: int | None) -> None:
         self._channel.cancel_fetches()
-        self._snapshot = None
+        self._snapshot = self._adoption = None
         if epoch is not None:
-            self._snapshot = SnapshotDownload(self._outbox, self._archive, self._channel, epoch, self._handle_progress)
-            self._loose_roots.pop(epoch, None)
-            self._loose_roots[epoch] = self._snapshot.root
-            self._outbox.write_values({DOWNLOADS_KEY: dict(self._loose_roots)})
+            self._snapshot = self._create_download(epoch, self._archive.read_weights_root(epoch), self._handle_chunk)
             self._outbox.record_event("snapshot_selected", epoch=epoch)
             self._snapshot.request_chunks()
+
+    def _handle_adopted_chunk(self) -> None:
+        self._record_progress()
+        self._continue_adoption()
+
+    def _continue_adoption(self) -> None:
+        if (download := self._adoption) is None:
+            return
+        download.request_chunks()
+        if download.is_complete() and not self._is_adoption_submitted:
+            self._is_adoption_submitted, state = True, replace(self._ledger.state, epoch=download.epoch)
+            job = functools.partial(self._store_adopted_weights, state, download.root)
+            self._outbox.submit_job(JobQueue.SNAPSHOT, job, functools.partial(self._handle_stored_adoption, download))
+
+    def _store_adopted_weights(self, state: ChainState, root: bytes) -> ChainError | StorageError | None:
+        """A restart needs them again until the next snapshot, and so do peers."""
+        try:
+            chunks = read_chunks(root, functools.partial(self._archive.read_blob, state.epoch))
+            self._archive.replace_snapshot(self._learner, Tip(state, self._learner.deserialize_checkpoint(chunks)))
+        except (ChainError, StorageError) as error:
+            return error
+        return None
+
+    def _handle_stored_adoption(self, download: SnapshotDownload, error: ChainError | StorageError | None) -> None:
+        if isinstance(error, StorageError):
+            self._outbox.emit(StorageFailed(error))
+        if error and download is self._adoption:  # The next request stores it again, or replaces a corrupt chunk.
+            self._is_adoption_submitted = False
+            if isinstance(error, ChainError):
+                self._cancel_adoption()
+
+    def _end_obsolete_adoption(self) -> None:
+        if self._adoption and self._ledger.tip_epoch >= self._adoption_epoch:
+            self._cancel_adoption()
+
+    def _cancel_adoption(self) -> None:
+        self._start_snapshot(None)
+        self._delete_loose_chunks()
 
     def _load_snapshot(self, epoch: int) -> Tip | StorageError | None:
         try:
@@ -191,6 +268,9 @@ class WeightSync:
             self._outbox.emit(SnapshotLoaded(result))
         self._delete_loose_chunks()
 
+    def _is_downloading(self, epoch: int) -> bool:
+        return any(download and download.epoch == epoch for download in (self._snapshot, self._adoption))
+
     def _delete_loose_chunks(self) -> None:
         def delete_tree(root: bytes) -> bool:
             with contextlib.suppress(StorageError):
@@ -199,11 +279,11 @@ class WeightSync:
             return False
 
         def forget_root(epoch: int, is_deleted: bool) -> None:
-            if is_deleted and epoch != self.snapshot_epoch:
+            if is_deleted and not self._is_downloading(epoch):
                 self._loose_roots.pop(epoch, None)
                 self._outbox.write_values({DOWNLOADS_KEY: dict(self._loose_roots)})
 
         for epoch, root in self._loose_roots.items():
-            if epoch != self.snapshot_epoch:
+            if not self._is_downloading(epoch):
                 job = JobQueue.SNAPSHOT, functools.partial(delete_tree, root), functools.partial(forget_root, epoch)
                 self._outbox.call_when_synced(functools.partial(self._outbox.submit_job, *job))
