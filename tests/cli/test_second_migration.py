@@ -312,6 +312,22 @@ def test_restored_directory_finds_the_successor_store_on_its_surviving_disk(run_
 
 
 @pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+def test_restored_directory_finds_a_store_beside_that_of_an_earlier_successor(run_loom, mounted_successor):
+    earlier_path = mounted_successor.store_path
+    Path("disk").mkdir()
+    moved_path = earlier_path.resolve().rename(Path("disk/moved").absolute())
+    earlier_path.unlink()
+    earlier_path.symlink_to(moved_path)
+    assert run_loom("keygen --data-directory other --advertise 127.0.0.1:9").exit_status == 0
+    assert run_loom(f"{MIGRATE} default --members default/member.json other/member.json").exit_status == 0
+    target = mounted_successor.store_path.resolve()
+    assert target.parent == moved_path.parent and target != moved_path
+    mounted_successor.store_path.unlink()  # The user restores only the link that they had made.
+    mounted_successor.restore_store_links()
+    assert mounted_successor.store_path.resolve() == target
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
 def test_successor_does_not_start_before_its_disk_is_mounted(run_loom, mounted_successor, monkeypatch):
     shutil.rmtree("default/store")
     mounted_successor.first_store_path.mkdir()

@@ -1,6 +1,7 @@
 """The layout of a node's data directory, and the lock that admits one process to it."""
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -78,13 +79,15 @@ class DataDirectory:
             self._create_link(path, target)
 
     def restore_store_links(self) -> None:
-        """A backup lacks the links of successors, whose stores survive on another disk."""
-        for genesis_path in self.path.glob("genesis*.json"):
+        """A backup lacks the links of successors, whose stores survive on the disk of any earlier store."""
+        paths = [self.first_store_path]
+        for genesis_path in sorted(self.path.glob("genesis*.json")):
             (run := DataDirectory(self.path)).genesis_path = genesis_path
-            if not os.path.lexists(path := run.store_path):
-                target = self._select_link_target(path, self.first_store_path)
-                if target and target.is_dir():
-                    self._create_link(path, target)
+            paths.append(run.store_path)
+        for path, earlier_path in itertools.product(paths[1:], paths):
+            target = None if os.path.lexists(path) else self._select_link_target(path, earlier_path)
+            if target and target.is_dir():
+                self._create_link(path, target)
 
     def _select_link_target(self, path: Path, earlier_path: Path) -> Path | None:
         """Return None unless the store `earlier_path` is on another disk. Several nodes can share that."""
