@@ -10,8 +10,10 @@ from loom_mesh.membership.machine import Membership
 from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyReport
 from loom_mesh.storage import layout
 from loom_mesh.sync import custody, history_scan, history_server, replicas
+from loom_mesh.sync.handover import Handover
 from loom_mesh.sync.inventory import EpochSet
 from loom_mesh.sync.service import SyncService
+from loom_mesh.testbed.simulator.custody_checker import RETURN_NOTICE_EPOCHS
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
@@ -170,3 +172,23 @@ def test_message_holds_the_earliest_ranges_and_no_epoch_beyond_the_ledger():
     assert report.entries == ((0, 2), (4, 7))
     assert EpochSet.from_message(report, 100) == epochs & EpochSet.from_range(range(2 * MAX_EPOCH_RANGE_COUNT))
     assert EpochSet.from_message(CustodyReport(False, ((2, 2**31 - 1), (2**31 - 1, 0)), ()), 3) == EpochSet(0b1100)
+
+
+@pytest.mark.parametrize("rechecks_leavers", [True, False])
+def test_waiting_leavers_hand_over_to_a_leaver_that_restarts_and_stays(monkeypatch, rechecks_leavers):
+    if not rechecks_leavers:
+        monkeypatch.setattr(Handover, "_recheck_leavers", lambda self: None)
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    founders = simulation.hosts[:4]
+    (newcomer,) = admit_newcomers(monkeypatch, simulation, count=1)
+    with monkeypatch.context() as patch:  # The chain defers the departures.
+        patch.setattr(Membership, "leave_mesh", lambda self: None)
+        assert not stop_hosts(simulation, simulation.hosts, timeout_seconds=10)
+        simulation.restart_process(newcomer, "intact")
+        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + RETURN_NOTICE_EPOCHS + 1)
+    for founder in founders:
+        if not founder.process.core._sync.explain_handover_wait():
+            founder.process.core.membership.leave_mesh()
+    assert stop_hosts(simulation, founders)
+    assert count_min_delta_holders(simulation, [newcomer]) == rechecks_leavers
+    assert ("custody" in list_invariants(simulation)) != rechecks_leavers

@@ -34,6 +34,7 @@ SILENCE_HOPS = 32
 SILENCE_EPOCHS = 16  # For a peer that has reported before. A pause renews its traffic window within this time.
 STALL_EPOCHS, STALL_HOPS = 4, 64  # After their sum without a block, no eviction will remove a silent peer.
 QUERY_INTERVAL_EPOCHS = 2
+LEAVER_RECHECK_EPOCHS = 8  # Another leaver may restart and stay, which it does not announce.
 LEAVERS_PER_EPOCH = 8  # More leavers than this lengthen the interval, since all query the same nodes.
 MIN_ROUND_EPOCHS = 8  # If the chain grows this much during a round, another one covers the new epochs.
 VERIFICATION_INTERVAL_EPOCHS = 16
@@ -53,6 +54,7 @@ class _Successor:
     has_answered: bool = False  # In this round.
     has_ever_answered: bool = False
     is_leaving: bool = False
+    recheck_epoch: int = 0  # From then on, a leaver is asked whether it still leaves.
     unanswered_time: float = math.inf  # Of the first query since its latest report.
     attempt_count: int = 0
     next_query_time: float = -math.inf
@@ -93,8 +95,10 @@ class Handover:
         self.wait_reason: str | None = None
 
     def handle_finalization(self, local: LocalState) -> None:
-        """A leaver that has found almost no holder repeats the handover if newcomers register before it exits."""
+        """A leaver that has found almost no holder repeats the handover if nodes join or return before it exits."""
         self.local, self._finalization_time = local, self._outbox.time()
+        if self.is_started and self._holder_count < replicas.MIN_HOLDER_COUNT:
+            self._recheck_leavers()
         is_provisional = self.is_started and self.wait_reason is None and self._holder_count < FINAL_HOLDER_COUNT
         if is_provisional and self._select_candidates()[1] > self._holder_count:
             self._end_epoch = 0
@@ -113,6 +117,7 @@ class Handover:
             return
         successor, timing = self._successors[peer], self.local.timing
         successor.is_leaving = message.is_leaving
+        successor.recheck_epoch = self.local.state.epoch + LEAVER_RECHECK_EPOCHS
         if isinstance(message, CustodyReport):
             successor.held |= EpochSet.from_message(message, self._end_epoch)
             successor.has_answered, successor.unanswered_time, successor.attempt_count = True, math.inf, 0
@@ -121,6 +126,15 @@ class Handover:
             interval_epochs = max(QUERY_INTERVAL_EPOCHS, leaver_count / LEAVERS_PER_EPOCH)
             successor.next_query_time = self._outbox.time() + interval_epochs * timing.epoch_seconds
         self._timers.schedule("check", timing.hop_seconds / 2, self._check_custody)
+
+    def _recheck_leavers(self) -> None:
+        epoch, successors = self.local.state.epoch, self._successors
+        due = {peer for peer, item in successors.items() if item.is_leaving and item.recheck_epoch <= epoch}
+        peers = [peer for peer in self._list_peers() if peer in due] if due else []
+        peers.sort(key=lambda peer: successors[peer].recheck_epoch)
+        queries: dict[bytes, CustodyMessage] = dict.fromkeys(peers[:LEAVERS_PER_EPOCH], CustodyQuery(True, (), ()))
+        for peer in send_affordable_messages(self._outbox, self._budget, queries):
+            successors[peer].recheck_epoch = epoch + LEAVER_RECHECK_EPOCHS
 
     def _get_end_epoch(self) -> int:
         """The latest epochs are on a quorum of voters, while other peers may not have finalized them yet."""

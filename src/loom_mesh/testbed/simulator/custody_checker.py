@@ -8,6 +8,8 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
 from loom_mesh.testbed.simulator.host import Host
 
+RETURN_NOTICE_EPOCHS = 12  # A leaver learns within this time that another one has restarted and stays.
+
 
 class CustodyChecker:
     """A crashed host still counts as a holder, and so does one that has lost its disk: only crashes may lose data."""
@@ -16,11 +18,15 @@ class CustodyChecker:
         self._layout, self._hosts, self._add_violation = layout, hosts, add_violation
         self._digests: dict[int, set[bytes]] = {}  # Of each epoch's delta.
         self._leavers: dict[Host, tuple[int, ChainState]] = {}  # With the start count and state at the announcement.
-        self._concurrent_leavers: dict[Host, set[Host]] = {}  # A leaver cannot know that one of them will restart.
+        self._concurrent_leavers: dict[Host, set[Host]] = {}
+        self._return_epochs: dict[Host, int] = {}  # The first epoch after each former leaver's restart.
         self.hosts_with_lost_disks: set[Host] = set()
 
     def add_entry(self, entry: LedgerEntry) -> None:
         self._digests[entry.block.epoch] = set(list_part_digests(entry.manifest))
+        for host in self._leavers:
+            if not self._is_leaver(host):
+                self._return_epochs.setdefault(host, entry.block.epoch)
 
     def record_announcement(self, host: Host, state: ChainState) -> None:
         if not self._is_leaver(host):
@@ -30,6 +36,7 @@ class CustodyChecker:
             for other in self._concurrent_leavers[host]:
                 self._concurrent_leavers[other].add(host)
             self._leavers[host] = host.start_count, state
+            self._return_epochs.pop(host, None)
 
     def check_departure(self, host: Host) -> None:
         _, state = self._leavers[host]
@@ -43,9 +50,12 @@ class CustodyChecker:
     def _is_leaver(self, host: Host) -> bool:
         return host in self._leavers and self._leavers[host][0] == host.start_count
 
+    def _has_just_returned(self, host: Host) -> bool:
+        return host not in self._return_epochs or self._return_epochs[host] + RETURN_NOTICE_EPOCHS not in self._digests
+
     def _check_segment(self, cause: str, host: Host, state: ChainState, epochs: range, is_deleted: bool) -> None:
         others = [other for other in self._hosts if other is not host]
-        excluded = self._concurrent_leavers[host] if self._is_leaver(host) else ()
+        excluded = set(filter(self._has_just_returned, self._concurrent_leavers[host])) if self._is_leaver(host) else ()
         staying = (other for other in others if other.is_running and not (self._is_leaver(other) or other in excluded))
         remaining_count = sum(
             state.find_node_id(other.settings.key.transport_key) in state.registry for other in staying
