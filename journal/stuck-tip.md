@@ -6,7 +6,7 @@ weights without `--url`. Its status blamed the training data.
 | Cause | Fix |
 |---|---|
 | Adopted weights came only from the URL or from old deltas, whose repair waits for the tip. A run that ends, or whose quorum needs the node, has no later snapshot either | The node downloads them from its peers by their root, and stores them as a snapshot |
-| Each delta of a new block counted as progress of the tip, so the tip never timed out, and stored deltas cost nothing against a snapshot. The same held if no peer had the next delta, or if the block needed unavailable training data | Only the deltas of blocks that were known when the tip last advanced are progress |
+| Each delta of a new block counted as progress of the tip, so the tip never timed out, and stored deltas cost nothing against a snapshot. The same held if the block needed unavailable training data | Only the deltas of blocks that were known when the tip last advanced are progress |
 | The failed job ran again without delay, and also after a snapshot had passed its block, so its error stayed in the status | It waits for an epoch, and ends with its block |
 | Missing weights were reported as missing training data | The status names the adoption |
 

@@ -1,11 +1,15 @@
 """P1 while members lose their disks one at a time. A segment has 16 epochs here."""
 
+import functools
+
+import pytest
+
 from loom_mesh.chain.planner import Plan
 from loom_mesh.network.messages import CustodyQuery, RetiredRunMessage
 from loom_mesh.storage.interface import VOTE_LOG_KEY
 from loom_mesh.sync.chunk_source import ChunkSource
 from tests.sync import test_retired_runs
-from tests.sync.test_long_chain import list_event_epochs, start_mesh
+from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh
 from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders
 
 
@@ -36,15 +40,46 @@ def test_restored_member_votes_without_its_share_only_while_a_quorum_holds_their
     assert simulation.monitor.records.violations == []
 
 
-def test_status_permits_no_further_restore_while_a_restored_member_abstains():
-    def is_restore_permitted():
-        status = host.process.core.get_status()
-        return status.phase != "syncing" and not (status.stall_reason or status.lacks_history)
+def is_restore_permitted(host):
+    status = host.process.core.get_status()
+    return status.phase != "syncing" and not (status.stall_reason or status.lacks_history)
 
+
+def list_missing_deltas(simulation, hosts, epochs=OLD_EPOCHS):
+    return [epoch for epoch in epochs if not any(has_delta(simulation, host, epoch) for host in hosts)]
+
+
+def test_status_permits_no_further_restore_while_a_restored_member_abstains():
     simulation = start_mesh(6)
     simulation.restart_process(host := simulation.hosts[0], "empty")
-    assert simulation.run_until(is_restore_permitted)
+    assert simulation.run_until(lambda: is_restore_permitted(host))
     assert host.process.core._votes.has_log()
+
+
+def test_status_permits_no_restore_after_a_snapshot_until_the_passed_deltas_are_fetched():
+    """The member keeps its vote log and its registration, so its ledger does not skip."""
+    simulation = start_mesh(OLD_EPOCHS[-1] - 24, checkpoint_bytes=3000)
+    host, core = simulation.hosts[0], simulation.hosts[0].process.core
+    simulation.set_paused(host, True)
+    assert simulation.run_to_epoch(OLD_EPOCHS[-1])
+    simulation.set_paused(host, False)
+    assert simulation.run_until(lambda: core.tip.state.epoch >= OLD_EPOCHS[-1] and is_restore_permitted(host))
+    assert list_event_epochs(simulation, host, "snapshot_selected") and not core.ledger.first_epoch
+    assert list_missing_deltas(simulation, [host]) == []
+
+
+@pytest.mark.parametrize("follows_status", [True, False])
+def test_restores_of_all_members_keep_every_delta(request, follows_status):
+    simulation, epochs = start_mesh(28, checkpoint_bytes=10_000), range(1, 29)
+    is_ready = is_restore_permitted if follows_status else has_vote_log
+    for host in simulation.hosts:
+        simulation.restart_process(host, "empty")
+        assert simulation.run_until(functools.partial(is_ready, host))
+        assert list_event_epochs(simulation, host, "snapshot_selected")
+    if not follows_status:
+        reason = "every disk is erased before the deltas have been copied, although `History` warns"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert list_missing_deltas(simulation, simulation.hosts, epochs) == []
 
 
 def test_restored_member_also_waits_for_its_share_of_a_retired_run(monkeypatch):

@@ -17,7 +17,7 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 # Its checkpoint is as large as the deltas of about 10 epochs.
 MODEL = ModelConfig(vocabulary_size=64, width=16, hidden_width=32, layer_count=1, head_count=2)
 MESH = replace(SMALL_MESH, snapshot_interval_epochs=16, traffic_fraction=4.5, uplink_bits_per_second=15_400)
-SOURCE_EPOCH, ADOPTION_EPOCH = 16, 40
+SOURCE_EPOCH, ADOPTION_EPOCH = 16, 36
 
 
 def create_simulation(**mesh_options):
@@ -109,7 +109,7 @@ def test_node_names_unobtainable_adopted_weights_and_takes_a_later_snapshot(monk
     channel.fetch_blob = lambda epoch, *arguments: None if epoch == SOURCE_EPOCH else fetch_blob(epoch, *arguments)
     assert simulation.run_until(lambda: core.get_status().stall_reason, 3000)
     status = core.get_status()
-    assert "epoch 40 adopts the weights of epoch 16" in status.stall_reason and status.data_error is None
+    assert "epoch 36 adopts the weights of epoch 16" in status.stall_reason and status.data_error is None
     assert simulation.run_until(lambda: get_tip_epoch(host) > ADOPTION_EPOCH, 3000)
     assert simulation.run_until(lambda: core.get_status().stall_reason is None)
 

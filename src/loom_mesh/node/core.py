@@ -675,6 +675,7 @@ class NodeCore:
 
     def _handle_snapshot(self, tip: Tip) -> None:
         if tip.state.epoch > self.tip.state.epoch:
+            self._sync.history.handle_snapshot()
             self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate, is_live=False)
         elif self.ledger.tip_epoch < 0:
             self.tip = tip

@@ -112,6 +112,11 @@ class History:
             self._start_scan()
         return bool(self._share) and self._share_epoch != self._ledger.first_epoch
 
+    def handle_snapshot(self) -> None:
+        """The tip has passed deltas that this node may lack, also if its ledger has not skipped."""
+        self._start_scan()
+        self.is_complete = False
+
     def handle_tick(self, sources: list[bytes]) -> None:
         """Call about once per epoch while the ledger is current."""
         self._sources = sources
