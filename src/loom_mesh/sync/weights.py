@@ -54,7 +54,7 @@ class WeightSync:
         self._snapshot: SnapshotDownload | None = None
         self._adoption: SnapshotDownload | None = None  # Of the weights that the block after the tip adopts.
         self._adoption_epoch = 0  # Of that block.
-        self._is_adoption_submitted = False  # A job has stored the complete download as a snapshot, or will do so.
+        self._is_adoption_submitted = self._is_adoption_stored = False  # A job turns the download into a snapshot.
         self._is_loading = False
         self._part_epochs: dict[bytes, int] = {}  # By the digest of each requested part.
         self._backlog_epoch = ledger.state.epoch  # That of the ledger when the tip last advanced or equalled it.
@@ -91,7 +91,8 @@ class WeightSync:
         self._end_obsolete_adoption()
         if not (self._adoption or self._snapshot):
             self._adoption = self._create_download(change.source_epoch, change.weights_root, self._handle_adopted_chunk)
-            self._adoption_epoch, self._is_adoption_submitted = self._ledger.tip_epoch + 1, False
+            self._adoption_epoch = self._ledger.tip_epoch + 1
+            self._is_adoption_submitted = self._is_adoption_stored = False
             self._outbox.record_event("adopted_weights_requested", epoch=change.source_epoch)
         self._continue_adoption()
 
@@ -233,14 +234,17 @@ class WeightSync:
     def _handle_stored_adoption(self, download: SnapshotDownload, error: ChainError | StorageError | None) -> None:
         if isinstance(error, StorageError):
             self._outbox.emit(StorageFailed(error))
-        if error and download is self._adoption:  # The next request stores it again, or replaces a corrupt chunk.
-            self._is_adoption_submitted = False
-            if isinstance(error, ChainError):
+        if download is self._adoption:
+            self._is_adoption_submitted = self._is_adoption_stored = error is None
+            if isinstance(error, ChainError):  # The next request replaces the corrupt chunk.
                 self._cancel_adoption()
 
     def _end_obsolete_adoption(self) -> None:
+        """The block may have been applied from the loose chunks, which then stay until they are a snapshot."""
         if self._adoption and self._ledger.tip_epoch >= self._adoption_epoch:
-            self._cancel_adoption()
+            if self._is_adoption_stored or not self._adoption.is_complete():
+                self._cancel_adoption()
+            self._continue_adoption()
 
     def _cancel_adoption(self) -> None:
         self._start_snapshot(None)
