@@ -9,7 +9,7 @@
 **Fix.** If a quorum of those voters has left or is leaving, one more round covers the whole ledger.
 
 **The checker** also demanded a handover to a concurrent leaver that restarts seconds before the exit (seed 3153), which no leaver can
-know. It no longer counts that node.
+know. It counts that node only 12 epochs after its restart. See [a leaver that returns](returned-leaver.md).
 
 **Open.** After the public nodes have left, a leaver can have no path to a lagging member behind a symmetric NAT (seed 3034). It exits, and the
 latest epochs are then only in the stores of stopped nodes. No message can cross, so the leaver cannot even tell whether that member still runs;

@@ -20,4 +20,13 @@ time pauses or halts a small mesh. Joins to a successor can wait for the entries
 
 **Result.** Real processes: the tester's script passes. In a successor, four restores in turn kept all 250 retired entries.
 
-**Tests.** `tests/sync/test_sequential_restores.py`.
+## Deltas
+
+**Fixed.** The status guards the deltas with its `History` line. A node that took a snapshot without skipping its ledger, such as a member that had slept,
+showed no such line until its scan next passed the gap. A snapshot now restarts the scan, and the line stays until that has found every delta.
+
+**Open.** An operator who ignores the line can still erase the last copy of a delta. No protocol prevents that: if every disk is erased in less time than
+the cap needs to copy the deltas, some are on no disk, and a node cannot refuse its own erasure. Withholding the vote until the deltas have arrived would
+only be a second warning. It would also leave a small mesh without fault tolerance for the longest of all downloads, for data that can be recomputed.
+
+**Tests.** `tests/sync/test_sequential_restores.py`, where restores that ignore the status are an expected failure.

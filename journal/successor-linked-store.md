@@ -16,6 +16,7 @@ now creates its target again if that of `store/` exists, and otherwise names the
 
 A tester of these fixes restored a backup, which has no links, beside a surviving disk: the node created a second store under another
 random name. The name now follows from the key, so `node` and `migrate` link it again. A link into an unmounted `store/` is now an error.
+The search covered only the disk of `store/`, and now that of every earlier store.
 
 **Still open.** A Windows junction is not followed. Existing stores are not moved.
 

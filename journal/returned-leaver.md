@@ -1,0 +1,12 @@
+# Leavers ignored a leaver that had returned
+
+**Found by** a second reader of the custody checker, which exempted such a node for good. With a bounded exemption, four simulated founders
+left no copy of the old epochs on a node that had announced its departure with them, and had then restarted and stayed.
+
+**Cause.** A leaver never asked another leaver again, and a restart sends no custody message.
+
+**Fix.** A leaver with fewer than 22 holders asks the other registered leavers every eight epochs. The checker counts a returned node after 12 epochs.
+
+**Cost.** Up to eight empty queries per epoch while leavers wait.
+
+**Test.** `test_waiting_leavers_hand_over_to_a_leaver_that_restarts_and_stays` in `tests/sync/test_handover.py`, with and without the queries.
