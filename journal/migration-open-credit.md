@@ -19,7 +19,24 @@ attestation of a group that may be gone.
 An independent tester killed a member eight epochs before a migration, and it got 16 credits for at most 15 tasks. Under protocol 2, a
 member with a miss, or one that has left, now gets nothing unproven: its tasks are [archived](archived-credit.md).
 
-**Still open.** A member that crashed in the last two or three epochs has no miss yet, and is credited for them. Archiving every open task
-would be exact, but the members whose disks are lost, the usual reason for a migration, would then forfeit up to 39 epochs of work.
+## Members that have just crashed
 
-**Tests.** `tests/chain/test_archived_credit.py`, with an expected failure for the remainder.
+A member that crashed in the last two or three epochs has no miss yet, and was credited for them. So was one that sent heartbeats but had stopped
+computing. The chain is the same whether such a member ran its tasks or not, so no rule over the chain is right for both: only its result differs.
+
+| Option | Outcome |
+|---|---|
+| Credit up to the last heartbeat, and archive the rest | Still credits a live member that is too slow or lacks its data, for up to a period |
+| **Archive every task that a proof can credit** | Chosen. Credit then always proves that its owner had the result |
+
+**Fix (protocol 2).** The migration itself credits no such task. Each member proves its own in the successor, from its retired store. About 16
+do so per epoch, which bounds a leader's traffic.
+
+Tasks of protocol 1 keep the first rule, also for absent members, who lost them in a migration within eight epochs of the upgrade. So does a
+task whose [commitment](missing-commitments.md) had not reached the chain, for members without a miss. No proof exists for either.
+
+**Cost.** Open credit appears in the successor's first blocks instead of its genesis. A member that loses its store, or never runs the successor,
+forfeits its open credit, as it does in a run without a migration: up to five epochs with 16 nodes, and 39 with 4,000.
+
+**Tests.** `tests/chain/test_archived_credit.py`, `tests/membership/test_late_credit.py`. Three tests had required unproven credit for provable
+tasks. The model in `tests/chain/test_successor.py` now proves them and compares exact totals, and the two others use tasks without a commitment.

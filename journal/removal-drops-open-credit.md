@@ -18,16 +18,30 @@ peer handles the node's polls, downloads, claims and proofs, for 128 epochs. A b
 
 **Cost.** A removed node with a task that it never ran can download the chain for those epochs. They first counted from its next
 message, and an independent tester of the fix exported the final model with a key that had been removed 191 epochs earlier. They now
-count from the ban, so a node that returns later cannot prove its open tasks. That is a strict expected failure.
-
-**Limit.** An expired account, as in a successor run, records a ban but not its offence. Tasks that are still unproved then stay
-uncredited; `test_successor_credits_the_open_tasks_of_a_removed_key` is a strict xfail. A fix needs the offence in `ExpiredAccount`,
-and an admission of banned keys to the transport.
+count from the ban.
 
 A first version granted those tasks at a migration instead. An independent tester of the fix removed a crashed node, whose credit
 then rose from 12 to 16. `test_removal_before_a_migration_creates_no_credit` shows that.
 
+## A later return
+
+A node that returned after those epochs, after its account had expired, or to a successor run still lost its open credit. It needed the chain
+to learn which tasks were open, and an expired account does not record whether its ban was a removal.
+
+| Option | Outcome |
+|---|---|
+| Serve the chain for longer | The removed key gets the model |
+| Tell the key its open tasks | A new request and reply that any key can cause |
+| **The node proves every stored result, unasked** | Chosen. A `LateProof` needs only the result and the key hash |
+
+**Fix (protocol 2).** A node answers a refusal with proofs of its stored results, four per epoch and the latest first. Any node accepts such a
+report from any key, at most eight per second, replies nothing, and submits the valid proofs. A `LateProof` also credits retained tasks, and
+expired accounts with a ban. A ban for an offence now deletes the key's retained and archived tasks, so the offence need not be recorded.
+
+**Cost.** A refused node sends about 500 bytes per epoch while it runs. Only about 16 nodes of a mesh submit foreign proofs in one epoch, so
+with 4,000 nodes this credit takes hundreds of epochs (calculated). The node's own status does not show it; `loom credits` does.
+
 **No bug.** A registry of four keeps a banned node, because a smaller one tolerates no fault. It still votes, so four real nodes survived
 a further crash. `loom steer submit` now says so.
 
-**Tests.** `tests/membership/test_removed_credit.py`. The model in `tests/chain/test_successor.py` now compares the credit of removed keys.
+**Tests.** `tests/membership/test_removed_credit.py`, `tests/chain/test_archived_credit.py`. The model in `tests/chain/test_successor.py` now compares the credit of removed keys.

@@ -8,16 +8,17 @@ from loom_mesh.api.client import MAX_STATE_BYTES
 from loom_mesh.chain import retained_credit
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.archived_credit import archive_open_tasks, iterate_owned_tasks
-from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
-from loom_mesh.chain.records import RemoveKey, hash_public_key
+from loom_mesh.chain.genesis import INITIAL_UPGRADES
+from loom_mesh.chain.records import Equivocation, Kind, RemoveKey, Topic, Upgrade, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
+from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.state import Absentee, Ban, ChainState, MergedResult, RetainedTask
-from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import find_change_start
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.late_proofs import iterate_late_proofs
+from loom_mesh.membership.late_proofs import create_late_proof, iterate_late_proofs
+from loom_mesh.membership.removed_proofs import MAX_REPORTS_PER_SECOND, ForwardedProofs
 from tests.chain.test_result_proofs import append_blocks, create_proof
-from tests.chain.test_successor import migrate_chain, steer_chain
+from tests.chain.test_successor import migrate_chain, steer_chain, use_provable_commitments
 
 TASK_COUNT = 3
 
@@ -25,9 +26,7 @@ TASK_COUNT = 3
 def start_chain(create_chain, **settings):
     """Node 0 computes `TASK_COUNT` tasks, and is removed later. Return its public key and its results too."""
     chain = create_chain(6, group_count=1, **settings)
-    chain.create_commitment = lambda *task: create_commitment(
-        Update(chain.get_change_hash(*task), (), None, create_commitment_salt(*task))
-    )
+    use_provable_commitments(chain)
     chain.append_block()
     chain.append_block(omitted_groups=(0,))
     append_blocks(chain, 2)
@@ -79,12 +78,34 @@ def test_successor_credits_the_tasks_of_an_absent_key(create_chain, migration_co
     assert_proof_credits_once(chain, public_key, results)
 
 
-def test_task_that_a_migration_has_credited_cannot_be_proved_again(create_chain):
+def test_member_proves_its_open_tasks_once_after_a_migration(create_chain):
     chain, _, results = start_chain(create_chain)
     migrate_chain(chain)
-    public_key = chain.keys[1].public_key
-    assert get_credit(chain.state, public_key) >= TASK_COUNT
-    assert not any(iterate_late_proofs(chain.state, public_key, results))
+    assert_proof_credits_once(chain, chain.keys[1].public_key, results)
+
+
+def test_migration_credits_a_task_without_a_commitment_once_and_only_to_present_members(create_chain):
+    chain, _, results = start_chain(create_chain)
+    (old_results,), last_epoch = results.values(), chain.state.epoch
+    old_results |= {epoch: TaskResult(0, chain.get_change_hash(epoch, 0)) for epoch in range(1, last_epoch + 1)}
+    merged_results = {key: result for key, result in chain.state.merged_results.items() if key[1] <= TASK_COUNT}
+    chain.state = replace(chain.state, merged_results=merged_results)
+    migrate_chain(chain)
+    assert chain.state.credits[:2] == (0, last_epoch - TASK_COUNT)
+    assert_proof_credits_once(chain, chain.keys[1].public_key, results)
+
+
+def test_migration_just_after_the_upgrade_keeps_an_absent_members_tasks_of_protocol_1(create_chain, monkeypatch):
+    monkeypatch.setitem(INITIAL_UPGRADES, create_chain(6).genesis.version, INITIAL_UPGRADES[3])
+    chain = create_chain(6, group_count=1)
+    append_blocks(chain, TASK_COUNT)
+    chain.state = replace(chain.state, upgrade=Upgrade(2, "0.3.0"))
+    chain.append_block()
+    assert chain.append_block(chain.create_attendance(absent=[1])).has_protocol_2
+    assert 1 in chain.state.missed_heartbeats and not chain.state.recent[-1].assignment.settings.has_protocol_2
+    task_count = chain.state.epoch
+    migrate_chain(chain)
+    assert chain.state.credits == (task_count,) * 6 and not chain.state.archived_tasks
 
 
 @pytest.mark.parametrize("node_id", [0, 1], ids=["departed", "silent"])
@@ -108,12 +129,10 @@ def test_removal_before_a_migration_creates_no_credit(create_chain, node_id):
     assert get_credit(chain.state, public_key) == 0
 
 
-def test_migration_credits_no_task_after_a_crash_that_the_chain_has_not_noticed(create_chain, request):
+def test_migration_credits_no_task_after_a_crash_that_the_chain_has_not_noticed(create_chain):
     chain, _, _ = start_chain(create_chain)
     migrate_chain(chain)  # Node 1 has crashed after `TASK_COUNT` tasks, and no block holds its first miss yet.
     credit = get_credit(chain.state, chain.keys[1].public_key)
-    reason = "a migration credits the open tasks of members without a miss unproven"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert credit <= TASK_COUNT
 
 
@@ -187,13 +206,72 @@ def test_archive_of_the_largest_run_fits_a_client(chain):
     assert len(msgspec.msgpack.encode(state.archived_tasks)) * 50_000 / len(epochs) < MAX_STATE_BYTES / 5
 
 
-def test_successor_credits_the_open_tasks_of_a_removed_key(create_chain, request):
+def test_successor_credits_the_open_tasks_of_a_removed_key(create_chain):
     chain, public_key, results = start_chain(create_chain)
     append_blocks(chain, 30)
     chain.append_block(steer_chain(chain, RemoveKey(hash_public_key(public_key))))
     migrate_chain(chain, chain.keys[1:])
     (proof,) = iterate_late_proofs(chain.state, public_key, results)
     state = chain.append_block(proof)
-    reason = "an expired account does not record whether its ban was a removal"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert get_credit(state, public_key) == TASK_COUNT
+
+
+def create_last_proof(chain, public_key, epoch=TASK_COUNT):
+    return create_late_proof(hash_public_key(public_key), epoch, TaskResult(0, chain.get_change_hash(epoch, 0)))
+
+
+@pytest.mark.parametrize("expiry", [None, "before the removal", "after the removal"])
+def test_removed_key_proves_its_retained_tasks_once(create_chain, expiry):
+    chain, public_key, _ = start_chain(create_chain, era_epochs=4)
+    proof = create_last_proof(chain, public_key)
+    for step in ("before the removal", "after the removal"):
+        if step == "after the removal":
+            chain.append_block(steer_chain(chain, RemoveKey(proof.key_hash)))
+        append_blocks(chain, 8 + EXPIRY_MARGIN_EPOCHS)
+        if step == expiry:
+            assert not chain.append_block(chain.create_join("visitor")).has_public_key(public_key)
+            chain.keys[0] = chain.create_key("visitor")
+    changes = [{"key_hash": bytes(16)}, {"epoch": 4}, {"group": 1}, {"key": bytes(32)}, {"signature": b""}]
+    assert not any(chain.is_accepted(replace(proof, **change)) for change in changes)
+    for _ in range(2):
+        assert get_credit(chain.append_block(proof, proof), public_key) == TASK_COUNT
+    migrate_chain(chain, chain.keys[1:6])
+    assert not chain.is_accepted(proof) and get_credit(chain.state, public_key) == TASK_COUNT
+    assert chain.state.find_expired_account(proof.key_hash).is_banned
+
+
+def test_removed_key_cannot_prove_a_task_after_its_ban(create_chain):
+    chain, _, _ = start_chain(create_chain)
+    public_key = chain.keys[1].public_key
+    ban_epoch = chain.append_block(steer_chain(chain, RemoveKey(hash_public_key(public_key)))).banned[1].epoch
+    append_blocks(chain, 40)
+    proofs = [create_last_proof(chain, public_key, epoch) for epoch in range(ban_epoch + 4, 0, -1)]
+    assert get_credit(chain.append_block(*proofs), public_key) == ban_epoch
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_ban_for_an_offence_voids_open_tasks_also_in_a_successor(create_chain, is_archived):
+    chain, public_key, _ = start_chain(create_chain)
+    proof = create_last_proof(chain, public_key)
+    append_blocks(chain, 30)
+    if is_archived:
+        migrate_chain(chain)
+    assert chain.is_accepted(proof)
+    topic, digests = Topic(Kind.PREPARE, 1), (bytes(32), bytes([1]) * 32)
+    signatures = tuple(
+        chain.keys[0].sign_message(build_vote_message(chain.genesis.run_id, topic, item)) for item in digests
+    )
+    assert chain.append_block(Equivocation(0, topic, digests, signatures)).banned[0].offence == "equivocation"
+    migrate_chain(chain, chain.keys[1:])
+    assert not chain.is_accepted(proof) and get_credit(chain.append_block(proof), public_key) == 0
+
+
+def test_forwarded_proofs_are_valid_distinct_and_rate_limited(create_chain):
+    chain, public_key, _ = start_chain(create_chain)
+    append_blocks(chain, 30)
+    proof, forwarded = create_last_proof(chain, public_key), ForwardedProofs(())
+    forwarded.add_proofs(chain.state, [replace(proof, signature=bytes(64)), proof, proof, replace(proof, epoch=4)])
+    assert forwarded.proofs == forwarded.select_proofs(chain.state) == [proof]
+    assert forwarded.select_proofs(chain.append_block(proof)) == forwarded.proofs == []
+    assert sum(forwarded.try_count_report(1.5) for _ in range(100)) == MAX_REPORTS_PER_SECOND
+    assert forwarded.try_count_report(2.0)

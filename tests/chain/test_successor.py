@@ -1,4 +1,5 @@
 import random
+from collections import defaultdict
 
 import msgspec
 import pytest
@@ -6,6 +7,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.archived_credit import list_owned_epochs
+from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
 from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
 from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
 from loom_mesh.chain.state import ChainState
@@ -13,6 +15,9 @@ from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_batch
+from loom_mesh.learning.interface import Update
+from loom_mesh.membership.claims import TaskResult
+from loom_mesh.membership.late_proofs import iterate_late_proofs
 from loom_mesh.migration.successor import inherit_current_run, replace_config
 
 EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "upgrade"}
@@ -44,6 +49,12 @@ def migrate_chain(chain, keys=None):
     chain.genesis = create_genesis(config, state.authority.admission_key, members, b"", chain.scheme, predecessor)
     chain.keys, chain.rules = list(keys), ChainRules(chain.genesis, chain.scheme)
     chain.state = chain.rules.create_initial_state()
+
+
+def use_provable_commitments(chain):
+    chain.create_commitment = lambda *task: create_commitment(
+        Update(chain.get_change_hash(*task), (), None, create_commitment_salt(*task))
+    )
 
 
 def steer_chain(chain, change, epoch=0, key=None):
@@ -78,6 +89,7 @@ def test_open_credit_omits_a_member_that_every_recent_receipt_omits(create_chain
         chain.append_block()
     first, *others = chain.state.credit_periods
     chain.state = replace(chain.state, credit_periods=(replace(first, key=b"key", credited=(0, 1, 1, 1)), *others))
+    chain.state = replace(chain.state, merged_results={})  # No task is provable, as under protocol 1.
     migrate_chain(chain)
     assert [chain.state.credits[node_id] for node_id in first.members] == [0, 9, 9, 9]
 
@@ -112,7 +124,7 @@ class RunModel:
         self.depth, self.steering_key = chain.genesis.config.mesh.pipeline_depth, chain.admission_key
         self.controls = dict.fromkeys(range(1, self.depth + 1), chain.state.controls)  # By epoch.
         self.accounts = {hash_public_key(key.public_key): (0, False) for key in chain.keys}
-        self.schedule, self.present_hashes = [], set(self.accounts)
+        self.schedule, self.results = [], defaultdict(dict)
 
     def append_block(self, chain, operations):
         self.epoch += 1
@@ -120,6 +132,8 @@ class RunModel:
         assert (assignment.controls, assignment.has_task) == (controls, not controls.is_paused)
         if assignment.has_task:
             self.task_count += 1
+            result = TaskResult(0, chain.get_change_hash(assignment.epoch, 0))
+            self.results[chain.genesis.run_id][assignment.epoch] = result
             plain_settings = replace(assignment.settings, final_epoch=controls.final_epoch)
             share = compute_rate_share(config.model, config.training, assignment.settings, assignment.epoch)
             assert share == compute_rate_share(config.model, config.training, plain_settings, self.task_count)
@@ -152,15 +166,20 @@ class RunModel:
         assert chain.state.controls == self.controls[self.epoch + self.depth]
         assert [item.change for item in chain.state.pending_steering] == [change for _, change, _ in self.schedule]
         inheritance = inherit_current_run(chain.genesis, chain.state)
-        archive = inheritance.state.archived_tasks or ()  # Absent members have yet to prove these tasks.
+        archive = inheritance.state.archived_tasks or ()  # Their owners have yet to prove these tasks.
         counts = {key: sum(len(list_owned_epochs(tasks, key)) for tasks in archive) for key in self.accounts}
         assert {
             item.key_hash: (item.credit + counts[item.key_hash], item.is_banned)
             for item in inheritance.predecessor.accounts
         } == self.accounts
-        node_ids = set(chain.state.registry).difference(chain.state.banned, chain.state.retained_leavers)
-        self.present_hashes &= {hash_public_key(chain.keys[node_id].public_key) for node_id in node_ids}
-        assert not any(counts[key_hash] for key_hash in self.present_hashes)
+        assert inheritance.predecessor.accounts == tuple(list_all_accounts(chain.state))  # None is credited unproven.
+
+    def compare_proved_credit(self, chain, keys):
+        """Prove the open tasks of every key after a migration."""
+        proofs = [proof for key in keys for proof in iterate_late_proofs(chain.state, key.public_key, self.results)]
+        state, _ = chain.rules.apply_late_proofs(chain.state, proofs)
+        assert {item.key_hash: (item.credit, item.is_banned) for item in list_all_accounts(state)} == self.accounts
+        chain.state = state
 
 
 def draw_change(generator, keys, new_key):
@@ -179,6 +198,7 @@ def draw_change(generator, keys, new_key):
 def test_random_steering_churn_and_migrations_follow_the_model(create_chain, seed):
     generator = random.Random(seed)
     chain = create_chain(10, group_count=1, final_epoch=200, pipeline_depth=generator.randint(1, 3))
+    use_provable_commitments(chain)
     model, keys = RunModel(chain), list(chain.keys)
     for step in range(120):
         action, state, operations = generator.choice(["steer", "steer", "leave", "return", "wait"]), chain.state, []
@@ -186,6 +206,7 @@ def test_random_steering_churn_and_migrations_follow_the_model(create_chain, see
         admitted = [key for key in keys if hash_public_key(key.public_key) not in banned_hashes]
         if state.epoch == 15 or generator.random() < 0.1:  # Without receipts, the periods expire soon after.
             migrate_chain(chain, generator.sample(admitted, generator.randint(4, len(admitted))))
+            model.compare_proved_credit(chain, keys)
         else:
             if action == "steer":
                 new_key, delay = chain.create_key(f"holder{step}"), generator.choice([0, generator.randint(1, 20)])

@@ -6,7 +6,9 @@ from loom_mesh.cli.main import main
 
 
 def test_credits_include_those_of_a_migration_before_the_first_block(create_stored_chain, tmp_path, capsys):
-    chain, paths = create_stored_chain().append_epochs(2), [tmp_path / f"member{index}.json" for index in range(4)]
+    chain, paths = create_stored_chain(), [tmp_path / f"member{index}.json" for index in range(4)]
+    for _ in range(2):  # Both groups merge without their commitments, so only the migration can credit these tasks.
+        chain.append_epoch(contributors=[(1,), (0,)])
     for path, member in zip(paths, chain.genesis.members, strict=True):
         write_json(path, member)
 

@@ -9,7 +9,7 @@ from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.chain import credit
 from loom_mesh.chain.genesis import create_genesis
 from loom_mesh.chain.records import ChangeTraining
-from loom_mesh.membership.machine import MembershipLog
+from loom_mesh.membership import machine
 from loom_mesh.migration.successor import inherit_current_run
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
@@ -19,9 +19,9 @@ from tests.node.test_status_reporter import submit_change
 from tests.sync.test_old_epochs import store_initial_weights
 
 
-def start_simulation(final_epoch=None, **settings):
+def start_simulation(final_epoch=None, node_count=6, **settings):
     mesh_settings = {"group_count": 1, "era_epochs": 256, "final_epoch": final_epoch}
-    return Simulation(create_small_config(mesh_settings, node_count=6, **settings))
+    return Simulation(create_small_config(mesh_settings, node_count=node_count, **settings))
 
 
 def crash_hosts(simulation, hosts):
@@ -33,7 +33,7 @@ def crash_hosts(simulation, hosts):
     return [sum(event.host_index == host.index for event in events) for host in hosts]
 
 
-def migrate_simulation(monkeypatch, old, is_finished=False):
+def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6):
     _, state, _, predecessor = inherit_current_run(old.genesis, old.monitor.latest_state)
     learner = HashLearner(old.config.checkpoint_bytes)
     weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
@@ -41,7 +41,9 @@ def migrate_simulation(monkeypatch, old, is_finished=False):
     state = replace(state, controls=(controls,), is_finished=is_finished)
     predecessor = replace(predecessor, state=state, weights_root=weights_root)
     monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
-    simulation = start_simulation()
+    simulation = start_simulation(node_count=founder_count)
+    for _ in old.hosts[founder_count:]:
+        simulation.admit_host()
     for old_host, host in zip(old.hosts, simulation.hosts, strict=True):
         host.retired_archives = {old.genesis.run_id: old_host.process.core.archive}
         store_initial_weights(simulation, learner, host)
@@ -85,6 +87,30 @@ def test_node_that_returns_after_a_migration_gets_all_credit(monkeypatch, period
     assert simulation.get_credit(simulation.hosts[0]) == task_count
 
 
+@pytest.mark.parametrize("period_epochs", [1, 12])
+def test_migration_gives_exact_credit_to_survivors_and_to_a_member_that_has_just_crashed(monkeypatch, period_epochs):
+    monkeypatch.setattr(credit, "count_period_epochs", lambda assignment: period_epochs)
+    old = start_simulation()
+    (task_count,) = crash_hosts(old, [old.hosts[0]])
+    assert old.run_to_epoch(task_count + 1)
+    last_epoch = old.monitor.latest_state.epoch
+    old.start_process(old.hosts[0])
+    simulation = migrate_simulation(monkeypatch, old)
+    assert simulation.run_to_epoch(12)
+    assert simulation.monitor.latest_state.credits == (task_count, *[last_epoch] * 5)
+
+
+def test_founders_of_a_large_successor_take_turns_with_their_proofs(monkeypatch):
+    monkeypatch.setattr(machine, "EXPECTED_SENDER_COUNT", 1)
+    old = start_simulation()
+    assert old.run_to_epoch(10)
+    last_epoch = old.monitor.latest_state.epoch
+    simulation = migrate_simulation(monkeypatch, old)
+    assert simulation.run_to_epoch(5)
+    assert min(simulation.monitor.latest_state.credits) < last_epoch
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.credits == (last_epoch,) * 6, 600)
+
+
 @pytest.mark.parametrize("is_finished", [False, True])
 def test_followers_restore_late_credit_that_the_migrating_node_did_not_know(monkeypatch, is_finished):
     old = start_simulation(final_epoch=14)
@@ -106,7 +132,7 @@ def test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks(m
     assert simulation.run_to_epoch(14)
     archive = owner.process.core.archive
     (task_count,) = crash_hosts(simulation, [owner])
-    assert max(archive.read_value("membership_log", MembershipLog).results) < task_count
+    assert max(archive.read_value("membership_log", machine.MembershipLog).results) < task_count
     submit_change(simulation, ChangeTraining(is_paused=True))  # The owner earns no further credit.
     assert simulation.run_to_epoch(40)
     owner.disk.is_full = False

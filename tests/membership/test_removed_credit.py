@@ -3,14 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain import credit
+from loom_mesh.audit.ledger import add_late_credit
+from loom_mesh.chain import credit, registry
 from loom_mesh.chain.records import RemoveKey, hash_public_key
 from loom_mesh.chain.state import Ban
+from loom_mesh.membership import banned_senders
 from loom_mesh.membership.banned_senders import PROOF_WINDOW_EPOCHS, BannedSenderFilter
 from loom_mesh.network.messages import Poll, Submission
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
-from tests.membership.test_late_credit import crash_hosts, start_simulation
+from tests.chain.test_archived_credit import get_credit
+from tests.membership.test_late_credit import crash_hosts, migrate_simulation, start_simulation
 from tests.node.test_status_reporter import submit_change
 
 
@@ -35,18 +38,44 @@ def test_removed_node_gets_credit_up_to_its_ban(monkeypatch, node_count, period_
 
 
 @pytest.mark.parametrize("return_epoch", [60, 60 + PROOF_WINDOW_EPOCHS])
-def test_node_that_was_removed_while_offline_proves_its_tasks_when_it_returns(return_epoch, request):
+def test_node_that_was_removed_while_offline_proves_its_tasks_when_it_returns(return_epoch):
     simulation = start_simulation()
     (task_count,) = crash_hosts(simulation, [owner := simulation.hosts[-1]])
     task_count = min(task_count, remove_host(simulation, owner))  # The last task follows the ban.
     assert simulation.run_to_epoch(return_epoch)
     assert simulation.get_credit(owner) < task_count
     simulation.start_process(owner)
-    if return_epoch > PROOF_WINDOW_EPOCHS:
-        reason = "a proof needs the chain, which a removed key gets only for a limited time"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert simulation.run_until(lambda: simulation.get_credit(owner) == task_count, 300)
     assert owner.index not in simulation.monitor.latest_state.registry
+
+
+@pytest.mark.parametrize("event", ["end", "migration", "expiry"])
+def test_removed_node_proves_its_tasks_without_getting_the_chain(monkeypatch, event):
+    monkeypatch.setattr(banned_senders, "PROOF_WINDOW_EPOCHS", 8)
+    monkeypatch.setattr(registry, "EXPIRY_MARGIN_EPOCHS", 24)
+    mesh_settings = {"group_count": 1, "era_epochs": 8, "final_epoch": 30 if event == "end" else None}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=6))
+    (task_count,) = crash_hosts(simulation, [owner := simulation.hosts[-1]])
+    task_count, key = min(task_count, remove_host(simulation, owner)), owner.settings.key
+    assert simulation.run_until(
+        lambda: (state := simulation.monitor.latest_state).is_finished or state.epoch > 60, 3000
+    )
+    if event == "expiry":
+        simulation.admit_host()
+        assert simulation.run_until(lambda: not simulation.monitor.latest_state.has_public_key(key.public_key))
+    simulation.start_process(owner)
+    if event == "migration":
+        simulation = migrate_simulation(monkeypatch, simulation, founder_count=5)
+        owner = simulation.hosts[-1]
+    member, stored_epoch = simulation.hosts[0].process.core, owner.process.core.ledger.state.epoch
+
+    def read_credit():
+        return get_credit(add_late_credit(member.archive, member.tip.state), key.public_key)
+
+    assert read_credit() < task_count
+    assert simulation.run_until(lambda: read_credit() == task_count, 300)
+    simulation.advance_time(60)
+    assert (read_credit(), owner.process.core.ledger.state.epoch) == (task_count, stored_epoch)
 
 
 def test_only_a_removed_node_with_open_credit_may_send_and_only_within_the_window():

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
 from loom_mesh.chain.records import KEY_HASH_BYTES, RUN_PREFIX_BYTES, ArchivedTasks, LateProof
+from loom_mesh.chain.result_proofs import mark_credited_tasks, opens_commitment, select_proved_tasks
 from loom_mesh.chain.retained_credit import get_key_hash, list_creditable_epochs, list_displaced_keys
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
@@ -38,6 +39,18 @@ def list_owned_epochs(tasks: ArchivedTasks, key_hash: bytes) -> list[int]:
     """Return the epochs of the key's tasks in ascending order."""
     mask = _unpack_table(_OWNER, tasks.owners).get(key_hash, 0) if key_hash in tasks.owners else 0
     return [tasks.first_epoch + offset for offset in range(mask.bit_length()) if mask >> offset & 1]
+
+
+def count_registered_owners(state: ChainState, records: Iterable[ArchivedTasks]) -> int:
+    owners = {key_hash for tasks in records for key_hash in _unpack_table(_OWNER, tasks.owners)}
+    return sum(get_key_hash(state, node_id) in owners for node_id in state.registry)
+
+
+def _remove_owned_tasks(tasks: ArchivedTasks, key_hash: bytes, mask: int) -> ArchivedTasks:
+    if key_hash not in tasks.owners:
+        return tasks
+    owners = _unpack_table(_OWNER, tasks.owners)
+    return replace(tasks, owners=_pack_table(_OWNER, owners | {key_hash: owners.get(key_hash, 0) & ~mask}))
 
 
 def iterate_owned_tasks(state: ChainState, key_hash: bytes) -> Iterator[tuple[ArchivedTasks, list[int]]]:
@@ -84,6 +97,21 @@ def archive_displaced_absentees(run_id: bytes, state: ChainState) -> ChainState:
     return replace(_archive_tasks(run_id, state, _iterate_retained_tasks(state, key_hashes)), absentees=absentees)
 
 
+def void_tasks_of_offenders(parent: ChainState, state: ChainState) -> ChainState:
+    """Delete the tasks of the keys that `state` newly bans for an offence, which an expired account does not record."""
+    for node_id, ban in state.banned.items():
+        if node_id in parent.banned or state.is_creditable(ban, 0):
+            continue
+        key_hash = get_key_hash(state, node_id)
+        archive = (_remove_owned_tasks(tasks, key_hash, ~0) for tasks in state.archived_tasks)
+        state = replace(
+            state,
+            absentees={key: item for key, item in state.absentees.items() if key != key_hash},
+            archived_tasks=tuple(tasks for tasks in archive if tasks.owners),
+        )
+    return state
+
+
 def archive_open_tasks(run_id: bytes, state: ChainState, settled_tasks: Container[Task] = ()) -> ChainState:
     """Archive every uncredited task of a run that gets no further block. A second call changes nothing."""
     tasks = list(_iterate_retained_tasks(state, state.absentees))
@@ -106,15 +134,28 @@ def opens_archived_task(proof: LateProof, tasks: ArchivedTasks) -> bool:
     return tasks.group == proof.group and commitment == hash_update_key(salt, proof.key)
 
 
-def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
-    """Return `state` without the tasks that `proof` covers, and their count, or None if it is invalid."""
-    owned = (tasks for tasks, epochs in iterate_owned_tasks(state, proof.key_hash) if proof.epoch in epochs)
-    proved = next((tasks for tasks in owned if opens_archived_task(proof, tasks)), None)
-    if not (proved and verify_update_signature(proof.key, build_late_proof_message(proof.key_hash), proof.signature)):
+def _has_valid_signature(proof: LateProof) -> bool:
+    return verify_update_signature(proof.key, build_late_proof_message(proof.key_hash), proof.signature)
+
+
+def _credit_retained_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
+    """A removed key cannot send a `ResultProof` once its account has expired."""
+    absentee, result = state.absentees.get(proof.key_hash), state.merged_results.get((proof.group, proof.epoch))
+    if not (absentee and result and opens_commitment(proof, result)):
         return None
-    owners = _unpack_table(_OWNER, proved.owners)
-    proved_mask = owners[proof.key_hash] & ((2 << proof.epoch - proved.first_epoch) - 1)
-    owners[proof.key_hash] ^= proved_mask
-    remainder = replace(proved, owners=_pack_table(_OWNER, owners))
+    if not ((tasks := select_proved_tasks(absentee.tasks, proof, result)) and _has_valid_signature(proof)):
+        return None
+    return mark_credited_tasks(state, proof.key_hash, tasks), len(tasks)
+
+
+def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
+    """Return `state` without the open tasks that `proof` covers, and their count, or None if it is invalid."""
+    owned = (tasks for tasks, epochs in iterate_owned_tasks(state, proof.key_hash) if proof.epoch in epochs)
+    if (proved := next((tasks for tasks in owned if opens_archived_task(proof, tasks)), None)) is None:
+        return _credit_retained_tasks(state, proof)
+    if not _has_valid_signature(proof):
+        return None
+    proved_mask = _unpack_table(_OWNER, proved.owners)[proof.key_hash] & ((2 << proof.epoch - proved.first_epoch) - 1)
+    remainder = _remove_owned_tasks(proved, proof.key_hash, proved_mask)
     archive = (remainder if tasks is proved else tasks for tasks in state.archived_tasks)
     return replace(state, archived_tasks=tuple(tasks for tasks in archive if tasks.owners)), proved_mask.bit_count()

@@ -48,10 +48,11 @@ from loom_mesh.chain.result_proofs import (
     add_attested_commitment,
     add_proved_epochs,
     list_proved_epochs,
-    list_proved_tasks,
     mark_credited_tasks,
+    select_proved_tasks,
     verify_proof,
 )
+from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks
 from loom_mesh.chain.signing import bind_task, build_operation_message
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
@@ -202,7 +203,10 @@ class StateEditor:
         if (result := self._state.merged_results.get((proof.group, proof.epoch))) is None:
             return False
         periods = [period for period in self._periods.values() if list_proved_epochs(period, proof, result)]
-        node_id, tasks = proof.node_id, list_proved_tasks(self._state, proof, result)
+        node_id, tasks = (
+            proof.node_id,
+            select_proved_tasks(get_retained_tasks(self._state, proof.node_id), proof, result),
+        )
         if not ((periods or tasks) and verify_proof(self._verifier.run_id, proof, result)):
             return False
         if self._verifier.accounts[node_id].identity != self._state.accounts[node_id].identity:
@@ -210,7 +214,7 @@ class StateEditor:
         for period in periods:
             self._credit_period(add_proved_epochs(period, proof, result))
         if tasks:
-            self._state = mark_credited_tasks(self._state, node_id, tasks)
+            self._state = mark_credited_tasks(self._state, get_key_hash(self._state, node_id), tasks)
             self._registry.add_credit(node_id, (task.epoch for task in tasks))
         return True
 

@@ -142,11 +142,11 @@ class RegistryEditor:
         self._credits[node_id] += sum(self._state.is_creditable(self.banned.get(node_id), epoch) for epoch in epochs)
 
     def add_key_credit(self, key_hash: bytes, update_count: int) -> None:
-        """The key's account may have expired. No task after a ban is archived, so these count as epoch 0."""
+        """The key's account may have expired. The state keeps no task that a ban voids, so these count as epoch 0."""
         if (node_id := self._find_account(key_hash)) is not None:
             self.add_credit(node_id, [0] * update_count)
         for account in self._expired_accounts.get(key_hash[0], ()):
-            if account.key_hash == key_hash and not account.is_banned:
+            if account.key_hash == key_hash:
                 self._replace_expired_account(key_hash, replace(account, credit=account.credit + update_count))
 
     def copy_credit(self, state: ChainState) -> ChainState:

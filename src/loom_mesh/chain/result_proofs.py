@@ -5,12 +5,14 @@ hash depends on every task since the group's offset was cleared, so one signatur
 journal/credit-needs-absent-peers.md.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
-from loom_mesh.chain.records import COMMITMENT_BYTES, Commitment, Forgery, ResultProof, hash_statement
-from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks, list_uncredited_epochs
+from loom_mesh.chain.records import COMMITMENT_BYTES, Commitment, Forgery, LateProof, ResultProof, hash_statement
+from loom_mesh.chain.retained_credit import list_uncredited_epochs
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod, MergedEpoch, MergedResult, RetainedTask
 from loom_mesh.crypto.hashing import hash_values
@@ -72,7 +74,7 @@ def build_proof_message(run_id: bytes, node_id: int) -> bytes:
     return hash_values("result proof", run_id, node_id)
 
 
-def opens_commitment(proof: ResultProof, result: MergedResult) -> bool:
+def opens_commitment(proof: ResultProof | LateProof, result: MergedResult) -> bool:
     salt = create_commitment_salt(proof.epoch, proof.group)
     return hash_update_key(salt, proof.key) == result.commitment[:KEY_COMMITMENT_BYTES]
 
@@ -94,13 +96,15 @@ def add_proved_epochs(period: CreditPeriod, proof: ResultProof, result: MergedRe
     return replace(period, credited=tuple(credited))
 
 
-def list_proved_tasks(state: ChainState, proof: ResultProof, result: MergedResult) -> list[RetainedTask]:
-    """Return the retained tasks that `proof` newly credits."""
-    tasks = (task for task in get_retained_tasks(state, proof.node_id) if not task.is_credited)
+def select_proved_tasks(
+    retained: Iterable[RetainedTask], proof: ResultProof | LateProof, result: MergedResult
+) -> list[RetainedTask]:
+    """Return the tasks that `proof` newly credits."""
+    tasks = (task for task in retained if not task.is_credited)
     return [task for task in tasks if task.group == proof.group and result.first_epoch <= task.epoch <= proof.epoch]
 
 
-def mark_credited_tasks(state: ChainState, node_id: int, credited: list[RetainedTask]) -> ChainState:
-    absentee = state.absentees[key_hash := get_key_hash(state, node_id)]
+def mark_credited_tasks(state: ChainState, key_hash: bytes, credited: list[RetainedTask]) -> ChainState:
+    absentee = state.absentees[key_hash]
     tasks = tuple(task._replace(is_credited=True) if task in credited else task for task in absentee.tasks)
     return replace(state, absentees=state.absentees | {key_hash: replace(absentee, tasks=tasks)})

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
-from loom_mesh.chain.archived_credit import archive_displaced_absentees, archive_open_tasks
+from loom_mesh.chain.archived_credit import archive_displaced_absentees, archive_open_tasks, void_tasks_of_offenders
 from loom_mesh.chain.assignment import (
     advance_candidates,
     append_assignment,
@@ -216,7 +216,7 @@ class ChainRules:
         periods = advance_periods(state.credit_periods, merged.assignment, merged_groups, state.has_protocol_2)
         if state.has_protocol_2:
             state = replace(state, absentees=advance_absentees(parent, state, periods))
-            state = archive_displaced_absentees(self.genesis.run_id, state)
+            state = archive_displaced_absentees(self.genesis.run_id, void_tasks_of_offenders(parent, state))
             state = replace(state, merged_results=advance_results(state, periods, merged))
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)

@@ -4,9 +4,12 @@ import random
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
-from loom_mesh.chain.archived_credit import build_late_proof_message, iterate_owned_tasks, opens_archived_task
+from loom_mesh.chain.archived_credit import (
+    build_late_proof_message,
+    count_registered_owners,
+    iterate_owned_tasks,
+    opens_archived_task,
+)
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
@@ -22,6 +25,8 @@ from loom_mesh.storage.archive import LATE_PROOFS_KEY
 
 MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 1.0, 30.0  # Between rounds. It doubles while no new proof arrives.
 
+MAX_MIGRATED_RECORD_COUNT = 256  # The open periods of 64 groups span fewer archived records.
+
 ResultsByRun = Mapping[bytes, Mapping[int, TaskResult]]  # By run id and epoch.
 
 
@@ -36,16 +41,24 @@ def list_archived_epochs(local: LocalState, state: ChainState) -> set[int]:
     return {epoch for tasks, epochs in owned if local.run_id.startswith(tasks.run_prefix) for epoch in epochs}
 
 
+def estimate_late_prover_count(state: ChainState) -> int:
+    """After a migration, every member of the old run has a proof."""
+    return count_registered_owners(state, state.archived_tasks[-MAX_MIGRATED_RECORD_COUNT:])
+
+
+def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
+    signature = sign_with_update(result.change_hash, build_late_proof_message(key_hash))
+    return LateProof(key_hash, epoch, result.group, derive_update_key(result.change_hash), signature)
+
+
 def iterate_late_proofs(state: ChainState, public_key: bytes, results: ResultsByRun) -> Iterator[LateProof]:
     """Yield the proof of the latest result in each of the key's archived records."""
     key_hash, results = hash_public_key(public_key), {key[:RUN_PREFIX_BYTES]: item for key, item in results.items()}
     for tasks, epochs in iterate_owned_tasks(state, key_hash):
         run_results = results.get(tasks.run_prefix, {})
         for epoch in filter(run_results.__contains__, reversed(epochs)):
-            group, change_hash = run_results[epoch]
-            proof = LateProof(key_hash, epoch, group, derive_update_key(change_hash), b"")
-            if opens_archived_task(proof, tasks):
-                yield replace(proof, signature=sign_with_update(change_hash, build_late_proof_message(key_hash)))
+            if opens_archived_task(proof := create_late_proof(key_hash, epoch, run_results[epoch]), tasks):
+                yield proof
                 break
 
 
@@ -64,15 +77,15 @@ class LateProofExchange:
     def start(self, stored_proofs: Sequence[LateProof], results: ResultsByRun) -> None:
         if self._state.archived_tasks:
             self._outbox.emit(LateCreditChanged(self._state))
-            self._add_proofs([*stored_proofs, *iterate_late_proofs(self._state, self._local.key.public_key, results)])
+            self.add_proofs([*stored_proofs, *iterate_late_proofs(self._state, self._local.key.public_key, results)])
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
 
     def handle_report(self, peer: Peer, report: LateProofReport) -> None:
-        self._add_proofs(report.proofs)
+        self.add_proofs(report.proofs)
         if report.digest != self._digest and report.remaining_reply_count:
             self._send_report(peer, self._select_proofs(), report.remaining_reply_count - 1)
 
-    def _add_proofs(self, proofs: Sequence[LateProof]) -> None:
+    def add_proofs(self, proofs: Sequence[LateProof]) -> None:
         state, accepted = self._local.rules.apply_late_proofs(self._state, proofs)
         if accepted:
             self._state, self._interval_seconds = state, MIN_INTERVAL_SECONDS

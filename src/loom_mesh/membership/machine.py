@@ -41,7 +41,7 @@ from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.claims import Claimant, ClaimCollector, TaskResult
-from loom_mesh.membership.late_proofs import list_archived_epochs
+from loom_mesh.membership.late_proofs import estimate_late_prover_count, list_archived_epochs
 from loom_mesh.membership.pool import OperationPool, get_subject, merge_departures, sort_by_priority
 from loom_mesh.membership.proofs import estimate_prover_count, has_pending_credit, iterate_due_proofs
 from loom_mesh.membership.registration import (
@@ -470,6 +470,8 @@ class Membership:
         editor = StateEditor(local.rules.genesis, local.rules.scheme, state)
         for operation in sort_by_priority(state, operations):
             is_own = local.node_id is not None and _is_forwarded(local.state, operation, local.node_id)
+            if is_own and isinstance(operation, LateProof):
+                is_own = self._is_drawn_as_sender(estimate_late_prover_count(local.state))
             is_selected = is_reporter or is_own or not isinstance(operation, Equivocation | Forgery | LateProof)
             if is_selected and editor.apply_operation(operation) and operation not in self._sent:
                 self._send_message(self._select_leaders(operation, local.state), Submission(operation))

@@ -102,7 +102,10 @@ class Claim(Record, frozen=True, tag=91):
 
 
 class LateProofReport(Record, frozen=True, tag=62):
-    """Between the nodes of a finished run. `digest` covers the tasks for which the sender knows no proof."""
+    """Between the nodes of a finished run. `digest` covers the tasks for which the sender knows no proof.
+
+    A removed key sends one without a digest, in any run.
+    """
 
     digest: Annotated[bytes, Meta(max_length=LATE_DIGEST_BYTES)]
     proofs: Annotated[tuple[LateProof, ...], Meta(max_length=MAX_REPORTED_PROOF_COUNT)]

@@ -17,7 +17,6 @@ from loom_mesh.api.history import RetiredRunView
 from loom_mesh.api.loss_baseline import LossSurvey
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.auditor import Auditor
-from loom_mesh.chain.archived_credit import remove_proved_tasks
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import (
@@ -54,10 +53,10 @@ from loom_mesh.membership.banned_senders import BannedSenderFilter
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.machine import Membership, TrainingEnded, WriteMembershipLog
 from loom_mesh.membership.registration import Applicant, must_await_history
+from loom_mesh.membership.removed_proofs import ForwardedProofs, RemovedKeyProver
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
-    MAX_REPORTED_PROOF_COUNT,
     AdmissionRefusal,
     ChainComparison,
     ConsensusMessage,
@@ -175,7 +174,8 @@ class NodeCore:
             run_id: read_membership_log(archive) for run_id, archive in environment.retired_archives.items()
         }
         archives = environment.retired_archives.values()  # The node that migrated a run may have lacked some proofs.
-        self._retired_proofs = [proof for archive in archives for proof in archive.read_late_proofs()]
+        self._forwarded = ForwardedProofs(proof for archive in archives for proof in archive.read_late_proofs())
+        self._removed_key_prover = RemovedKeyProver(self.outbox)
         self._late_proofs: LateProofExchange | None = None  # Once the run has finished.
         self._loss_survey = LossSurvey(self.outbox, self.archive)
         self._trainer = Trainer(self.outbox, local, environment.learner, self.archive, self._is_base_current)
@@ -454,6 +454,9 @@ class NodeCore:
         ):
             return
         message = decode_message(payload)
+        if isinstance(message, LateProofReport) and not message.digest:
+            self._handle_removed_key_report(message)
+            return
         is_excluded = sender in state.banned and sender not in state.registry
         if is_excluded and sender is not None and not self._banned_senders.is_allowed(state, sender, message):
             if isinstance(message, Poll):  # It may have been offline during its ban.
@@ -463,6 +466,7 @@ class NodeCore:
             sender is not None or peer.transport_key in self.transport.list_contacts()
         ):
             self._reporter.record_refusal()
+            self._removed_key_prover.handle_refusal(self.local, peer, self._get_results_by_run())
         if account := get_throttled_account(message):
             self.transport.record_request(peer.transport_key, account)
         if isinstance(message, Certificate) and sender is not None:
@@ -520,6 +524,14 @@ class NodeCore:
                 self.consensus.answer_signature_query(sender, message)
             case _ if isinstance(message, ConsensusMessage):
                 self.consensus.handle_message(sender, message)
+
+    def _handle_removed_key_report(self, report: LateProofReport) -> None:
+        if not self._forwarded.try_count_report(self.outbox.time()):
+            return
+        if self._late_proofs:
+            self._late_proofs.add_proofs(report.proofs)
+        else:
+            self._forwarded.add_proofs(self.tip.state, report.proofs)
 
     def is_training(self, epoch: int) -> bool:
         return self._trainer.is_training(epoch) or not self.ledger.is_caught_up
@@ -723,7 +735,9 @@ class NodeCore:
         if state.is_finished:
             self.cancel_jobs()
             self._late_proofs = LateProofExchange(self.outbox, self.local, self.transport.list_contacts)
-            self._late_proofs.start(self.archive.read_late_proofs() + self._retired_proofs, self._get_results_by_run())
+            self._late_proofs.start(
+                self.archive.read_late_proofs() + self._forwarded.proofs, self._get_results_by_run()
+            )
             return
         is_latest = self.ledger.state.epoch == state.epoch
         if is_latest:
@@ -754,8 +768,7 @@ class NodeCore:
         operations = self._auditor.handle_finalization(
             self.local, previous.list_training_attestations() if previous else []
         )
-        self._retired_proofs = [proof for proof in self._retired_proofs if remove_proved_tasks(self.tip.state, proof)]
-        operations += self._retired_proofs[:MAX_REPORTED_PROOF_COUNT]
+        operations += self._forwarded.select_proofs(self.tip.state)
         operations += iterate_late_proofs(self.tip.state, self.local.key.public_key, self._get_results_by_run())
         self.membership.submit_operations(operations + self.exchange.list_evidence())
 

@@ -1,0 +1,66 @@
+"""Proves the open credit of a removed key, which gets no chain and so cannot know which of its tasks are open.
+
+It answers a refusal with a proof of each stored result. A proof verifies itself, so any node accepts one from any key,
+and sends nothing in return. See journal/removal-drops-open-credit.md.
+"""
+
+from collections.abc import Iterable
+
+from loom_mesh.chain.archived_credit import remove_proved_tasks
+from loom_mesh.chain.records import LateProof, hash_public_key
+from loom_mesh.chain.state import ChainState
+from loom_mesh.membership.late_proofs import ResultsByRun, create_late_proof
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import MAX_REPORTED_PROOF_COUNT, LateProofReport
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+
+PROOFS_PER_REPORT = 4  # One datagram per epoch.
+MAX_REPORTS_PER_SECOND = 8  # Of those received. Any key can send one.
+
+
+class RemovedKeyProver:
+    def __init__(self, outbox: Outbox) -> None:
+        self._outbox, self._timers = outbox, Timers(outbox)
+
+    def handle_refusal(self, local: LocalState, peer: Peer, results: ResultsByRun) -> None:
+        """Send all results to `peer`, the latest first, because a proof also covers the tasks before its own."""
+        if self._timers.is_scheduled("report"):
+            return
+        key_hash = hash_public_key(local.key.public_key)
+        tasks = sorted((task for run_results in results.values() for task in run_results.items()), reverse=True)
+
+        def send_report() -> None:
+            if proofs := tuple(create_late_proof(key_hash, *task) for task in tasks[:PROOFS_PER_REPORT]):
+                del tasks[:PROOFS_PER_REPORT]
+                self._outbox.send_to_peer(peer, LateProofReport(b"", proofs, 0), TrafficAccount.POLLING)
+                self._timers.schedule("report", local.timing.epoch_seconds, send_report)
+
+        send_report()
+
+
+class ForwardedProofs:
+    """The proofs of other keys that this node submits until the chain has credited them."""
+
+    def __init__(self, proofs: Iterable[LateProof]) -> None:
+        self.proofs = list(proofs)
+        self._second = self._report_count = 0
+
+    def try_count_report(self, now: float) -> bool:
+        if int(now) != self._second:
+            self._second, self._report_count = int(now), 0
+        self._report_count += 1
+        return self._report_count <= MAX_REPORTS_PER_SECOND
+
+    def add_proofs(self, state: ChainState, proofs: Iterable[LateProof]) -> None:
+        """Keep one valid proof per task, so the open tasks of `state` bound their number."""
+        for proof in proofs:
+            is_known = any((item.key_hash, item.key) == (proof.key_hash, proof.key) for item in self.proofs)
+            if not is_known and remove_proved_tasks(state, proof):
+                self.proofs.append(proof)
+
+    def select_proofs(self, state: ChainState) -> list[LateProof]:
+        self.proofs = [proof for proof in self.proofs if remove_proved_tasks(state, proof)]
+        return self.proofs[:MAX_REPORTED_PROOF_COUNT]
