@@ -3,6 +3,7 @@
 import functools
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.audit.ledger import add_late_credit
@@ -33,13 +34,15 @@ def crash_hosts(simulation, hosts):
     return [sum(event.host_index == host.index for event in events) for host in hosts]
 
 
-def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6):
-    _, state, _, predecessor = inherit_current_run(old.genesis, old.monitor.latest_state)
+def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, late_proofs=()):
+    last_state = old.monitor.latest_state
+    last_state = old.rules.apply_late_proofs(last_state, late_proofs)[0] if late_proofs else last_state
+    _, state, _, predecessor = inherit_current_run(old.genesis, last_state)
     learner = HashLearner(old.config.checkpoint_bytes)
     weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
     controls = replace(state.controls[-1], is_paused=True)  # No new credit is earned.
     state = replace(state, controls=(controls,), is_finished=is_finished)
-    predecessor = replace(predecessor, state=state, weights_root=weights_root)
+    predecessor = replace(predecessor, state=state, weights_root=weights_root, late_proofs=late_proofs or UNSET)
     monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
     simulation = start_simulation(node_count=founder_count)
     for _ in old.hosts[founder_count:]:
@@ -88,13 +91,16 @@ def test_node_that_returns_after_a_migration_gets_all_credit(monkeypatch, period
 
 
 @pytest.mark.parametrize("period_epochs", [1, 12])
-def test_migration_gives_exact_credit_to_survivors_and_to_a_member_that_has_just_crashed(monkeypatch, period_epochs):
+def test_migration_gives_exact_credit_to_survivors_and_to_a_member_that_has_stopped_computing(
+    monkeypatch, period_epochs
+):
     monkeypatch.setattr(credit, "count_period_epochs", lambda assignment: period_epochs)
     old = start_simulation()
-    (task_count,) = crash_hosts(old, [old.hosts[0]])
-    assert old.run_to_epoch(task_count + 1)
-    last_epoch = old.monitor.latest_state.epoch
-    old.start_process(old.hosts[0])
+    assert old.run_to_epoch(10)
+    (core := old.hosts[0].process.core).cancel_jobs()  # It keeps sending heartbeats.
+    assert old.run_to_epoch(15)
+    task_count, last_epoch = max(core.membership.results), old.monitor.latest_state.epoch
+    assert task_count < last_epoch and not old.monitor.latest_state.missed_heartbeats
     simulation = migrate_simulation(monkeypatch, old)
     assert simulation.run_to_epoch(12)
     assert simulation.monitor.latest_state.credits == (task_count, *[last_epoch] * 5)
@@ -122,6 +128,20 @@ def test_followers_restore_late_credit_that_the_migrating_node_did_not_know(monk
     simulation.stop_process(simulation.hosts[5])
     assert simulation.get_credit(owner) < task_count
     assert simulation.run_until(lambda: read_credit(simulation.hosts[0], owner) == task_count, 60)
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_all_nodes_serve_the_late_proofs_of_a_retired_run_that_its_successor_inherited(monkeypatch, is_inherited):
+    old = start_simulation(final_epoch=14)
+    (task_count,) = crash_hosts(old, [owner := old.hosts[5]])
+    assert old.run_until(lambda: old.monitor.latest_state.is_finished)
+    old.start_process(owner)
+    assert old.run_until(lambda: read_credit(old.hosts[1], owner) == task_count, 300)
+    proofs = old.hosts[1].process.core.archive.read_late_proofs() * is_inherited
+    simulation = migrate_simulation(monkeypatch, old, late_proofs=tuple(proofs))
+    cores = simulation.hosts[1].process.core, simulation.admit_host().process.core
+    assert simulation.run_until(lambda: cores[1].find_retired_run(old.genesis.run_id), 600)
+    assert [core.find_retired_run(old.genesis.run_id).archive.read_late_proofs() for core in cores] == [proofs] * 2
 
 
 @pytest.mark.parametrize("is_migrated", [False, True])

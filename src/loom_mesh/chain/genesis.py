@@ -19,6 +19,7 @@ from loom_mesh.chain.records import (
     ExpiredAccount,
     Identity,
     Index,
+    LateProof,
     NodeAddress,
     Profile,
     PublicKey,
@@ -90,6 +91,7 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     adoption: AdoptWeights | UnsetType = UNSET  # If set, the weights are those of its epoch instead of `epoch`.
     replaced_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Abandoned successors, whose tickets stay valid.
     lowest_loss: float | UnsetType = UNSET  # As the migrating node knew it. Only the divergence alarm uses it.
+    late_proofs: tuple[LateProof, ...] | UnsetType = UNSET  # `accounts` includes their credit, and no block does.
 
 
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):

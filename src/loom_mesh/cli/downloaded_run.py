@@ -21,7 +21,8 @@ class DownloadedStore(RetiredStore):
     """It ends no earlier than the epoch that the successor continues, even if the node holds only some segments."""
 
     def __init__(self, end: Predecessor, current: Store, earlier: Mapping[bytes, Archive]) -> None:
-        super().__init__(end.run_id, current, {run_id: archive.store for run_id, archive in earlier.items()})
+        stores = {run_id: archive.store for run_id, archive in earlier.items()}
+        super().__init__(end.run_id, current, stores, end.late_proofs or ())
         own, self.own_epochs = earlier.get(end.run_id), range(0)  # The node has stored these as a member of that run.
         if own:
             self.own_epochs = range(own.read_first_epoch() + 1, find_latest_epoch(own.store) + 1)

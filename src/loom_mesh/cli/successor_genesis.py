@@ -44,6 +44,8 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
         inheritance = inherit_current_run(run.rules.genesis, last_state)
         epoch_count = count_trained_epochs(last_state, functools.partial(load_verified_state, run))
         inheritance = inheritance._replace(state=replace(inheritance.state, trained_epoch_count=epoch_count))
+        if last_state.is_finished and (proofs := tuple(run.read_late_proofs())):
+            inheritance = inheritance._replace(predecessor=replace(inheritance.predecessor, late_proofs=proofs))
     members = inheritance.members
     if not epoch and isinstance(run, Archive) and run.rules.genesis.predecessor:
         members = list(run.rules.genesis.members)  # The previous migration has chosen them.

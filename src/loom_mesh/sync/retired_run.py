@@ -141,7 +141,7 @@ class RetiredRun:
         self._outbox = outbox = _RetiredOutbox(current.outbox, index, self.run_id)
         archives, transport, account = current.original_archives, current.transport, TrafficAccount.SYNC
         original, stores = archives.get(self.run_id), {run_id: archive.store for run_id, archive in archives.items()}
-        self._store = RetiredStore(self.run_id, current.store, stores)
+        self._store = RetiredStore(self.run_id, current.store, stores, predecessor.late_proofs or ())
         self.channels: dict[Stream, PieceChannel] = {}
         for stream in (SUMMARY_STREAM, Stream.OLD_LEDGER, Stream.HISTORY):
             resolver = Resolver(outbox, transport, account, Peer, current.local.timing, self._count_reserved_bytes)
