@@ -1,11 +1,13 @@
 """Every interface adds the valid proofs that a node has received after the end of its run."""
 
+from unittest.mock import Mock
+
 from msgspec.structs import replace
 
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.views import CreditsView
-from loom_mesh.chain import transition
+from loom_mesh.chain import archived_credit, transition
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.main import main
 from loom_mesh.membership.claims import TaskResult
@@ -13,15 +15,22 @@ from loom_mesh.membership.late_proofs import iterate_late_proofs
 from loom_mesh.storage.archive import LATE_PROOFS_KEY
 
 
-def test_interfaces_credit_valid_late_proofs_once(create_stored_chain, start_api, capsys, monkeypatch):
+def finish_chain(create_stored_chain, monkeypatch):
+    """Return a chain that ends with two open tasks of each node, and the proof of node 0."""
     chain = create_stored_chain(final_epoch=2, era_epochs=64, audit_fraction=0.0).append_epochs(2)
-    group, other_hash = chain.tip.state.assignments[0].find_group(0), hash_public_key(chain.keys[1].public_key)
+    group = chain.tip.state.assignments[0].find_group(0)
     monkeypatch.setattr(transition, "is_settled", lambda *_: True)  # The run ends without any receipt.
     while not chain.tip.state.is_finished:
         chain.append_epoch(contributors=[(), ()])
     results = {chain.genesis.run_id: {2: TaskResult(group, chain.updates[2][group].change_hash)}}
     state, _ = chain.archive.rules.apply_late_proofs(chain.tip.state, ())
     (proof,) = iterate_late_proofs(state, chain.keys[0].public_key, results)
+    return chain, proof
+
+
+def test_interfaces_credit_valid_late_proofs_once(create_stored_chain, start_api, capsys, monkeypatch):
+    chain, proof = finish_chain(create_stored_chain, monkeypatch)
+    other_hash = hash_public_key(chain.keys[1].public_key)
     chain.archive.write_values({LATE_PROOFS_KEY: [replace(proof, key_hash=other_hash), proof, proof]})
     url = start_api(chain)
     for view in (fetch_json(url, "/v1/credits", CreditsView), MeshClient(url, chain.run_id).fetch_credits()):
@@ -30,3 +39,16 @@ def test_interfaces_credit_valid_late_proofs_once(create_stored_chain, start_api
     for source in (url, str(chain.directory.path)):
         assert main(["credits", source]) == 0
         assert [row.split(",")[3] for row in capsys.readouterr().out.splitlines()[1:]] == ["2", "0", "0", "0"]
+
+
+def test_requests_verify_late_proofs_only_once_they_change(create_stored_chain, start_api, monkeypatch):
+    chain, proof = finish_chain(create_stored_chain, monkeypatch)
+    url, verify_signature = start_api(chain), Mock(wraps=archived_credit.verify_update_signature)
+    monkeypatch.setattr(archived_credit, "verify_update_signature", verify_signature)
+    assert fetch_json(url, "/v1/credits", CreditsView).nodes[0].credit == 0
+    chain.archive.write_values({LATE_PROOFS_KEY: [proof]})
+    for _ in range(3):
+        assert fetch_json(url, "/v1/credits", CreditsView).nodes[0].credit == 2
+        assert fetch_json(url, "/v1/overview", dict)["leaderboard"][0]["credit"] == 2
+    assert fetch_json(url, "/v1/credits?epoch=2", CreditsView).nodes[0].credit == 0
+    assert verify_signature.call_count == 1

@@ -78,6 +78,14 @@ def test_blocks_that_merge_nothing_raise_an_alarm_until_one_merges(create_stored
     assert alarms == [False] * 5 + [True, False]
 
 
+def test_update_without_its_commitment_counts_as_merged(create_stored_chain, start_api):
+    chain = create_stored_chain()
+    for contributors in [[(1,), (0,)]] * 7 + [[(1,), ()]]:  # Each group's commitment is in the other slice.
+        chain.append_epoch(contributors)
+    training = fetch_json(start_api(chain), "/v1/status", NodeStatus).training
+    assert (training.merged_share, training.alarms) == (15 / 16, {})
+
+
 def test_watch_writes_scalars_for_tensorboard(create_stored_chain, start_api, tmp_path, capsys):
     chain = create_stored_chain().append_epochs(1)
     chain.status_fields = {"phase": "finished"}

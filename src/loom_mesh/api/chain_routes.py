@@ -15,6 +15,7 @@ from loom_mesh.api import views
 from loom_mesh.api.history import History, NodeView, RetiredRunView
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response
 from loom_mesh.audit.ledger import add_late_credit
+from loom_mesh.chain.records import LateProof
 from loom_mesh.chain.state import ChainState
 from loom_mesh.learning.interface import Learner, count_checkpoint_bytes
 from loom_mesh.migration.released_archive import ReleasedArchive
@@ -33,6 +34,7 @@ class ChainRoutes:
         # Requests for the latest weights have their own limits, so that those for old epochs cannot block them.
         self._weight_transfers = [asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT) for _ in range(2)]
         self._history_requests = [asyncio.Semaphore(MAX_HISTORY_REQUEST_COUNT) for _ in range(2)]
+        self._late_credit: tuple[list[LateProof], ChainState] | None = None  # The finished state with those proofs.
 
     def close(self) -> None:
         self.history.close()
@@ -72,11 +74,20 @@ class ChainRoutes:
                 return await self.run_job(lambda: self._read_blob(digest))
             case ["v1", "credits", epoch]:
                 old_state = await self._load_state(self._parse_epoch(epoch, state), state, resources)
-                old_state = await self.run_job(functools.partial(add_late_credit, self._node.archive, old_state))
+                old_state = await self.run_job(functools.partial(self.add_late_credit, old_state))
                 return await self.run_job(lambda: create_json_response(views.describe_credits(old_state)))
             case ["v1", "late-proofs"]:
                 return Response(msgspec.msgpack.encode(await self.run_job(self._node.archive.read_late_proofs)))
         return None
+
+    def add_late_credit(self, state: ChainState) -> ChainState:
+        """Call in `run_job`. The proofs are verified again only once they have changed."""
+        if not state.is_finished:
+            return state
+        proofs = self._node.archive.read_late_proofs()
+        if self._late_credit is None or self._late_credit[0] != proofs:
+            self._late_credit = proofs, add_late_credit(self._node.archive, state)
+        return self._late_credit[1]
 
     def _parse_epoch(self, text: str, state: ChainState) -> int:
         if text == "latest":

@@ -16,6 +16,8 @@ from loom_mesh.api.history import History, NodeView
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline, read_baseline
 from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingStatus, describe_activity
 from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, MergedEpoch
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.messages import LossReport
@@ -67,6 +69,7 @@ class Monitor:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="evaluation")
         self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._losses: dict[int, float] = {}
+        self._merged_counts: dict[int, int] = {}  # By recent epoch.
         self._uniform_loss = math.log(self._config.model.vocabulary_size)
         self._baseline = read_baseline(node.archive)
         self._missed_epochs = asyncio.Event()
@@ -88,10 +91,20 @@ class Monitor:
             self._executor.shutdown(wait=False, cancel_futures=True)
             await asyncio.wait([sampling_task])
 
+    def _count_merged_groups(self, merged: MergedEpoch) -> int:
+        """A block of gossip rounds can merge a group without its commitment, which only the manifest shows."""
+        if (epoch := merged.assignment.epoch) not in self._merged_counts:
+            entry = None if all(merged.commitments) else self.node.archive.find_entry(epoch)
+            count = len(list_merged_groups(entry.manifest)) if entry else sum(map(bool, merged.commitments))
+            counts = self._merged_counts | {epoch: count}
+            self._merged_counts = dict(sorted(counts.items())[-RECENT_EPOCH_COUNT:])
+        return self._merged_counts[epoch]
+
     def get_status(self) -> NodeStatus:
         status, state = self.node.get_status(), self.node.tip.state
-        recent = [merged.commitments for merged in state.recent if merged.assignment.has_task]
-        merged_counts, update_count = [sum(map(bool, commitments)) for commitments in recent], sum(map(len, recent))
+        recent = [merged for merged in state.recent if merged.assignment.has_task]
+        merged_counts = list(map(self._count_merged_groups, recent))
+        update_count = sum(len(merged.commitments) for merged in recent)
         loss_epoch = max(self._losses, default=None)
         loss = None if loss_epoch is None else self._losses[loss_epoch]
         alarms: dict[Alarm, str] = {}

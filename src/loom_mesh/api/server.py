@@ -17,7 +17,6 @@ from loom_mesh.api.http_server import HttpError, Response, create_json_response,
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError
-from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
@@ -129,7 +128,7 @@ class _Routes:
         for epoch in range(state.epoch, 0, -1)[: views.MAX_OVERVIEW_ROW_COUNT]:
             with contextlib.suppress(ChainError):
                 entries.append(self._node.archive.read_entry(epoch))
-        state = add_late_credit(self._node.archive, state)
+        state = self._chain_routes.add_late_credit(state)
         return create_json_response(views.describe_overview(self._genesis, state, entries, node_id))
 
 

@@ -8,9 +8,11 @@ from typing import TypeVar
 
 import msgspec
 
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import Genesis, Member
 from loom_mesh.chain.records import (
     INVITATION_ID_BYTES,
+    KEY_HASH_BYTES,
     AdoptWeights,
     Authority,
     ChangeTraining,
@@ -79,7 +81,10 @@ def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser
     )
     remove = add_parser("remove", "ban a node, or revoke the ticket of a key; earned credit stays", _remove_key)
     remove.add_argument(
-        "node", type=_parse_key_or_path, metavar="KEY", help="a public key as /v1/credits lists it, or a member file"
+        "node",
+        type=_parse_key_or_path,
+        metavar="KEY",
+        help="a public key or, with --source, a key hash as /v1/credits lists them; or a member file",
     )
     revoke = add_parser("revoke", "revoke an unused invitation", _revoke_invitation)
     revoke.add_argument("invitation", metavar="LINE")
@@ -111,6 +116,8 @@ def parse_public_key(text: str) -> bytes:
 
 
 def _parse_key_or_path(text: str) -> bytes | Path:
+    if re.fullmatch(f"[0-9a-fA-F]{{{2 * KEY_HASH_BYTES}}}", text):
+        return bytes.fromhex(text)
     return parse_public_key(text) if re.fullmatch("[0-9a-fA-F]{32,}", text) else parse_path(text)
 
 
@@ -180,8 +187,15 @@ def _adopt_weights(arguments: argparse.Namespace, genesis: Genesis) -> AdoptWeig
 
 
 def _remove_key(arguments: argparse.Namespace, genesis: Genesis) -> RemoveKey:
-    node = arguments.node
-    return RemoveKey(hash_public_key(node if isinstance(node, bytes) else read_json(node, Member).identity.public_key))
+    key = arguments.node if isinstance(arguments.node, bytes) else read_json(arguments.node, Member).identity.public_key
+    if len(key) != KEY_HASH_BYTES:
+        return RemoveKey(hash_public_key(key))
+    if not arguments.source:  # The chain keeps only the hash of an expired account's key, and it has no checksum.
+        raise ValueError("`loom steer remove` needs --source to check that a key hash names an account")
+    state = read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint)
+    if all(account.key_hash != key for account in list_all_accounts(state)):
+        raise ValueError(f"no account has the key hash {key.hex()} at epoch {state.epoch}")
+    return RemoveKey(key)
 
 
 def _revoke_invitation(arguments: argparse.Namespace, genesis: Genesis) -> RevokeInvitation:
