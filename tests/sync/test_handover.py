@@ -192,3 +192,15 @@ def test_waiting_leavers_hand_over_to_a_leaver_that_restarts_and_stays(monkeypat
     assert stop_hosts(simulation, founders)
     assert count_min_delta_holders(simulation, [newcomer]) == rechecks_leavers
     assert ("custody" in list_invariants(simulation)) != rechecks_leavers
+
+
+def test_public_leaver_hands_over_to_members_behind_nat_before_its_reachability_test_ends():
+    simulation = Simulation(create_small_config(node_count=4, outbound_only_fraction=0.75))
+    (leaver,) = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    assert simulation.run_to_epoch(8)
+    simulation.restart_process(leaver, "intact")
+    assert leaver.process.endpoint.get_reachability() is None
+    simulation.request_leave(leaver)
+    assert simulation.run_until(lambda: not leaver.is_running)
+    events = (event for event in simulation.monitor.records.events if event.name == "handed_over")
+    assert next(events).fields["holder_count"] == 2

@@ -204,7 +204,7 @@ class SyncService:
 
     def _list_successors(self) -> list[bytes]:
         requesters = self._history_server.requesters if self._is_registry_frozen() else ()
-        return list(dict.fromkeys([*self._sources.list_members(self.ledger.state), *requesters]))
+        return list(dict.fromkeys([*self._sources.list_successors(self.ledger.state), *requesters]))
 
     def _may_repair(self) -> bool:
         """Verified history needs no confirmed tip, which the last few nodes of a run could not give.

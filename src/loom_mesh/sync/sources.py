@@ -54,6 +54,18 @@ class SourceSelector:
         self._refresh_members(state)
         return self._other_keys + self._public_keys
 
+    def list_successors(self, state: ChainState) -> list[bytes]:
+        """Like `list_members`, but a node without a tested reachability presumes the one in the chain.
+
+        A sole member has no peer to test it, and a handover to nobody would end at once.
+        """
+        members, node_id = self.list_members(state), state.find_node_id(self._own_key)
+        if self._transport.get_reachability() or node_id is None:
+            return members
+        reachability, entries = state.accounts[node_id].profile.reachability, state.peer_table.entries
+        others = (key for key in self._unconnectable_keys if key in entries)
+        return members + [key for key in others if can_connect(reachability, entries[key].reachability)]
+
     def _refresh_members(self, state: ChainState) -> None:
         reachability = self._transport.get_reachability() or OUTBOUND_ONLY
         version = reachability, state.epoch // (1 + len(state.registry) // NODES_PER_REFRESH_EPOCH)

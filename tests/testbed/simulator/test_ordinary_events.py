@@ -26,3 +26,7 @@ def test_invariant_fails_if_a_newcomer_never_votes(monkeypatch):
 
 def test_registry_of_two_resumes_after_its_new_public_node_and_its_founder_restart():
     assert run_seed(ORDINARY_FAMILY, 6319).violations == []
+
+
+def test_sole_member_hands_over_to_a_member_behind_nat_that_has_just_registered():
+    assert run_seed(ORDINARY_FAMILY, 10073).violations == []
