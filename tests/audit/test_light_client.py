@@ -4,12 +4,13 @@ import pytest
 from msgspec.structs import replace
 from pyblst import BlstP2Element
 
-from loom_mesh.audit.light_client import LightClient
+from loom_mesh.audit.light_client import LightClient, VerifiedEpoch
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import Aggregate, Certificate, Identity, Kind, Topic, build_possession_message, hash_block
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.transition import ChainError
+from loom_mesh.cli.main import main
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
 
@@ -66,3 +67,39 @@ def test_key_that_cancels_the_trusted_keys_cannot_forge_their_signatures(chain):
         point += BlstP2Element.uncompress(trusted_key.public_key).scalar_mul(GROUP_ORDER - 1)
     forged = forge_block(chain, [key], [bytes(point.compress())], range(4))
     assert not can_skip_to_block(chain.archive.rules, chain.tips[0].state, *forged)
+
+
+@pytest.mark.parametrize("replacement_epochs", [(5,), (5, 3000), (3000, 3001, 9000)])
+def test_reads_grow_with_the_replacements_of_the_registry_and_not_with_the_chain(chain, replacement_epochs):
+    """The client must follow the entry of each of `replacement_epochs`, and can skip between them."""
+    client, read_epochs, last_epoch = LightClient(chain.archive), [], 2**14
+
+    def advance_to(epoch):
+        read_epochs.append(epoch)
+        client._advance_state(VerifiedEpoch(None, replace(chain.tip.state, epoch=epoch)))
+
+    def try_skip(epoch):
+        if any(client.verified_epoch < item <= epoch for item in replacement_epochs):
+            read_epochs.append(epoch)
+            return False
+        advance_to(epoch)
+        return True
+
+    client._source, client._follow_entry, client._try_skip = Mock(read_entry=int), advance_to, try_skip
+    assert client.read_state(last_epoch).epoch == last_epoch
+    assert set(replacement_epochs) <= set(read_epochs)
+    assert len(read_epochs) <= 2 * last_epoch.bit_length() * len(replacement_epochs)
+
+
+def test_slow_verification_logs_its_progress(chain, monkeypatch, caplog):
+    LightClient(chain.archive).read_state(2)
+    assert not caplog.messages
+    monkeypatch.setattr("loom_mesh.audit.progress.LOG_INTERVAL_SECONDS", 0)
+    LightClient(chain.archive).read_state(2)
+    assert "up to epoch 1 of 2" in caplog.text and "--trusted-checkpoint" in caplog.text
+
+
+def test_slow_verify_command_logs_both_passes_without_a_terminal(chain, monkeypatch, caplog):
+    monkeypatch.setattr("loom_mesh.audit.progress.LOG_INTERVAL_SECONDS", 0)
+    assert main(["verify", "--device", "numpy", "--workers", "1", str(chain.directory.path)]) == 0
+    assert "deltas up to epoch 3 of 7" in caplog.text and "replayed up to epoch 3 of 7" in caplog.text

@@ -1,13 +1,19 @@
-"""Verifies single epochs of an untrusted source, in a time that does not depend on the length of the chain."""
+"""Verifies single epochs of an untrusted source, in a time that depends on how often the registry was replaced."""
 
 from typing import NamedTuple, NoReturn, Protocol
 
+from loom_mesh.audit.progress import ProgressLog
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import Block, LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.crypto.mountain_range import find_leaf
+
+_PROGRESS_MESSAGE = (
+    "verified up to epoch %d of %d; a node may first have to fetch old epochs from its peers, "
+    "which a recent --trusted-checkpoint avoids"
+)
 
 
 class LedgerSource(Protocol):
@@ -60,15 +66,16 @@ class LightClient:
         """`epoch` must be positive."""
         if self._fork_error:
             raise self._fork_error
-        stride = epoch - self._state.epoch
-        while (remaining_count := epoch - self._state.epoch) > 0:
-            stride = min(stride, remaining_count)
-            if stride <= self._max_followed_count:
-                for _ in range(stride):
-                    self._follow_entry(self._source.read_entry(self._state.epoch + 1))
-                stride *= 2
-            elif not self._try_skip(self._state.epoch + stride):
-                stride //= 2
+        # A bisection returns to the epochs that it has probed, which a node that lacked them has fetched by then.
+        target_epochs, progress = [epoch], ProgressLog(_PROGRESS_MESSAGE, epoch)
+        while self._state.epoch < epoch:
+            progress.report_epoch(self._state.epoch)
+            if (stride := target_epochs[-1] - self._state.epoch) == 0:
+                target_epochs.pop()
+            elif stride <= self._max_followed_count:
+                self._follow_entry(self._source.read_entry(self._state.epoch + 1))
+            elif not self._try_skip(target_epochs[-1]):
+                target_epochs.append(self._state.epoch + stride // 2)
         if self._latest and self._latest.state.epoch == epoch:
             return self._latest
         return self._read_known_epoch(epoch, self._find_ancestor_hash(epoch, self._state))

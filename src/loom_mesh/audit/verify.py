@@ -19,6 +19,7 @@ from loom_mesh.audit.ledger import (
     load_verified_tip,
 )
 from loom_mesh.audit.merges import recompute_part
+from loom_mesh.audit.progress import ProgressLog
 from loom_mesh.audit.replay import Replayer, get_base_epoch
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
@@ -162,6 +163,7 @@ def _check_records(source: ChainSource, last_epoch: int) -> dict[tuple[int, int]
     """Find damaged records before any replay. Return the last merged epoch, by group and residual start epoch."""
     last_merged_epochs = {}
     parent = source.rules.create_initial_state()
+    progress = ProgressLog("checked the blocks and deltas up to epoch %d of %d; the replay follows", last_epoch)
     for entry, state in iterate_ledger(source, last_epoch):
         if entry.block.beacon_signature and not source.rules.is_valid_header(parent, entry.block):
             raise ChainError(state.epoch, "the beacon_signature is not that of the block's leader")
@@ -173,6 +175,7 @@ def _check_records(source: ChainSource, last_epoch: int) -> dict[tuple[int, int]
         parent = state
         for digest in list_part_digests(entry.manifest):
             source.read_blob(state.epoch, digest)
+        progress.report_epoch(state.epoch)
     return last_merged_epochs
 
 

@@ -13,6 +13,7 @@ from loom_mesh.audit.export_certificate import (
 from loom_mesh.audit.export_files import check_export_files
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.light_client import LightClient
+from loom_mesh.audit.progress import ProgressLog
 from loom_mesh.audit.verify import Verification, check_snapshots, verify_chain
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.transition import ChainError
@@ -96,13 +97,14 @@ def _verify_finished_successor(source: ChainSource | ReleasedRun, arguments: arg
 def _verify_run(source: ChainSource, arguments: argparse.Namespace, last_epoch: int, worker_count: int) -> Verification:
     if isinstance(source, Archive):
         check_snapshots(source, last_epoch)
+    progress_log = ProgressLog("replayed up to epoch %d of %d", last_epoch)  # Without a terminal, there is no bar.
     with create_progress_bar("Replaying", range(last_epoch)) as progress_bar:
         result = verify_chain(
             source,
             bind_learner(source, arguments, worker_count),
             last_epoch=last_epoch,
             worker_count=worker_count,
-            on_epoch=lambda _: progress_bar.update(),
+            on_epoch=progress_log.report_epoch if progress_bar.disable else lambda _: progress_bar.update(),
         )
     if result.failures:
         reason = "; ".join(failure.reason for failure in result.failures)

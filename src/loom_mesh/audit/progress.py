@@ -1,0 +1,19 @@
+"""Logs the progress of a loop whose steps are too short for a warning about a slow request."""
+
+import logging
+import time
+
+logger = logging.getLogger(__name__)
+
+LOG_INTERVAL_SECONDS = 30.0
+
+
+class ProgressLog:
+    def __init__(self, message: str, last_epoch: int) -> None:
+        """`message` has placeholders for the current epoch and `last_epoch`."""
+        self._message, self._last_epoch, self._log_time = message, last_epoch, time.monotonic()
+
+    def report_epoch(self, epoch: int) -> None:
+        if (now := time.monotonic()) - self._log_time >= LOG_INTERVAL_SECONDS:
+            self._log_time = now
+            logger.warning(self._message, epoch, self._last_epoch)
