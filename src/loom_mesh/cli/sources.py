@@ -44,7 +44,7 @@ def open_any_source(
         actual_run_id = get_run_id(source).hex()
         if run_id is not None and run_id.lower() != actual_run_id:
             raise ChainError(0, f"{redact_url(location)} holds run {actual_run_id}, expected {run_id=}")
-        _set_checkpoint(source, trusted_checkpoint, is_local and not run_id)
+        _set_checkpoint(source, trusted_checkpoint, is_local)
         yield source
 
 
@@ -171,7 +171,7 @@ def _open_directory(
     """Among the runs of a migrated directory, select `run_id`, or else the latest that has finalized an epoch.
 
     Without `run_id`, a retired run qualifies only if its store ends where its successor starts.
-    Also return whether a node wrote the store of that run in place.
+    Also return whether the store is trusted: without `run_id`, if a node wrote it in place.
     """
     directory = DataDirectory(parse_path(location))
     if not directory.genesis_path.is_file():
@@ -179,40 +179,48 @@ def _open_directory(
             f"source={redact_url(location)!r} is neither an http:// URL nor a directory with a genesis.json"
         )
     run = resources.enter_context(_open_store(directory))
+    if run_id:
+        is_current = get_run_id(run).hex() == run_id.lower()
+        return (None if is_current else _open_retired_run(resources, directory, run_id.lower())) or run, False
     earlier_directory, earlier_run = directory, run
     for _ in directory.path.glob("genesis-*.json"):
-        is_selected = get_run_id(run).hex() == run_id.lower() if run_id else run.read_latest_epoch() > 0
-        if is_selected or not (predecessor := earlier_directory.find_predecessor()):
+        if run.read_latest_epoch() > 0 or not (predecessor := earlier_directory.find_predecessor()):
             break
-        if run_id:
-            earlier_run = resources.enter_context(_open_store(predecessor))
-        elif continued_run := _open_continued_run(resources, predecessor, earlier_run):
-            earlier_run = continued_run
-        else:
+        if not (continued_run := _open_continued_run(resources, predecessor, earlier_run)):
             break
-        earlier_directory = predecessor
-        if run_id or earlier_run.read_latest_epoch():
+        earlier_directory, earlier_run = predecessor, continued_run
+        if earlier_run.read_latest_epoch():
             directory, run = earlier_directory, earlier_run
-    if run_id:
-        run = _add_downloads(resources, DataDirectory(directory.path), run, run_id.lower())
     return run, is_local_store(directory, directory.store_path)
 
 
-def _add_downloads(
-    resources: contextlib.ExitStack, directory: DataDirectory, stored_run: Archive | ReleasedRun, run_id: str
-) -> Archive | ReleasedRun:
-    """Return the retired run `run_id` with the epochs that the node has downloaded, or else `stored_run`."""
-    header = directory.read_genesis_header().predecessor
-    if not header or run_id not in map(bytes.hex, (header.run_id, *header.earlier_run_ids)):
-        return stored_run
-    if run := open_downloaded_run(resources, directory, run_id):
+def _open_retired_run(
+    resources: contextlib.ExitStack, directory: DataDirectory, run_id: str
+) -> Archive | ReleasedRun | None:
+    """Return the run with the epochs that the node has downloaded, or None if the directory does not continue it.
+
+    A restored backup has the genesis of each retired run, but not its store.
+    """
+    header, cause = directory.read_genesis_header().predecessor, ""
+    is_ancestor = header is not None and run_id in map(bytes.hex, (header.run_id, *header.earlier_run_ids))
+    if is_ancestor and (run := open_downloaded_run(resources, directory, run_id)):
         return run
-    if get_run_id(stored_run).hex() != run_id:
+    earlier_directory = directory
+    for _ in directory.path.glob("genesis-*.json"):
+        if not (predecessor := earlier_directory.find_predecessor()):
+            break
+        earlier_directory = predecessor
+        if predecessor.genesis_path.stem == f"genesis-{run_id[:16]}":
+            try:
+                return resources.enter_context(_open_store(predecessor))
+            except (CorruptStoreError, FileNotFoundError) as error:
+                cause = f" ({error})"
+    if is_ancestor or cause:
         raise FileNotFoundError(
-            f"{directory.path} has no store of the retired run {run_id=}, and its node has not downloaded it; "
+            f"{directory.path} has no store of the retired run {run_id=}{cause}, and its node has not downloaded it; "
             "use the URL of a running node, or the directory of a node that took part in that run"
         )
-    return stored_run
+    return None
 
 
 def _open_continued_run(
