@@ -18,6 +18,10 @@ A tester of these fixes restored a backup, which has no links, beside a survivin
 random name. The name now follows from the key, so `node` and `migrate` link it again. A link into an unmounted `store/` is now an error.
 The search covered only the disk of `store/`, and now that of every earlier store.
 
-**Still open.** A Windows junction is not followed. Existing stores are not moved.
+**Junctions.** Python does not report a Windows junction as a symbolic link, so a successor ignored such a `store/`. Its reparse tag now counts too, and
+a user who may not create a symbolic link gets a junction. `test_successor_follows_a_store_that_is_a_junction` in `tests/cli/test_second_migration.py` stubs both
+system calls; this was not run on Windows.
+
+**Still open.** Existing stores are not moved.
 
 **Test.** `test_successor_uses_the_disk_of_a_linked_store` and the tests with `disk` after it in `tests/cli/test_second_migration.py`.

@@ -3,9 +3,11 @@
 import argparse
 import os
 import shutil
+import stat
 import sys
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -239,13 +241,8 @@ def test_ticket_names_a_node_with_misses_whose_url_answers(stored_chain, monkeyp
     assert list_ticket_peers(genesis, state, "http://127.0.0.1:1").entries[0][1] == address
 
 
-@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
-def test_successor_starts_after_its_linked_disk_is_replaced(run_loom, monkeypatch):
-    monkeypatch.setattr(os.path, "ismount", lambda path: Path(path).name == "disk")
+def create_run_and_successor(run_loom, monkeypatch):
     monkeypatch.setattr("loom_mesh.cli.node._run_when_allowed", lambda *arguments: None)
-    (directory := DataDirectory(Path("default"))).path.mkdir()
-    Path("disk").mkdir()
-    directory.first_store_path.symlink_to(Path("disk").absolute())
     for command in (
         "keygen --advertise 127.0.0.1:8",
         "init run.toml default/member.json",
@@ -253,6 +250,15 @@ def test_successor_starts_after_its_linked_disk_is_replaced(run_loom, monkeypatc
         f"{MIGRATE} default --members default/member.json",
     ):
         assert run_loom(command).exit_status == 0
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="a symbolic link needs a privilege")
+def test_successor_starts_after_its_linked_disk_is_replaced(run_loom, monkeypatch):
+    monkeypatch.setattr(os.path, "ismount", lambda path: Path(path).name == "disk")
+    (directory := DataDirectory(Path("default"))).path.mkdir()
+    Path("disk").mkdir()
+    directory.first_store_path.symlink_to(Path("disk").absolute())
+    create_run_and_successor(run_loom, monkeypatch)
     shutil.rmtree("disk")
     assert "mount its disk" in run_loom("node --device numpy").stderr
     Path("disk").mkdir()
@@ -291,14 +297,7 @@ def test_overwritten_genesis_is_no_migration(run_loom, create_stored_chain):
 @pytest.fixture
 def mounted_successor(run_loom, monkeypatch):
     monkeypatch.setattr(os.path, "ismount", lambda path: Path(path).name == "store")
-    monkeypatch.setattr("loom_mesh.cli.node._run_when_allowed", lambda *arguments: None)
-    for command in (
-        "keygen --advertise 127.0.0.1:8",
-        "init run.toml default/member.json",
-        "node --device numpy --genesis genesis.json",
-        f"{MIGRATE} default --members default/member.json",
-    ):
-        assert run_loom(command).exit_status == 0
+    create_run_and_successor(run_loom, monkeypatch)
     return DataDirectory(Path("default"))
 
 
@@ -334,3 +333,29 @@ def test_successor_does_not_start_before_its_disk_is_mounted(run_loom, mounted_s
     monkeypatch.setattr(os.path, "ismount", lambda path: False)
     result = run_loom("node --device numpy")
     assert result.exit_status == 2 and "mount its disk" in result.stderr
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="symbolic links stand in for junctions")
+def test_successor_follows_a_store_that_is_a_junction(run_loom, monkeypatch):
+    """Windows reports a junction as a directory with a reparse tag, and lets any user create one."""
+
+    def read_link_status(path):
+        status = os.lstat(path)
+        return SimpleNamespace(st_mode=stat.S_IFDIR, st_reparse_tag=0xA0000003) if os.path.islink(path) else status
+
+    monkeypatch.setattr(Path, "lstat", read_link_status)
+    monkeypatch.setattr(Path, "symlink_to", Mock(side_effect=OSError("A required privilege is not held")))
+    monkeypatch.setattr("loom_mesh.filesystem.directories.sys", SimpleNamespace(platform="win32"))
+    monkeypatch.setitem(sys.modules, "_winapi", SimpleNamespace(CreateJunction=os.symlink))
+    (directory := DataDirectory(Path("default"))).path.mkdir()
+    (first_target := Path("disk/store").resolve()).mkdir(parents=True)
+    os.symlink(first_target, directory.first_store_path)
+    assert not directory.first_store_path.is_symlink()
+    create_run_and_successor(run_loom, monkeypatch)
+    target = directory.store_path.resolve()
+    assert target.parent == first_target.parent and target != first_target
+    shutil.copytree("default", "copy", symlinks=True)
+    with directory.hold_lock():
+        assert "in use by another node" in run_loom(f"{MIGRATE} copy").stderr
+    shutil.rmtree(target)
+    assert run_loom("node --device numpy").exit_status == 0 and target.is_dir()

@@ -5,6 +5,8 @@ import shutil
 import sys
 from pathlib import Path
 
+_JUNCTION_REPARSE_TAG = 0xA0000003  # `stat` has it only on Windows, and `Path.is_junction` needs Python 3.12.
+
 
 def sync_directory(path: Path) -> None:
     if sys.platform != "win32":  # Windows cannot open a directory; NTFS journals its entries.
@@ -21,6 +23,28 @@ def create_directory(path: Path) -> None:
     path.mkdir(parents=True, exist_ok=True)
     for item in missing_paths:
         sync_directory(item.parent)
+
+
+def is_link(path: Path) -> bool:
+    """Return whether `path` is a symbolic link or a Windows junction, even if its target is missing."""
+    try:
+        return path.is_symlink() or getattr(path.lstat(), "st_reparse_tag", 0) == _JUNCTION_REPARSE_TAG
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+
+
+def create_directory_link(path: Path, target: Path) -> None:
+    """`target` can be relative to the parent of `path`. On Windows, only a junction needs no privilege."""
+    try:
+        path.symlink_to(target, target_is_directory=True)
+    except OSError:
+        if sys.platform == "win32":
+            import _winapi
+
+            _winapi.CreateJunction(str(path.parent.resolve() / target), str(path))
+        else:
+            raise
+    sync_directory(path.parent)
 
 
 def sync_tree(directory: Path) -> None:

@@ -10,7 +10,7 @@ import filelock
 import msgspec
 
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.filesystem.directories import create_directory, sync_directory
+from loom_mesh.filesystem.directories import create_directory, create_directory_link, is_link
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.storage.disk import DiskStore
 
@@ -67,10 +67,10 @@ class DataDirectory:
         return self.path / f"store-{genesis_seed[:8].hex()}"
 
     def link_successor_store(self, genesis_seed: bytes) -> None:
-        """If the current store is a symbolic link or a mount point, create the successor's store on that disk."""
+        """If the current store is a link or a mount point, create the successor's store on that disk."""
         self.restore_store_links()
         path, current_path = self.get_successor_store_path(genesis_seed), self.store_path
-        if path.is_symlink() and not path.exists():
+        if is_link(path) and not path.exists():
             self._recreate_link_target(path)
         if not os.path.lexists(current_path):  # The first run of a new key can be a successor.
             current_path = self.first_store_path
@@ -91,7 +91,7 @@ class DataDirectory:
 
     def _select_link_target(self, path: Path, earlier_path: Path) -> Path | None:
         """Return None unless the store `earlier_path` is on another disk. Several nodes can share that."""
-        if not (earlier_path.is_dir() and (earlier_path.is_symlink() or os.path.ismount(earlier_path))):
+        if not (earlier_path.is_dir() and (is_link(earlier_path) or os.path.ismount(earlier_path))):
             return None
         parent = earlier_path.resolve()
         if not os.path.ismount(parent) and os.access(parent.parent, os.W_OK):
@@ -102,8 +102,7 @@ class DataDirectory:
     def _create_link(self, path: Path, target: Path) -> None:
         if target.is_relative_to(self.path.resolve()):  # A container has the directory at another path.
             target = target.relative_to(self.path.resolve())
-        path.symlink_to(target, target_is_directory=True)
-        sync_directory(self.path)
+        create_directory_link(path, target)
 
     def _recreate_link_target(self, path: Path) -> None:
         """If the disk of `store/` is present, it was replaced by an empty one, and the node catches up."""
@@ -157,7 +156,7 @@ class DataDirectory:
         if not self.path.is_dir():
             raise FileNotFoundError(f"data directory {self.path} does not exist")
         paths = [self.lock_path]
-        if (store_path := self.store_path).is_symlink() and store_path.is_dir():  # A copy of the link shares the store.
+        if is_link(store_path := self.store_path) and store_path.is_dir():  # A copy of the link shares the store.
             with contextlib.suppress(OSError):  # A node also starts on a full disk.
                 (path := store_path / self.lock_path.name).touch()
                 paths.append(path)
