@@ -7,10 +7,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import RetiredRunView
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
@@ -21,7 +23,7 @@ from loom_mesh.cli.node_files import PeerList, RunFiles, check_admission, read_r
 from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.learner_setup import create_learner
@@ -278,3 +280,30 @@ def test_migration_raises_an_alarm_for_pending_audits(create_stored_chain, run_l
         command = result.stdout.split("`")[-2].removeprefix("loom ").replace("DATA_DIRECTORY", "")
         verification = run_loom(f"{command} --device numpy --workers 1", chain.directory.path)
         assert verification.exit_status == 0 and chain.tip.state.block_hash.hex() in verification.stdout
+
+
+def test_node_that_missed_two_migrations_of_release_0_2_0_is_told_which_genesis_to_follow(
+    stored_chain, run_loom, continue_chain
+):
+    chain = stored_chain
+    offline = DataDirectory(shutil.copytree(chain.directory.path, Path("offline")))
+    first = continue_chain(chain).append_epochs(1).genesis
+    second = continue_chain(chain).genesis
+    second = replace(second, predecessor=replace(second.predecessor, earlier_run_ids=UNSET))  # As in 0.2.0.
+    write_json(Path("second.json"), second)
+    result, name = run_loom("migrate offline --genesis second.json"), f"genesis-{first.run_id[:8].hex()}.json"
+    assert result.exit_status == 2 and name in result.stderr and "is no successor" not in result.stderr
+    for path in (chain.directory.path / name, "second.json"):
+        assert (result := run_loom("migrate --device numpy offline --genesis", path)).exit_status == 0, result.stderr
+    assert read_genesis(offline) == second
+
+
+def test_ticket_names_a_node_with_misses_that_runs_in_the_source_directory(stored_chain):
+    genesis, directory, member = stored_chain.genesis, stored_chain.directory, stored_chain.genesis.members[2]
+    state = replace(stored_chain.tip.state, missed_heartbeats=dict.fromkeys(range(4), EVICTION_MISS_COUNT))
+    info = RuntimeInfo(1, "127.0.0.1:3", None, member.identity.public_key.hex(), stored_chain.run_id)
+    with directory.publish_runtime_info(info):
+        with directory.hold_lock():
+            assert list_ticket_peers(genesis, state, str(directory.path)).entries[0][1] == member.address
+        with pytest.raises(ValueError, match="have stopped answering"):  # The node was killed.
+            list_ticket_peers(genesis, state, str(directory.path))

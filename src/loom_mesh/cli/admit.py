@@ -84,13 +84,15 @@ def run_command(arguments: argparse.Namespace) -> int:
 def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None) -> PeerList:
     """A data directory knows many public nodes, and a node's API names only that node. The founders follow."""
     entries: list[tuple[bytes, Address]] = []
-    keys: list[bytes] = []  # Of the node that answers at `location`. It has misses while it awaits its history.
+    public_key = None  # Of the node that runs at `location`. It has misses while it awaits its history.
     if location and is_url(location):
         status = fetch_json(location, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
-        keys = [key for key, entry in state.peer_table.entries.items() if entry.public_key.hex() == status.public_key]
+        public_key = status.public_key
+        keys = [key for key, entry in state.peer_table.entries.items() if entry.public_key.hex() == public_key]
         entries = [(key, address) for key in keys for address in status.network.public_addresses]
     elif location:
-        entries = read_known_peers(DataDirectory(parse_path(location)), genesis)
+        directory = DataDirectory(parse_path(location))
+        entries, public_key = read_known_peers(directory, genesis), _find_running_key(directory)
     recorded_keys = {key for key, _ in entries}
     entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
     advice = "pass a running node's data directory, or the URL of a public node"
@@ -99,12 +101,20 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
     miss_counts = {
         state.accounts[node_id].identity.transport_key: count
         for node_id, count in state.missed_heartbeats.items()
-        if count >= SUSPECT_MISS_COUNT and state.accounts[node_id].identity.transport_key not in keys
+        if count >= SUSPECT_MISS_COUNT and state.accounts[node_id].identity.public_key.hex() != public_key
     }
     registered.sort(key=lambda entry: miss_counts.get(entry[0], 0))  # A registry of four evicts nobody.
     if miss_counts.get(registered[0][0], 0) >= EVICTION_MISS_COUNT:
         raise ValueError(f"all nodes whose address --source knows have stopped answering; {advice}")
     return PeerList(tuple(registered[:MAX_TICKET_PEER_COUNT]))
+
+
+def _find_running_key(directory: DataDirectory) -> str | None:
+    """Return the public key of the node that runs in `directory`. A killed node leaves its runtime info behind."""
+    with contextlib.suppress(OSError):  # The directory may belong to another user.
+        if (info := directory.read_runtime_info()) and directory.is_locked():
+            return info.public_key
+    return None
 
 
 def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, NodeKey]:

@@ -248,10 +248,7 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
     if first_predecessor and first_predecessor.run_id in successor.ancestor_run_ids and not has_run_started(first_run):
         source = source or first_run  # The node's first run was a successor, which has been replaced.
     if successor.run_id in ancestor_run_ids or source is None or (predecessor := successor.predecessor) is None:
-        raise ValueError(
-            f"{arguments.genesis} is no successor of the stored run {_read_run_id(directory).hex()}. If this node has "
-            "missed migrations by release 0.2.0, follow each genesis-ID.json of a migrated node in turn"
-        )
+        raise ValueError(_explain_missing_link(directory, successor, ancestor_run_ids, arguments.genesis))
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, last_epoch, lowest_loss = None, 0, None
     if predecessor.run_id in runs:
@@ -270,6 +267,20 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
         with directory.open_store() as store:
             baseline = LossBaseline(0, lowest_loss, 0, is_complete=True)
             Archive(ChainRules(successor), store).write_values({BASELINE_KEY: baseline})
+
+
+def _explain_missing_link(
+    directory: DataDirectory, successor: Genesis, ancestor_run_ids: tuple[bytes, ...], path: Path
+) -> str:
+    """A genesis of release 0.2.0 names only its direct predecessor, so the oldest named run can have further ones."""
+    run_id, named_run_ids = _read_run_id(directory).hex(), successor.ancestor_run_ids
+    if not named_run_ids or not {successor.run_id, *named_run_ids}.isdisjoint(ancestor_run_ids):
+        return f"{path} is no successor of the stored run {run_id}"
+    name = DataDirectory(directory.path, named_run_ids[-1]).genesis_path.name
+    return (
+        f"{path} does not name the stored run {run_id} among its predecessors. If this node has missed migrations by "
+        f"release 0.2.0, pass {name} of a migrated node as --genesis first, and then repeat this command"
+    )
 
 
 def _switch_run(
