@@ -43,4 +43,5 @@ once the other forks have rewritten them or ended. The anonymous resident memory
 but free space in the inherited heap can hide a small leak from that figure.
 
 The first tests of these two changes counted all allocations of the process, and one failed in one of its repeated runs. They now
-count those of the files concerned, against the same limits.
+count those of the files concerned, against the same limits. A second reader restored both bugs, and both tests failed. But the launcher's test now missed a
+launcher that keeps every chain state, so it also counts the allocations of `chain/`.

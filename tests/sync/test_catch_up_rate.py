@@ -20,6 +20,14 @@ def count_epochs_until_registered(simulation, max_epoch_count):
     return max_epoch_count
 
 
+def add_newcomers_behind_symmetric_nats(simulation):
+    simulation._addresses._shares = AddressShares(1, 0, 0, 0)
+    for _ in range(2):
+        host = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, True))
+        simulation.issue_ticket(host)
+        simulation.start_process(host)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_newcomer_is_served_in_epochs_that_are_longer_than_the_nominal_one(seed):
     config = create_small_config({"uplink_bits_per_second": 1e7}, seed=seed, node_count=6, training_seconds=2)
@@ -41,11 +49,7 @@ def test_sole_founder_slows_down_until_its_newcomers_are_registered():
 def test_sole_public_node_serves_two_newcomers_behind_symmetric_nats():
     simulation = Simulation(create_small_config(node_count=7, outbound_only_fraction=6 / 7))
     assert simulation.run_to_epoch(40)
-    simulation._addresses._shares = AddressShares(1, 0, 0, 0)
-    for _ in range(2):
-        host = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, True))
-        simulation.issue_ticket(host)
-        simulation.start_process(host)
+    add_newcomers_behind_symmetric_nats(simulation)
     assert count_epochs_until_registered(simulation, 50) < 50
 
 
@@ -55,11 +59,7 @@ def test_three_public_nodes_with_a_slow_and_a_hostile_one_serve_newcomers_behind
     hostile, slow, _ = (host for host in simulation.hosts if not host.link.is_outbound_only)
     simulation.replace_adversary(hostile, AdversaryConfig(("withhold_data",)))
     slow.link.uplink_bytes_per_second *= 0.4
-    simulation._addresses._shares = AddressShares(1, 0, 0, 0)
-    for _ in range(2):
-        host = simulation.add_host(simulation._draw_profile(len(simulation.hosts), False, False, True))
-        simulation.issue_ticket(host)
-        simulation.start_process(host)
+    add_newcomers_behind_symmetric_nats(simulation)
     assert count_epochs_until_registered(simulation, 90) < 90
 
 

@@ -15,7 +15,7 @@ def test_launcher_retains_few_objects_per_epoch_for_restarted_nodes_to_inherit(c
     image = SimpleNamespace(
         history=None, rules=archive.rules, population=SimpleNamespace(scenario=SimpleNamespace(seed=1))
     )
-    with trace_allocations("*observer.py") as count_blocks:  # This file, and the observer's.
+    with trace_allocations("*observer.py", "*loom_mesh?chain?*") as count_blocks:  # The first also matches this file.
         observer = Observer(image, None)
         for encoding in encodings:
             observer.append_entry(msgspec.msgpack.decode(encoding, type=LedgerEntry))
