@@ -30,10 +30,26 @@ six requests. Under a fixed cap, enough hostile members with an honest member's 
 
 ## A fix is conceivable, and was not tried
 
-- Invalid aggregates that cost a large leader 5 s, padded attendances, idle aggregators, four downloads per account, rates
-  that are declared too high, and grinding for a replica.
-- Forward secrecy, and impersonation with a stolen secret: both need a handshake for each pair.
-- Authentication and TLS for the HTTP API and the test bed's port.
+Each has a strict expected failure.
+
+| Attack | Why no small change fixes it | Test file |
+|---|---|---|
+| Invalid aggregates of 400 senders cost a leader 5 s | A limit on all senders let attackers [empty the body](adversarial-review.md) | `chain/test_hostile_declarations.py` |
+| Attendances and departures take most of a body | They keep the quorum alive, so a limit would trade joins for halts | The same |
+| A newcomer grinds its key to be a replica | A salt from the chain would reassign every stored segment. Such a key displaces no holder | The same |
+| An aggregator signs, but does not aggregate | A voter cannot tell which of its aggregators formed a certificate | `testbed/adversaries/test_remaining_attacks.py` |
+| A rate that is declared too high counts up to 1.5 times | The chain has no evidence of deliveries | The same |
+| An account draws four downloads ahead of newcomers | A server sees only its share of a download, so a smaller quota would also demote honest nodes | The same |
+| A stolen secret decrypts old traffic, and impersonates peers to its owner | Both need a handshake for each pair | `network/test_invalid_traffic.py` |
+
+The HTTP API and the test bed's port have no authentication or TLS. Both are documented to need a reverse proxy or a private network, and have no test.
+
+## Queries about an invitation
+
+**Found by** a reader of the code. `TicketExchange.handle_query` verified a signature even when its limit of replies was spent. Queries from any
+key could thus use up the 50 verifications per second, which the tickets of newcomers share. It now checks the limit first.
+
+**Test.** `test_invitation_queries_beyond_the_reply_limit_cost_no_verification` in `tests/testbed/adversaries/test_scripted_attacks.py`.
 
 ## Leads that needed no change (by reading)
 

@@ -29,7 +29,9 @@ refused, and only read for a ticket, whose holder then gets its challenge. A key
 
 **Remaining.** A replay that forges the peer's address is delivered once if it is from the last 15 s before a crash, or
 from after a restored backup. So is one of a live peer's last 256 messages that arrives before its first response. After a
-lost disk, a peer whose clock is ahead is trusted from any address.
+lost disk, a peer whose clock is ahead is trusted from any address. These are the three cases of the strict expected failure
+`test_restarted_receiver_delivers_no_replay_of_a_recent_message`. Closing them means to challenge every peer and to drop what arrives before its response.
+The challenges alone cost a quarter of the votes in the table above.
 
 **Cost.** About 60 stored bytes per peer. A round trip per peer after a lost disk or a changed address.
 

@@ -1,11 +1,15 @@
 """What hostile members achieve with false profiles and invalid operations."""
 
 import random
+from unittest.mock import Mock
 
+import msgspec
+import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
+from loom_mesh.sync.replicas import is_replica
 
 
 def test_classes_that_only_hostile_nodes_declare_do_not_shrink_the_exchange(create_chain):
@@ -90,3 +94,42 @@ def test_nodes_that_lack_the_history_register_only_while_its_holders_stay_a_quor
     assert chain.state.registry == tuple(range(17))
     chain.append_block(chain.create_presence(17, lacks_history=True), chain.create_presence(18))
     assert chain.state.registry == (*range(17), 18)
+
+
+def test_invalid_operations_of_many_senders_cost_a_leader_few_verifications(chain, monkeypatch, request):
+    chain.append_block()
+    pool, attendance = OperationPool(), chain.create_attendance([])
+    for index in range(400):
+        aggregate = replace(attendance.aggregate, signature=index.to_bytes(48))
+        pool.add_operation(index.to_bytes(2), replace(attendance, aggregate=aggregate))
+    monkeypatch.setattr(chain.scheme, "verify_signature", verify := Mock(wraps=chain.scheme.verify_signature))
+    assert pool.select_body(chain.rules, chain.state) == () and 0 < verify.call_count <= 400
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="each sender costs one"))
+    assert verify.call_count <= 100
+
+
+def test_attendances_and_departures_of_a_hostile_tenth_leave_half_of_a_body(create_chain, request):
+    chain, generator, operations = create_chain(node_count=1000), random.Random(0), []
+    node_ids = generator.sample(range(1000), 1000)
+    leavers, absent, honest = node_ids[:80], node_ids[80:100], node_ids[100:]
+    for index in range(8):  # Each epoch has its own aggregate of departures.
+        operations.append(chain.create_departure(*leavers[index::8]))
+        chain.append_block(*[chain.create_attendance(absent)] if index > 5 else ())
+    for index in range(3):  # Each cancels another miss, and omits scattered signers to lengthen its bitmap.
+        operations.append(chain.create_attendance([*generator.sample(honest, 300), *absent[index + 1 :]]))
+    body_bytes = len(msgspec.msgpack.encode(select_body(chain, operations)))
+    assert body_bytes <= chain.genesis.plan.body_bytes
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="they precede other operations"))
+    assert body_bytes <= chain.genesis.plan.body_bytes / 2
+
+
+def test_newcomers_cannot_choose_to_be_the_replicas_of_a_segment(create_chain, request):
+    chain = create_chain(node_count=640)  # A tenth of the nodes are replicas.
+    names = [name for name in range(1000, 1200) if is_replica(chain.state, chain.create_key(name).transport_key, 0)]
+    for name in names[:10]:
+        chain.append_block(chain.create_join(name))
+        chain.keys.append(chain.create_key(name))
+    keys = [account.identity.transport_key for account in chain.state.accounts[640:]]
+    assert len(keys) == 10
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key alone decides"))
+    assert sum(is_replica(chain.state, key, 0) for key in keys) <= 5

@@ -1,11 +1,14 @@
 """Forged, replayed, excessive and malformed datagrams on the in-memory network."""
 
+import contextlib
 import random
 
 import pytest
+from cryptography.exceptions import InvalidTag
 from msgspec.msgpack import encode
 
 from loom_mesh.chain.reachability import PUBLIC
+from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network import wire
 from loom_mesh.network.addresses import pack_address
 from loom_mesh.network.budget import TrafficAccount
@@ -341,3 +344,49 @@ def test_stored_sequence_admits_a_later_message_at_once_and_no_earlier_one(netwo
     for data in datagrams:
         server.endpoint.receive_datagram(data, client.address)
     assert server.payloads == [b"vote"]
+
+
+@pytest.mark.parametrize("case", ["after_stored_sequence", "before_first_response", "clock_is_ahead"])
+def test_restarted_receiver_delivers_no_replay_of_a_recent_message(network, request, case):
+    """The open cases of journal/replays-after-restart.md."""
+    client, server = network.add_host(), network.add_host()
+    client.restart_endpoint(3600 * (case == "clock_is_ahead"))
+    capture_messages(network, client, server)
+    sequences = server.endpoint.list_sequences()
+    datagram = capture_messages(network, client, server, 1)[-1]
+    if case != "before_first_response":
+        client.endpoint.close()
+    server.restart_endpoint()
+    server.endpoint.restore_sequences(sequences if case == "after_stored_sequence" else None)
+    for _ in range(2):
+        server.endpoint.receive_datagram(datagram, OTHER_ADDRESS if case == "clock_is_ahead" else client.address)
+        network.advance_time(5)
+    assert server.payloads in ([], [b"old"])
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay is delivered once"))
+    assert server.payloads == []
+
+
+def test_stolen_secret_does_not_decrypt_the_datagrams_of_an_earlier_process(network, request):
+    client, server = network.add_host(), network.add_host()
+    data = capture_messages(network, client, server)[-1]
+    for host in (client, server):
+        host.restart_endpoint()
+    _, cipher = derive_ciphers(server.node_key.transport_secret, client.key, server.run_id)
+    header_bytes, plaintext = 1 + (wire.KEY_BYTES if data[0] & wire.INTRODUCE_FLAG else KEY_PREFIX_BYTES), b""
+    with contextlib.suppress(InvalidTag):
+        plaintext = wire.decrypt_datagram(cipher, data[:header_bytes], data[header_bytes:])
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="there is no forward secrecy"))
+    assert b"old" not in plaintext
+
+
+def test_stolen_secret_does_not_impersonate_a_peer_to_its_owner(network, request):
+    client, server = network.add_host(), network.add_host()
+    _, cipher = derive_ciphers(server.node_key.transport_secret, client.key, server.run_id)
+    header, sequence = (
+        wire.encode_header(Kind.MESSAGE, client.key, True),
+        int(server.endpoint.get_sequence_time() * 4096),
+    )
+    data = wire.encrypt_datagram(cipher, header, sequence.to_bytes(wire.SEQUENCE_BYTES) + b"forged")
+    server.endpoint.receive_datagram(data, OTHER_ADDRESS)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="both directions share a secret"))
+    assert server.payloads == []

@@ -123,7 +123,7 @@ class TicketExchange:
         return True
 
     def handle_query(self, peer: Peer, query: InvitationQuery) -> None:
-        if not self._try_count_verification():
+        if not (self._has_reply_quota() and self._try_count_verification()):
             return
         state, rules, key, invitation = self.local.state, self.local.rules, query.public_key, query.invitation
         expired = state.find_expired_account(hash_public_key(key))  # A key can be banned before it joins.
@@ -138,12 +138,15 @@ class TicketExchange:
     def send_refusal(self, peer: Peer) -> None:
         self._send_reply(peer, AdmissionRefusal())
 
-    def _send_reply(self, peer: Peer, reply: AdmissionRefusal | InvitationReport) -> None:
+    def _has_reply_quota(self) -> bool:
         period = self.local.state.epoch, int(self._outbox.time() / self.local.plan.nominal_epoch_seconds)
         if period != self._refusal_period:
             self._refusal_period, self._refusal_count = period, 0
-        self._refusal_count += 1
-        if self._refusal_count <= MAX_REFUSALS_PER_EPOCH:
+        return self._refusal_count < MAX_REFUSALS_PER_EPOCH
+
+    def _send_reply(self, peer: Peer, reply: AdmissionRefusal | InvitationReport) -> None:
+        if self._has_reply_quota():
+            self._refusal_count += 1
             self._outbox.send_to_peer(peer, reply, TrafficAccount.SYNC)
 
     def _handle_over_quota_message(self, peer: Peer, payload: bytes) -> None:

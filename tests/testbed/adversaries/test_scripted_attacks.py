@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -15,9 +16,10 @@ from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.registration import Applicant, create_registration
 from loom_mesh.membership.relay import RegistrationFilter
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Poll, PollReply, Submission, TicketProof
+from loom_mesh.network.messages import InvitationQuery, Poll, PollReply, Submission, TicketProof
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.overlay.aggregation_tree import MAX_FLAT_SIZE, AggregationTree
+from loom_mesh.sync import admission
 from loom_mesh.sync.admission import MAX_KEYS_PER_CREDENTIAL
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.catalog import BEHAVIORS
@@ -124,6 +126,20 @@ def test_one_invitation_makes_peers_admit_few_transport_keys():
 
     assert sum(is_admitted(f"hostile{index}", bytes(32)) for index in range(20)) == MAX_KEYS_PER_CREDENTIAL
     assert is_admitted("volunteer", b"\1" * 32)
+
+
+def test_invitation_queries_beyond_the_reply_limit_cost_no_verification(monkeypatch):
+    simulation = Simulation(create_small_config(node_count=4))
+    run_id, tickets = simulation.genesis.run_id, simulation.hosts[0].process.core._tickets
+    key, invitation = simulation._create_key("new"), create_invitation(run_id, simulation._admission_key, bytes(32), 9)
+    proof = invitation.sign_identity(run_id, Identity(key.public_key, key.transport_key, ""))
+    monkeypatch.setattr(admission, "verify_admission", verify := Mock(wraps=admission.verify_admission))
+    query = InvitationQuery(proof, key.public_key, key.transport_key, invitation.admission)
+    for _ in range(admission.MAX_VERIFICATIONS_PER_SECOND):
+        tickets.handle_query(Peer(key.transport_key), query)
+    assert verify.call_count == admission.MAX_REFUSALS_PER_EPOCH
+    tickets.handle_proof(Peer(key.transport_key), TicketProof(key.public_key, invitation.admission, proof))
+    assert tickets.is_admitted(key.transport_key)
 
 
 def test_heartbeats_of_consecutive_epochs_have_independent_aggregators():
