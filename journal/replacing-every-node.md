@@ -13,7 +13,15 @@ With 5 nodes, `loom verify URL` exceeded the script's limit of 900 s, and then p
 was stopped unfinished, and with 100 it was not run. On another mesh of 100 nodes, a second adoption by `--url` activated after pruning,
 and so did a first one.
 
-**Found by** the run of 100, in its fifth step: 22 of 25 newcomers stayed at epoch 0 for over 140 epochs. It was stopped there.
+Later runs, with the same script and faults:
+
+| Nodes | Commit | Outcome |
+|---|---|---|
+| 12 | 51e24c8 | Three replacements in 2,809 epochs. No epoch had two hashes, the running nodes served every entry, and `loom verify URL` passed in 11 minutes |
+| 5 | 51e24c8 | Stopped near epoch 2,200, when `loom invite` exceeded the script's limit of 240 s |
+| 100 | dd63720 | One replacement, and no second hash in 408 epochs. Stopped in the next, when other load had slowed epochs to a minute and 14 newcomers missed the script's limit of 600 s. Not verified |
+
+**Found by** the first run of 100, in its fifth step: 22 of 25 newcomers stayed at epoch 0 for over 140 epochs. It was stopped there.
 
 **Cause.** All founders had left, and the invitation named one live node and seven departed ones. Downloads query their sources in
 turn, so each query to the live node followed 95 to the genesis registry. Polls reached it about once in 20.

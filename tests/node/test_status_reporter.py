@@ -263,3 +263,16 @@ def test_node_does_not_deny_a_task_whose_result_was_lost():
     core = host.process.core
     assert simulation.run_until(lambda: epoch in core.get_status().credit_refusals)
     assert "a restart lost the result" in core.get_status().credit_refusals[epoch]
+
+
+def test_newcomer_in_a_paused_mesh_is_not_told_that_it_lost_a_vote_log():
+    simulation = create_simulation(Fault(60, "join"))
+    simulation.advance_time(60.1)
+    core = simulation.hosts[-1].process.core
+    assert simulation.run_until(lambda: core.get_status().phase == "registering")
+    core._votes._log = None  # As after `loom node --invitation`, which creates a key and no log.
+    for host in simulation.hosts[:3]:
+        simulation.stop_process(host)
+    simulation.advance_time(60)
+    assert core.get_status().phase == "registering"
+    assert "5 nodes must be online" in core.get_status().stall_reason

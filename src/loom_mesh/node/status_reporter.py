@@ -231,7 +231,7 @@ class StatusReporter:
             return f"peers are slow to send the chain after epoch {state.epoch}"
         if consensus.commit_certificate:
             return f"epoch {state.epoch + 1} is finalized, but peers are slow to send its update"
-        if phase != "syncing" and not self._votes.may_sign(state.epoch + 1):
+        if phase not in ("syncing", "registering") and not self._votes.may_sign(state.epoch + 1):
             if self._votes.has_log():
                 return "this node votes once other members have confirmed that its vote log was not rolled back"
             return "the vote log was lost, so this node abstains until the others finalize its new registration"
