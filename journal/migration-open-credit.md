@@ -30,7 +30,8 @@ computing. The chain is the same whether such a member ran its tasks or not, so 
 | **Archive every task that a proof can credit** | Chosen. Credit then always proves that its owner had the result |
 
 **Fix (protocol 2).** The migration itself credits no such task. Each member proves its own in the successor, from its retired store. About 16
-do so per epoch, which bounds a leader's traffic.
+do so per epoch, which bounds a leader's traffic. In a large mesh a member could leave before its turn, so a leaver takes none, and waits for
+that credit.
 
 Tasks of protocol 1 keep the first rule, also for absent members, who lost them in a migration within eight epochs of the upgrade. So does a
 task whose [commitment](missing-commitments.md) had not reached the chain, for members without a miss. No proof exists for either.

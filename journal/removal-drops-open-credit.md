@@ -34,7 +34,8 @@ to learn which tasks were open, and an expired account does not record whether i
 | Tell the key its open tasks | A new request and reply that any key can cause |
 | **The node proves every stored result, unasked** | Chosen. A `LateProof` needs only the result and the key hash |
 
-**Fix (protocol 2).** A node answers a refusal with proofs of its stored results, four per epoch and the latest first. Any node accepts such a
+**Fix (protocol 2).** A node answers a refusal with proofs of its stored results, four per epoch and the latest first, to each refuser in turn.
+Any node accepts such a
 report from any key, at most eight per second, replies nothing, and submits the valid proofs. A `LateProof` also credits retained tasks, and
 expired accounts with a ban. A ban for an offence now deletes the key's retained and archived tasks, so the offence need not be recorded.
 

@@ -1,5 +1,7 @@
 """The tasks of an absent key stay provable after later absences, migrations and the end of the run."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -16,7 +18,9 @@ from loom_mesh.chain.state import Absentee, Ban, ChainState, MergedResult, Retai
 from loom_mesh.learning.window import find_change_start
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.late_proofs import create_late_proof, iterate_late_proofs
-from loom_mesh.membership.removed_proofs import MAX_REPORTS_PER_SECOND, ForwardedProofs
+from loom_mesh.membership.removed_proofs import MAX_REPORTS_PER_SECOND, ForwardedProofs, RemovedKeyProver
+from loom_mesh.network.interface import Peer
+from loom_mesh.overlay.effects import Outbox
 from tests.chain.test_result_proofs import append_blocks, create_proof
 from tests.chain.test_successor import migrate_chain, steer_chain, use_provable_commitments
 
@@ -275,3 +279,17 @@ def test_forwarded_proofs_are_valid_distinct_and_rate_limited(create_chain):
     assert forwarded.select_proofs(chain.append_block(proof)) == forwarded.proofs == []
     assert sum(forwarded.try_count_report(1.5) for _ in range(100)) == MAX_REPORTS_PER_SECOND
     assert forwarded.try_count_report(2.0)
+
+
+def test_removed_key_serves_its_refusers_in_turn():
+    outbox, hostile, honest = Outbox(lambda: 0.0), Peer(b"hostile"), Peer(b"honest")
+    local = SimpleNamespace(key=SimpleNamespace(public_key=b"key"), timing=SimpleNamespace(epoch_seconds=1.0))
+    prover, results = RemovedKeyProver(outbox), {b"run": {epoch: TaskResult(0, bytes(32)) for epoch in range(1, 7)}}
+    reports = []
+    for _ in range(4):
+        for peer in (hostile, honest):
+            prover.handle_refusal(local, peer, results)
+        message, timer = outbox.take_effects()
+        reports.append((*message.receivers, [proof.epoch for proof in message.message.proofs]))
+        timer.handle_expiry()
+    assert reports == [(peer, epochs) for peer in (hostile, honest) for epochs in ([6, 5, 4, 3], [2, 1])]

@@ -117,6 +117,20 @@ def test_founders_of_a_large_successor_take_turns_with_their_proofs(monkeypatch)
     assert simulation.run_until(lambda: simulation.monitor.latest_state.credits == (last_epoch,) * 6, 600)
 
 
+def test_leaver_of_a_successor_does_not_wait_for_its_turn_and_stays_until_its_proof_is_final(monkeypatch):
+    monkeypatch.setattr(machine.Membership, "_is_drawn_as_sender", lambda self, sender_count: sender_count <= 2)
+    old = start_simulation()
+    assert old.run_to_epoch(10)
+    last_epoch = old.monitor.latest_state.epoch
+    simulation = migrate_simulation(monkeypatch, old)
+    assert simulation.run_to_epoch(5)
+    owner = simulation.hosts[-1]
+    assert simulation.get_credit(owner) < last_epoch
+    (core := owner.process.core).leave_mesh()
+    assert simulation.run_until(lambda: core.has_left, 600)
+    assert core.get_status().credit == last_epoch
+
+
 @pytest.mark.parametrize("is_finished", [False, True])
 def test_followers_restore_late_credit_that_the_migrating_node_did_not_know(monkeypatch, is_finished):
     old = start_simulation(final_epoch=14)

@@ -14,6 +14,7 @@ from msgspec import field
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import find_cancelled_misses
+from loom_mesh.chain.archived_credit import remove_proved_tasks
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.credit import CLAIMS_PER_EPOCH
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, count_deferral_epochs, select_departures
@@ -422,7 +423,15 @@ class Membership:
 
     def _can_await_credit(self) -> bool:
         is_mesh_stopping = self._staying_count < compute_quorum(min(MIN_REGISTRY_SIZE, len(self._local.state.registry)))
-        return not is_mesh_stopping and has_pending_credit(self._local, self._log.results)
+        return not is_mesh_stopping and (has_pending_credit(self._local, self._log.results) or self._has_late_proof())
+
+    def _has_late_proof(self) -> bool:
+        """Return whether this node holds a proof of its own archived tasks that the chain has not credited."""
+        state, node_id = self._local.state, self._local.node_id
+        if node_id is None or node_id in state.banned:
+            return False
+        proofs = (item for _, item in self._held.values() if isinstance(item, LateProof))
+        return any(_is_forwarded(state, proof, node_id) and remove_proved_tasks(state, proof) for proof in proofs)
 
     def _finish_leaving(self) -> None:
         self.has_left = True
@@ -471,7 +480,8 @@ class Membership:
         for operation in sort_by_priority(state, operations):
             is_own = local.node_id is not None and _is_forwarded(local.state, operation, local.node_id)
             if is_own and isinstance(operation, LateProof):
-                is_own = self._is_drawn_as_sender(estimate_late_prover_count(local.state))
+                estimate_count = estimate_prover_count if self._is_leaving else estimate_late_prover_count
+                is_own = self._is_drawn_as_sender(estimate_count(local.state))
             is_selected = is_reporter or is_own or not isinstance(operation, Equivocation | Forgery | LateProof)
             if is_selected and editor.apply_operation(operation) and operation not in self._sent:
                 self._send_message(self._select_leaders(operation, local.state), Submission(operation))

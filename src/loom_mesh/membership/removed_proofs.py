@@ -24,18 +24,21 @@ MAX_REPORTS_PER_SECOND = 8  # Of those received. Any key can send one.
 class RemovedKeyProver:
     def __init__(self, outbox: Outbox) -> None:
         self._outbox, self._timers = outbox, Timers(outbox)
+        self._waiting_peers: dict[Peer, None] = {}  # A queue, so that a hostile peer cannot take every turn.
 
     def handle_refusal(self, local: LocalState, peer: Peer, results: ResultsByRun) -> None:
-        """Send all results to `peer`, the latest first, because a proof also covers the tasks before its own."""
+        """Send all results to one peer, the latest first, because a proof also covers the tasks before its own."""
+        self._waiting_peers[peer] = None
         if self._timers.is_scheduled("report"):
             return
+        del self._waiting_peers[receiver := next(iter(self._waiting_peers))]
         key_hash = hash_public_key(local.key.public_key)
         tasks = sorted((task for run_results in results.values() for task in run_results.items()), reverse=True)
 
         def send_report() -> None:
             if proofs := tuple(create_late_proof(key_hash, *task) for task in tasks[:PROOFS_PER_REPORT]):
                 del tasks[:PROOFS_PER_REPORT]
-                self._outbox.send_to_peer(peer, LateProofReport(b"", proofs, 0), TrafficAccount.POLLING)
+                self._outbox.send_to_peer(receiver, LateProofReport(b"", proofs, 0), TrafficAccount.POLLING)
                 self._timers.schedule("report", local.timing.epoch_seconds, send_report)
 
         send_report()
