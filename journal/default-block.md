@@ -57,6 +57,20 @@ voter that is three epochs behind does not catch up from the only honest public 
 Eight later seeds with two withholding public nodes, one honest public node and exactly a quorum had no stall in ten epochs each. Their slowest
 epochs took 20 to 144 s.
 
+### Slow epochs at a bare quorum are open
+
+In three traced epochs of 71 to 110 s, a prepare certificate reached some voters only after they had opened a later view or timed out.
+Without their commit votes the round is lost, and its timeout certificate needs the latest of eleven timers, up to 40 s after the first.
+Votes that first go to stopped or hostile aggregators arrive 10 s late, and a voter behind a symmetric NAT got a certificate 30 s late.
+
+| Attempt, on eight seeds of ten epochs | Slowest epoch | Epochs over 60 s |
+|---|---|---|
+| Unchanged | 110 s | 4 |
+| A node with a lock signs a timeout as soon as over a third have | 110 s | 4 |
+| Also, votes go to four aggregators at once in later views and while many nodes are absent | 143 s | 3 |
+
+Neither was kept. `tests/consensus/test_bare_quorum.py` is an expected failure.
+
 ## Open
 
 - An attacker that withholds a prepare certificate, and releases it to a quarter of the voters at the right moment, can fail

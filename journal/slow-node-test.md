@@ -1,4 +1,4 @@
-# The test of slow nodes was replaced
+# Slow nodes can lengthen epochs by over 15%
 
 `test_default_plan_absorbs_a_fifth_of_slow_nodes` requires that a fifth of nodes at a tenth of the speed lengthen the median epoch by under
 15%. [One more confirmation](late-founders.md) at the start changed its random draws, and it failed.
@@ -9,6 +9,11 @@
 | 10 epochs, after it | 1.17 | 1.20 | 1.14 | | |
 | 30 epochs, before | 1.09 | | 1.27 | | |
 | 30 epochs, after | 1.12 | 1.14 | | | |
+| 10 epochs, at `9e5a461` | 1.13 | 1.20 | 1.10 | | |
+| 30 epochs, at `17c4de2` | | | 1.18 | | |
 
-The noise of ten epochs exceeds the margin, so the test now runs 30, with the same seed and limit. It guards that one mesh against
-regressions. The 15% is no general bound: seed 2 exceeds it over 30 epochs too, and before the fix.
+The test was widened to 30 epochs. Its original ten pass again with today's draws, so it now runs both, with the same seed and limit.
+
+**Open.** The 15% is no general bound. Seed 1 over ten epochs and seed 2 over 30 are expected failures in
+`tests/exchange/test_exchange.py`. In seed 2 every update merges and no promise breaks. The median epoch grows from 5.65 to 6.65 s, under fast
+leaders too. The likely cause is that a quorum then needs 27 of the 32 fast nodes instead of 27 of 40. No fix was tried.

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.testbed.simulator.config import SimulationConfig
@@ -45,13 +46,22 @@ def test_no_node_of_a_fault_free_mesh_falls_behind_at_the_default_payload():
     assert [event for event in events if event.name == "finalized" and not event.fields["is_live"]] == []
 
 
-def test_default_plan_absorbs_a_fifth_of_slow_nodes():
-    """The median of only ten epochs is noisier than the margin; see journal/slow-node-test.md."""
-    even, slow = (
-        create_report(
-            run_simulation(SimulationConfig(node_count=40, epoch_count=30, slow_fraction=0.2, slow_factor=factor))
-        )
-        for factor in (1, 10)
-    )
+def measure_slow_node_ratio(epoch_count, seed=0):
+    """Return the factor by which a fifth of the nodes at a tenth of the speed lengthens the median virtual epoch."""
+    config = SimulationConfig(seed=seed, node_count=40, epoch_count=epoch_count, slow_fraction=0.2)
+    even, slow = (create_report(run_simulation(replace(config, slow_factor=factor))) for factor in (1, 10))
     assert (slow.violations, slow.merged_fraction) == ([], 1)
-    assert slow.median_epoch_seconds < 1.15 * even.median_epoch_seconds  # In virtual time.
+    return slow.median_epoch_seconds / even.median_epoch_seconds
+
+
+@pytest.mark.parametrize("epoch_count", [10, 30])
+def test_default_plan_absorbs_a_fifth_of_slow_nodes(epoch_count):
+    assert measure_slow_node_ratio(epoch_count) < 1.15
+
+
+@pytest.mark.parametrize(("epoch_count", "seed"), [(10, 1), (30, 2)])
+def test_default_plan_absorbs_a_fifth_of_slow_nodes_on_another_seed(request, epoch_count, seed):
+    ratio = measure_slow_node_ratio(epoch_count, seed)
+    reason = "slow nodes lengthen the median epoch by over 15%; see journal/slow-node-test.md"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert ratio < 1.15

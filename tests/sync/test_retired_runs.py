@@ -95,6 +95,19 @@ def test_leaver_counts_no_outdated_node_as_a_holder_of_a_retired_run(monkeypatch
     assert simulation.run_until(lambda: not leaver.is_running)
 
 
+def test_first_upgraded_node_of_a_successor_leaves_beside_outdated_nodes(monkeypatch, request):
+    monkeypatch.setitem(globals(), "LAST_EPOCH", 4)
+    simulation = migrate_mesh(monkeypatch, start_mesh(LAST_EPOCH), holder_count=1)
+    monkeypatch.setattr(SyncService, "handle_retired_message", lambda *_: None)
+    monkeypatch.setattr(Handover, "_find_outdated_profile", lambda *_: Profile(protocol_version=1))
+    simulation.request_leave(leaver := simulation.hosts[0])
+    assert simulation.run_to_epoch(40)  # A departure usually takes a dozen epochs.
+    assert not leaver.is_running or "0.2.0" in leaver.process.core.get_status().leave_wait_reason
+    reason = "release 0.2.0 cannot store a retired run for another node, and the leaver may hold the only copy"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert not leaver.is_running
+
+
 def test_sole_holder_of_a_retired_run_hands_it_over(monkeypatch):
     old = start_mesh(LAST_EPOCH)
     simulation = migrate_mesh(monkeypatch, old, holder_count=1)

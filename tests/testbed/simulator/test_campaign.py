@@ -29,6 +29,23 @@ def test_node_that_never_catches_up_fails_the_recovery_check():
     assert {violation.invariant for violation in simulation.monitor.records.violations} == {"recovery"}
 
 
+@pytest.mark.parametrize(
+    ("family", "seed", "epoch", "reason"),
+    [
+        ("mixed", 8007, 5, "P5: a pause that is too short for a renewal, and a failed round"),
+        ("long_tasks", 8009, 5, "P5: an aggregator repeats prepare votes in an epoch of 14 minutes"),
+    ],
+    ids=["mixed", "long_tasks"],
+)
+def test_family_stays_under_the_traffic_cap(request, family, seed, epoch, reason):
+    simulation = BoundedFaultSimulation(SCENARIO_FAMILIES[family](seed))
+    violations = simulation.monitor.records.violations
+    assert simulation.run_until(lambda: violations or simulation.monitor.latest_state.epoch >= epoch)
+    assert {violation.invariant for violation in violations} <= {"traffic"}
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert violations == []
+
+
 @pytest.fixture(scope="module")
 def long_task_simulation():
     simulation = BoundedFaultSimulation(SCENARIO_FAMILIES["home_long_tasks"](200002))

@@ -1,5 +1,7 @@
 """Scenarios of `loom cluster run`, in the simulator."""
 
+import contextlib
+import io
 import json
 import tomllib
 from pathlib import Path
@@ -83,8 +85,8 @@ def test_command_simulates_a_scenario_file(tmp_path, capsys):
     assert json.loads(capsys.readouterr().out)["has_progress"]
 
 
-def list_regression_failures(capsys, name, *options):
-    main(["cluster", "simulate", str(REGRESSION_DIRECTORY / f"{name}.toml"), "--json", *options])
+def list_regression_failures(capsys, name):
+    main(["cluster", "simulate", str(REGRESSION_DIRECTORY / f"{name}.toml"), "--json"])
     report = json.loads(capsys.readouterr().out)
     return {invariant for invariant, *_ in report["violations"]} | (set() if report["has_progress"] else {"progress"})
 
@@ -94,9 +96,24 @@ def test_regression_scenario_keeps_the_promises_and_progress(name, capsys):
     assert list_regression_failures(capsys, name) == set()
 
 
-def test_uneven_links_with_joiners_keep_the_cap_and_progress_on_another_seed(capsys, request):
-    failures = list_regression_failures(capsys, "uneven-links-with-joiners", "--seed=49")
-    assert failures <= {"traffic", "progress"}
-    reason = "P5 and progress: rounds fail while newcomers download"
+@pytest.fixture(scope="module")
+def uneven_link_report():
+    arguments = ["cluster", "simulate", str(REGRESSION_DIRECTORY / "uneven-links-with-joiners.toml"), "--json"]
+    with contextlib.redirect_stdout(io.StringIO()) as output:
+        main([*arguments, "--seed=49"])
+    report = json.loads(output.getvalue())
+    assert {invariant for invariant, *_ in report["violations"]} <= {"traffic"}
+    return report
+
+
+def test_uneven_links_with_joiners_keep_the_cap_on_another_seed(uneven_link_report, request):
+    reason = "P5: a round fails while newcomers download"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert failures == set()
+    assert uneven_link_report["violations"] == []
+
+
+def test_uneven_links_with_joiners_keep_progress_on_another_seed(uneven_link_report, request):
+    assert all("of the updates merged in" in failure for failure in uneven_link_report["progress"]["failures"])
+    reason = "progress: three of the 14 blocks follow failed views and have no delta"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert uneven_link_report["has_progress"]

@@ -1,0 +1,30 @@
+"""Exactly a quorum votes, and only one of the five public nodes is honest and running."""
+
+import pytest
+
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, SimulationConfig
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+NODE_COUNT, FAULT_EPOCH, LAST_EPOCH = 16, 6, 9
+MAX_EPOCH_SECONDS = 60  # The usual epoch takes about 12 s.
+
+
+def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute(request):
+    adversary = AdversaryConfig(behaviors=("withhold_votes",))
+    simulation = Simulation(
+        SimulationConfig(seed=2, node_count=NODE_COUNT, hostile_fraction=0.1, adversary=adversary, **HOME_LINK_SETTINGS)
+    )
+    assert simulation.run_to_epoch(FAULT_EPOCH)
+    honest_hosts = sorted(
+        (host for host in simulation.hosts if not host.adversary), key=lambda host: host.link.is_outbound_only
+    )
+    for host in honest_hosts[1 : 1 + len(honest_hosts) - compute_quorum(NODE_COUNT)]:
+        simulation.stop_process(host)
+    assert simulation.run_to_epoch(LAST_EPOCH)
+    chain = simulation.monitor.chain
+    durations = [chain[epoch + 1].time - chain[epoch].time for epoch in range(FAULT_EPOCH, LAST_EPOCH)]
+    reason = "every certificate needs the slowest voter, whose views differ from those of the others"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert max(durations) < MAX_EPOCH_SECONDS
