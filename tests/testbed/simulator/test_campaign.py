@@ -32,10 +32,10 @@ def test_node_that_never_catches_up_fails_the_recovery_check():
 @pytest.mark.parametrize(
     ("family", "seed", "epoch", "reason"),
     [
-        ("mixed", 8007, 5, "P5: a pause that is too short for a renewal, and a failed round"),
+        ("home", 8021, 20, "P5: a public node serves votes and lookups in an epoch of a minute"),
         ("long_tasks", 8009, 5, "P5: an aggregator repeats prepare votes in an epoch of 14 minutes"),
     ],
-    ids=["mixed", "long_tasks"],
+    ids=["home", "long_tasks"],
 )
 def test_family_stays_under_the_traffic_cap(request, family, seed, epoch, reason):
     simulation = BoundedFaultSimulation(SCENARIO_FAMILIES[family](seed))
