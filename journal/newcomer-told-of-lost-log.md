@@ -1,6 +1,6 @@
 # A newcomer was told that it had lost its vote log
 
-**Found by** a run that replaced the nodes of a mesh of 100 on saturated cores: in a slow epoch, nine invited nodes that had never been
+**Found by** a run that replaced the nodes of a mesh of 100 on saturated cores: in a slow epoch, eleven invited nodes that had never been
 registered said that their vote log was lost.
 
 **Cause.** A key that `loom node` creates has no vote log until its registration, and the status took that for the cause of the delay.
