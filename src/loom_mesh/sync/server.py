@@ -10,6 +10,7 @@ import heapq
 from collections import Counter
 from dataclasses import dataclass
 
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
@@ -210,6 +211,8 @@ class SyncServer:
     def _reaches_only_public_nodes(self, peer: bytes) -> bool:
         """A newcomer has no profile, and a lagging node's may be old. They ask scarce public nodes only if needed."""
         state, public_count = self._state, len(self._state.roster.public_nodes)
+        if len(state.registry) < MIN_REGISTRY_SIZE and not self._is_voting(peer):
+            return True  # Every server is scarce, and a sole founder has no peer that confirms its reachability.
         is_public_server = is_public(self._transport.get_reachability() or OUTBOUND_ONLY)
         if (node_id := state.find_node_id(peer)) is None:
             return is_public_server and public_count < MAX_SCARCE_PUBLIC_SHARE * len(state.registry)
