@@ -79,7 +79,7 @@ class SyncServer:
         self._lagging_peers: Counter[bytes] = Counter()  # They lack too much to vote. With the remaining windows.
         self._snapshot_pins: dict[int, int] = {}  # By epoch, the remaining windows.
         self._quota_bytes = archive.layout.snapshot_bytes
-        self._extra_slot_count = self._admitted_bytes = 0
+        self._extra_slot_count = self._admitted_bytes = self._affordable_bytes = 0
         self._guaranteed_bytes = [0.0, 0.0]  # By `is_repair`.
 
     def list_requested_snapshots(self) -> list[int]:
@@ -99,8 +99,9 @@ class SyncServer:
         if any(map(self._reaches_only_public_nodes, self._list_active_peers(is_repair=False))):
             guaranteed_bytes = max(guaranteed_bytes, self._count_dependent_bytes())
         if not was_overdue:
-            self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * guaranteed_bytes)
-        self._admitted_bytes = 0
+            offered_bytes = min(guaranteed_bytes, self._affordable_bytes)
+            self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * offered_bytes)
+        self._admitted_bytes, self._affordable_bytes = 0, self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
         self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
         if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
             self._voter_bytes, self._urgent_voter_bytes, self._copy_counts = Counter(), 0, Counter()
