@@ -178,6 +178,12 @@ class TrafficBudget:
         free_bytes = min(free_bytes - self._get_margin_bytes(account), self._get_share_bytes(account, free_bytes))
         return max(0, free_bytes, self._upkeep_bytes[account])
 
+    def count_spare_bytes(self) -> int:
+        """Return what SYNC could spend without a quota."""
+        free_bytes = self._count_free_bytes()
+        margin_bytes = self._get_margin_bytes(TrafficAccount.SYNC)
+        return min(free_bytes - margin_bytes, self._count_unclaimed_bytes(TrafficAccount.SYNC, free_bytes))
+
     def get_spent_share(self, account: TrafficAccount) -> float:
         """`account` must have a ceiling."""
         return self._spent_bytes[account] / (_MAX_SHARES[account] * self.get_limit_bytes())
@@ -212,10 +218,13 @@ class TrafficBudget:
             return int(_MAX_SHARES.get(account, 1) * self.get_limit_bytes()) - self._spent_bytes[account]
         if account is TrafficAccount.RESYNC and self.is_resyncing:
             return free_bytes
+        return max(self._get_unspent_bytes(account), self._count_unclaimed_bytes(account, free_bytes))
+
+    def _count_unclaimed_bytes(self, account: TrafficAccount, free_bytes: int) -> int:
         received_bytes = self._count_accepted_bytes() - self._requested_bytes
         free_bytes -= max(0, sum(quota.inbound_bytes for quota in self._quotas.values()) - received_bytes)
         free_bytes -= sum(map(self._get_unspent_bytes, self._quotas.keys() - {account, TrafficAccount.SYNC}))
-        return max(self._get_unspent_bytes(account), free_bytes - self._headroom_bytes - self._flood_bytes)
+        return free_bytes - self._headroom_bytes - self._flood_bytes
 
     def _get_unspent_bytes(self, account: TrafficAccount) -> int:
         quota_bytes = int(self._scale * self._quotas[account].outbound_bytes) if account in self._quotas else 0

@@ -46,6 +46,7 @@ REPAIR_QUOTA_PARTS = 16  # Repairing nodes alternate after this much.
 VOTER_WINDOW_PARTS = 2  # Each, in addition to this server's share of the urgent quota.
 MAX_COPY_COUNT = 2  # Of one chunk to one peer, until the limits of voters renew.
 VOTER_RENEWAL_WINDOWS = 4  # In an overdue epoch, only every this many windows renew the limits.
+MAX_SHORTAGE_COUNT = 16  # Of windows too full for one chunk, less the others. From half of it, SYNC has a quota.
 # Shares of a requester's usage that each window subtracts.
 URGENT_USAGE_DECAY = 1 / 16
 DOWNLOAD_USAGE_DECAY = 1 / 256
@@ -80,6 +81,7 @@ class SyncServer:
         self._snapshot_pins: dict[int, int] = {}  # By epoch, the remaining windows.
         self._quota_bytes = archive.layout.snapshot_bytes
         self._extra_slot_count = self._admitted_bytes = self._affordable_bytes = 0
+        self._shortage_count = self._min_quota_bytes = 0
         self._guaranteed_bytes = [0.0, 0.0]  # By `is_repair`.
 
     def list_requested_snapshots(self) -> list[int]:
@@ -91,6 +93,7 @@ class SyncServer:
         self._overdue_count, self._window_bytes = (self._overdue_count + 1) * is_overdue, 0
         self._epoch_bytes *= is_overdue
         self._state, layout = state, self._archive.layout
+        self._update_min_quota()
         server_count = min(MAX_SOURCE_COUNT, len(state.registry))
         download_bytes = checkpoint_bytes + layout.segment_epochs * layout.epoch_bytes
         self._quota_bytes = QUOTA_DOWNLOAD_COUNT * download_bytes // server_count
@@ -152,6 +155,22 @@ class SyncServer:
             self._unreadable_key = key
         return data
 
+    def _update_min_quota(self) -> None:
+        """Under a small cap, the quotas of the other accounts can leave no window with room for one chunk.
+
+        Downloads and repair, in both directions, would then never advance.
+        """
+        budget, plan = self._transport.budget, self._archive.rules.genesis.plan
+        chunk_bytes = estimate_wire_bytes(max(plan.chunk_bytes, plan.entry_bytes, plan.delta_part_bytes))
+        needed_bytes = chunk_bytes + self._archive.layout.delta_bytes // 2
+        if not self._overdue_count:
+            step = 1 if budget.count_spare_bytes() < needed_bytes else -1
+            self._shortage_count = max(0, min(MAX_SHORTAGE_COUNT, self._shortage_count + step))
+        is_short = 2 * self._shortage_count >= MAX_SHORTAGE_COUNT and not self._is_overdue()
+        if is_short or self._min_quota_bytes:
+            self._min_quota_bytes = is_short * (needed_bytes + plan.urgent_sync_bytes)
+            budget.set_quota(TrafficAccount.SYNC, self._min_quota_bytes, 0)
+
     def _adjust_slot_count(self, is_underused: bool) -> None:
         """Requesters that hold a slot and draw almost nothing must not block the others."""
         count = self._extra_slot_count
@@ -166,7 +185,7 @@ class SyncServer:
         quota_bytes = self._archive.rules.genesis.plan.urgent_sync_bytes
         if is_dependent and (peer in self._lagging_peers or not self._is_voting(peer)):
             quota_bytes = max(quota_bytes, self._count_dependent_bytes())
-        self._transport.budget.set_quota(TrafficAccount.SYNC, has_quota * quota_bytes, 0)
+        self._transport.budget.set_quota(TrafficAccount.SYNC, max(self._min_quota_bytes, has_quota * quota_bytes), 0)
         is_repair = is_admitted and self._downloads[peer].is_repair
         balance = self._guaranteed_bytes[is_repair]
         server = self._urgent_server if is_urgent or (is_admitted and balance > 0) else self._idle_server
