@@ -104,7 +104,10 @@ class SyncServer:
         if not was_overdue:
             offered_bytes = min(guaranteed_bytes, self._affordable_bytes)
             self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * offered_bytes)
-        self._admitted_bytes, self._affordable_bytes = 0, self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
+        self._admitted_bytes, self._affordable_bytes = (
+            0,
+            self._transport.budget.get_available_bytes(TrafficAccount.SYNC),
+        )
         self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
         if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
             self._voter_bytes, self._urgent_voter_bytes, self._copy_counts = Counter(), 0, Counter()

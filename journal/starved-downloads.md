@@ -1,0 +1,22 @@
+# Newcomers that never caught up
+
+**Found by** two independent testers on real processes, without any fault. All figures below are simulated, one seed each.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With a cap of 21.7 kB, the default for 271,000 parameters, a newcomer got no chunk in 150 epochs | The quotas of the exchange and of consensus claimed every window, and only urgent requests had one | While most windows lack room for one chunk, serving and repair have a quota of that size |
+| A sole founder admitted none of four newcomers in 400 epochs | Only a node with a confirmed public address and a minority of public nodes gave downloads twice the chain's growth | So does every member of a registry of under four |
+| Four founders admitted none of twelve newcomers in 300 epochs | A server opened more slots whenever downloads drew under a share of its uplink, also if its budget allowed no more. All downloads then advanced slower than the chain | The share is of what the budget allows |
+
+These newcomers now register within 50, 50 and 250 epochs. The default caps of the stand-in and larger models never get the new quota.
+
+**Cost.** The quotas take room from failed views. Under the small cap, one window of a failed view exceeded it by 7%. A sole founder that admits 8 or
+16 newcomers at once has a few long epochs, of up to 83 s, which exceed the cap as [other failed rounds](cap-campaign.md) do.
+
+## Open: a slow downlink
+
+Request timeouts assume a downlink as fast as the planned uplink. At a tenth of that, half of the bytes arrive twice, and a catch-up takes 8 epochs instead
+of 2. At 3%, it sometimes never ends. Doubling the timeouts after each late reply, up to eightfold, halved the time at 4% and 10%, but one of two seeds still
+stayed behind at 3%. It would also let a hostile source lengthen the timeouts that expose withholding, so it was withdrawn.
+
+**Tests.** `tests/sync/test_starved_downloads.py`.

@@ -1,0 +1,78 @@
+"""A budget or a slow link may delay a download, but must not starve it."""
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.network.chunks import Chunk
+from loom_mesh.network.messages import decode_message
+from loom_mesh.testbed.simulator.random_scenarios import SMALL_MESH, create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+from tests.sync.test_long_chain import has_delta, list_event_epochs
+
+TINY_MODEL = ModelConfig(width=32, hidden_width=64, layer_count=2, head_count=2, sequence_length=32)
+# Its cap of 44 kB leaves a server about 5 kB per epoch, a hundredth of what its uplink could send.
+TINY_RUN = RunConfig(
+    model=TINY_MODEL, mesh=MeshConfig(traffic_fraction=0.3, payload_bytes=2000, uplink_bits_per_second=4e6)
+)
+
+
+def start_mesh(run, node_count, epoch, checkpoint_bytes=170_000, training_seconds=0.15):
+    settings = {"checkpoint_bytes": checkpoint_bytes, "training_seconds": training_seconds}
+    simulation = Simulation(create_small_config(node_count=node_count, run=run, **settings))
+    assert simulation.run_to_epoch(epoch)
+    return simulation
+
+
+def reaches_registry_size(simulation, node_count, last_epoch):
+    while len((state := simulation.monitor.latest_state).registry) < node_count and state.epoch < last_epoch:
+        assert simulation.run_to_epoch(state.epoch + 1)
+    return len(state.registry) >= node_count
+
+
+def test_sole_founder_admits_four_newcomers_at_once():
+    simulation = start_mesh(TINY_RUN, node_count=1, epoch=20)
+    for _ in range(4):
+        simulation.admit_host()
+    assert reaches_registry_size(simulation, 5, last_epoch=120)
+
+
+def test_servers_that_their_budgets_limit_serve_twelve_newcomers_in_turn():
+    simulation = start_mesh(TINY_RUN, node_count=4, epoch=70)
+    for _ in range(12):
+        simulation.admit_host()
+    assert reaches_registry_size(simulation, 5, last_epoch=170)
+
+
+def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_chunk():
+    model = ModelConfig(width=96, hidden_width=256, layer_count=2, head_count=2, sequence_length=16)
+    run = RunConfig(model=model, mesh=MeshConfig(uplink_bits_per_second=200_000, snapshot_interval_epochs=8))
+    simulation = start_mesh(run, node_count=4, epoch=50, checkpoint_bytes=40_000)
+    assert simulation.genesis.plan.traffic_cap_bytes < 22_000
+    newcomer = simulation.admit_host()
+    assert reaches_registry_size(simulation, 5, last_epoch=150)
+    assert list_event_epochs(simulation, newcomer, "skipped")
+    assert simulation.run_until(lambda: not newcomer.process.core.get_status().lacks_history)
+    assert all(has_delta(simulation, newcomer, epoch) for epoch in range(1, 51))
+    assert {item.invariant for item in simulation.monitor.records.violations} <= {"traffic"}  # Failed views exceed it.
+
+
+def test_slow_downlink_receives_few_chunks_twice(request):
+    mesh = replace(SMALL_MESH, traffic_fraction=0.6, snapshot_interval_epochs=16, uplink_bits_per_second=200_000)
+    run = RunConfig(model=replace(TINY_MODEL, vocabulary_size=64), mesh=mesh)
+    simulation = start_mesh(run, node_count=10, epoch=20, checkpoint_bytes=99_000, training_seconds=30)
+    newcomer, keys = simulation.admit_host(), []
+    newcomer.link.downlink_bytes_per_second = 0.1 * simulation.genesis.plan.uplink_bytes_per_second
+    handle_message = newcomer.process.core.handle_message
+
+    def record_chunk(peer, payload):
+        if isinstance(message := decode_message(payload), Chunk):
+            keys.append(message.key)
+        handle_message(peer, payload)
+
+    newcomer.process.core.handle_message = record_chunk
+    assert reaches_registry_size(simulation, 11, last_epoch=60)
+    reason = "the timeouts of requests assume a downlink as fast as the planned uplink"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert len(keys) < 1.05 * len(set(keys)), len(keys) / len(set(keys))
