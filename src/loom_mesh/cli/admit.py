@@ -17,7 +17,7 @@ from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.node_files import PeerList, TicketFile, read_known_peers
 from loom_mesh.cli.options import add_checkpoint_option, parse_path
-from loom_mesh.cli.sources import open_any_source, open_stored_run
+from loom_mesh.cli.sources import open_any_source, open_stored_run, select_epoch
 from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.urls import is_url, redact_url
@@ -165,4 +165,4 @@ def read_latest_state(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
 ) -> ChainState:
     with open_operator_source(location, run_id, trusted_checkpoint) as source:
-        return load_verified_state(source, source.read_latest_epoch())
+        return load_verified_state(source, select_epoch(source, None))

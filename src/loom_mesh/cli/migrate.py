@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.checkpoints import Tip, compute_weights_root
-from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.genesis import Genesis, Predecessor
+from loom_mesh.chain.records import AdoptWeights
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.files import read_json, write_json
@@ -36,7 +37,7 @@ from loom_mesh.node.first_start import FIRST_START_ADVICE, has_run_started, read
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
-from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.storage.files import write_atomic_file
 
@@ -55,7 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--discard-later-epochs",
         action="store_true",
-        help="continue from the stored epoch although later ones were final",
+        help="continue from the stored epoch or weights although later ones were final",
     )
     add_checkpoint_option(parser)
     add_training_options(parser)
@@ -67,8 +68,12 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise ValueError("--genesis fixes the settings and the founders, so it excludes --config and --members")
     successor = read_json(arguments.genesis, Genesis) if arguments.genesis else None
     if not directory.genesis_path.is_file():
-        advice = f"; a new key starts with `loom node --genesis {arguments.genesis}`" if successor else ""
-        raise ValueError(f"{directory.path} holds no run: {directory.genesis_path.name} is missing{advice}")
+        advice = (
+            f"; a founder's new key starts with `loom node --genesis {arguments.genesis}`. With an unused ticket or "
+            "invitation of the old run, start `loom node` with that, stop it, and repeat this command"
+        )
+        cause = f"{directory.path} holds no run: {directory.genesis_path.name} is missing"
+        raise ValueError(cause + advice * bool(successor))
     arguments.training_data = arguments.training_data or read_data_locations(directory)
     with directory.hold_lock():
         directory.restore_store_links()
@@ -153,11 +158,7 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
                     "this one beside a node that has them. Only if no node has them, return to an earlier run with "
                     "fewer epochs: copy its genesis-ID.json over genesis.json"
                 ) from None
-            if not (adoption := predecessor.adoption):
-                raise
-            predecessor = replace(predecessor, adoption=UNSET)
-            checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
-            print(f"Withdrawn: {describe_change(adoption)}, whose weights this node lacks ({error})")
+            predecessor, checkpoint = _load_other_checkpoint(run, predecessor, learner, arguments, error)
     root = compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes)
     predecessor = replace(predecessor, weights_root=root)
     if replaced and replaced.predecessor:
@@ -175,6 +176,49 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
     if audit_alarms:
         command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
         print(f"AUDIT ALARM: in the old run, {', and '.join(audit_alarms)}; check it with `{command}`")
+
+
+def _load_other_checkpoint(
+    run: Archive | ReleasedRun,
+    predecessor: Predecessor,
+    learner: SketchLearner,
+    arguments: argparse.Namespace,
+    error: ChainError,
+) -> tuple[Predecessor, Checkpoint]:
+    """Withdraw an upcoming adoption. If the ledger is ahead of the deltas, adopt the latest stored weights.
+
+    Keys, bans and credit remain those of the ledger's latest epoch.
+    """
+    if adoption := predecessor.adoption:
+        predecessor, withdrawal = replace(predecessor, adoption=UNSET), f"whose weights this node lacks ({error})"
+        try:
+            checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
+        except ChainError as latest_error:
+            predecessor, checkpoint = _load_other_checkpoint(run, predecessor, learner, arguments, latest_error)
+        print(f"Withdrawn: {describe_change(adoption)}, {withdrawal}")
+        return predecessor, checkpoint
+    if isinstance(run, ReleasedRun) or not isinstance(error, MissingBlobError | MissingRecordError):
+        raise error
+    genesis = run.rules.genesis
+    cause = f"{arguments.data_directory} has the blocks up to epoch {predecessor.epoch}, but"
+    advice = "Let this node catch up, or migrate another node first"
+    try:
+        epoch = run.read_latest_tip(
+            create_learner(genesis.config, arguments.training_data, arguments.device)
+        ).state.epoch
+    except ChainError:
+        raise ValueError(f"{cause} no weights ({error}). {advice}") from None
+    if epoch >= predecessor.epoch:
+        raise error
+    if not (epoch or genesis.predecessor):
+        raise ValueError(f"{cause} no trained weights ({error}). {advice}")
+    if not arguments.discard_later_epochs:
+        raise ValueError(
+            f"{cause} weights only up to epoch {epoch} ({error}). {advice}. Only if no node has later weights, pass "
+            "--discard-later-epochs"
+        )
+    predecessor = replace(predecessor, adoption=AdoptWeights(epoch, run.read_weights_root(epoch)), lowest_loss=UNSET)
+    return predecessor, load_first_checkpoint(run, predecessor, learner, arguments)
 
 
 def _check_recorded_epoch(source: DataDirectory, stored_epoch: int, arguments: argparse.Namespace) -> None:

@@ -23,11 +23,16 @@ from loom_mesh.migration.records import Genesis as ReleasedGenesis
 from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
 from loom_mesh.node.first_start import is_local_store
+from loom_mesh.node.known_mesh import read_known_mesh
 from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
 
 MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
+
+
+class _DirectoryArchive(Archive):
+    recorded_epoch = 0  # Finalized according to known-mesh.json, which outlasts a lost store.
 
 
 @contextlib.contextmanager
@@ -139,12 +144,14 @@ def open_stored_run(
 
 @contextlib.contextmanager
 def _open_store(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
+    known = read_known_mesh(directory)  # A running node writes it after its store, unlike the vote log.
     with directory.open_store(read_only=True) as store:
         run: Archive | ReleasedRun
         if directory.read_genesis_header().version == RELEASED_VERSION:
             run = ReleasedRun(read_json(directory.genesis_path, ReleasedGenesis), store)
         else:
-            run = Archive(ChainRules(read_json(directory.genesis_path, Genesis)), store)
+            run = _DirectoryArchive(ChainRules(read_json(directory.genesis_path, Genesis)), store)
+            run.recorded_epoch = known.epoch if known else 0
         run.read_latest_epoch()
         if store.is_corrupt:  # A failed query may have hidden later entries.
             raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
@@ -184,7 +191,11 @@ def _open_directory(
         return (None if is_current else _open_retired_run(resources, directory, run_id.lower())) or run, False
     earlier_directory, earlier_run = directory, run
     for _ in directory.path.glob("genesis-*.json"):
-        if run.read_latest_epoch() > 0 or not (predecessor := earlier_directory.find_predecessor()):
+        if (
+            run.read_latest_epoch() > 0
+            or _get_recorded_epoch(run)
+            or not (predecessor := earlier_directory.find_predecessor())
+        ):
             break
         if not (continued_run := _open_continued_run(resources, predecessor, earlier_run)):
             break
@@ -251,15 +262,28 @@ def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_coun
     )
 
 
+def _get_recorded_epoch(source: ChainSource | ReleasedRun) -> int:
+    return source.recorded_epoch if isinstance(source, _DirectoryArchive) else 0
+
+
+def read_stored_epoch(source: ChainSource | ReleasedRun) -> int:
+    """Return the source's latest epoch, or the later one that it must have according to the trusted checkpoint."""
+    checkpoint = None if isinstance(source, ReleasedRun) else source.trusted_checkpoint
+    return max(source.read_latest_epoch(), checkpoint[0] if checkpoint else 0)
+
+
 def select_epoch(source: ChainSource | ReleasedRun, epoch: int | None) -> int:
     """Return `epoch` if the source has finalized it, or the latest epoch for None."""
     if isinstance(source, RemoteArchive) and epoch is not None:  # A node that is catching up names no latest epoch.
         if epoch:
             source.read_entry(epoch)
         return epoch
-    finalized_epoch = source.read_latest_epoch()
-    if not isinstance(source, ReleasedRun) and source.trusted_checkpoint:
-        finalized_epoch = max(finalized_epoch, source.trusted_checkpoint[0])
+    finalized_epoch, recorded_epoch = read_stored_epoch(source), _get_recorded_epoch(source)
+    if recorded_epoch > finalized_epoch and (epoch is None or epoch > finalized_epoch):
+        raise FileNotFoundError(
+            f"the directory records that epoch {recorded_epoch} was finalized, but its store ends at epoch "
+            f"{finalized_epoch}; let its node catch up, or use another node"
+        )
     if epoch is not None and epoch > finalized_epoch:
         raise ValueError(f"{epoch=} is after the source's {finalized_epoch=}")
     return finalized_epoch if epoch is None else epoch

@@ -1,6 +1,7 @@
 """Change a running run. Create and sign a change where the keys are kept, then submit its file through any node."""
 
 import argparse
+import contextlib
 import functools
 import sys
 import time
@@ -41,7 +42,8 @@ from loom_mesh.cli.options import (
     parse_index,
     parse_path,
 )
-from loom_mesh.cli.sources import open_source
+from loom_mesh.cli.sources import open_source, select_epoch
+from loom_mesh.cli.status import fetch_status
 from loom_mesh.cli.steering_changes import add_change_parsers, describe_change, describe_steering
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
@@ -103,7 +105,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _show_state(arguments: argparse.Namespace) -> None:
     with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
-        _print_state(load_verified_state(source, source.read_latest_epoch()))
+        _print_state(load_verified_state(source, select_epoch(source, None)))
 
 
 def _print_public_key(arguments: argparse.Namespace) -> None:
@@ -139,6 +141,7 @@ def _add_signatures(path: Path, file: SteeringFile, key_paths: list[Path]) -> No
 def _submit_file(arguments: argparse.Namespace) -> None:
     file, directory = read_json(arguments.file, SteeringFile), DataDirectory(arguments.data_directory)
     location = str(directory.path), file.run_id.hex(), arguments.trusted_checkpoint
+    _wait_for_catch_up(directory, arguments.timeout)
     state, signatures = read_latest_state(*location), dict(file.signatures)
     indexed = [(index, signatures[key]) for index, key in enumerate(state.authority.steering_keys) if key in signatures]
     steering = replace(file.steering, signatures=tuple(indexed[: state.authority.threshold]))
@@ -155,6 +158,24 @@ def _submit_file(arguments: argparse.Namespace) -> None:
     if reason := explain_failed_change(parent, body, state, steering):
         raise ValueError(f"{arguments.file} does not have its effect: {reason}")
     _print_state(state, _describe_side_effects(parent, state, steering))
+
+
+def _wait_for_catch_up(directory: DataDirectory, timeout_seconds: int) -> None:
+    """An old block that a node downloads can hold an equal change, which would pass for the submitted one."""
+    deadline, has_warned = time.monotonic() + timeout_seconds, False
+    while _is_syncing(directory):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the change was not submitted: the node is still syncing after {timeout_seconds=}")
+        if not has_warned:
+            print("loom steer: waiting until the node has caught up", file=sys.stderr)
+            has_warned = True
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def _is_syncing(directory: DataDirectory) -> bool:
+    with contextlib.suppress(OSError, ValueError):  # The node is stopped, or has no API.
+        return fetch_status(None, directory).phase == "syncing"
+    return False
 
 
 def _wait_for_number(
