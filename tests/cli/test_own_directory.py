@@ -1,6 +1,7 @@
 """What follows from the markers that a node leaves in its store."""
 
 import contextlib
+import itertools
 import shutil
 from pathlib import Path
 
@@ -113,3 +114,19 @@ def test_copy_of_a_crashed_store_keeps_its_log_only_if_that_is_the_latest(run_lo
     Path("copy").rename(directory.store_path)
     with directory.open_store() as store, use_vote_log(directory, store):
         assert store.read_record(VOTE_LOG_KEY) == encode_log(None if later_logs else VoteLog(5))
+
+
+@pytest.mark.parametrize("stat_index", range(4))
+def test_store_stays_local_while_its_node_renames_the_markers(run_loom, monkeypatch, stat_index):
+    """The node votes just before call number `stat_index` that inspects a marker."""
+    assert run_loom("keygen --data-directory ada").exit_status == 0
+    directory, read_status, indices = DataDirectory(Path("ada")), Path.stat, itertools.count()
+
+    def vote_and_read_status(path, **options):
+        if path.name.startswith(".marker-") and next(indices) == stat_index:
+            store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(5))})
+        return read_status(path, **options)
+
+    with directory.open_store() as store, use_vote_log(directory, store), monkeypatch.context() as patch:
+        patch.setattr(Path, "stat", vote_and_read_status)
+        assert first_start.is_local_store(directory, directory.store_path)

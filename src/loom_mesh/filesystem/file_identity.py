@@ -21,9 +21,10 @@ def read_file_identity(path: Path) -> int | None:
     Linux reuses inode numbers at once, so there it is the time of birth, or else a checksum of the file handle, which
     includes the inode's generation. The ctime is unsuitable, since rename, chown and chmod change it.
     """
-    if not path.exists():
+    try:
+        inode = path.stat().st_ino % 2**63
+    except FileNotFoundError:
         return None
-    inode = path.stat().st_ino % 2**63
     if sys.platform != "linux":
         return inode
     libc = ctypes.CDLL(None)

@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 _ORIGIN_FILE_NAME = "vote_log_origin"  # Outside the database, which a damaged write-ahead log rolls back.
 _MARKER_PREFIX = ".marker-"
+_MARKER_READ_ATTEMPT_COUNT = 8  # A running node renames its markers with every vote.
 _INITIAL_LOG, _DISCARDED_LOG = msgspec.msgpack.encode(VoteLog(1)), msgspec.msgpack.encode(None)
 
 
@@ -143,7 +144,8 @@ def _create_missing_log(directory: DataDirectory, store: DiskStore) -> None:
 
 def is_local_store(directory: DataDirectory, store_path: Path) -> bool:
     """Return whether a node wrote the store where it now is. A copy from elsewhere lacks the markers' identities."""
-    return any(read_file_identity(path) is not None for path in _find_markers(directory, store_path))
+    paths = (path for _ in range(_MARKER_READ_ATTEMPT_COUNT) for path in _find_markers(directory, store_path))
+    return any(read_file_identity(path) is not None for path in paths)
 
 
 def has_run_started(directory: DataDirectory) -> bool:
