@@ -20,6 +20,7 @@ from loom_mesh.api.monitor import Monitor, limit_time_share
 from loom_mesh.api.status import NodeStatus, TrainingStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.main import main
 from loom_mesh.cli.successor_genesis import derive_genesis
 from loom_mesh.learning.data.config import DataConfig
@@ -261,6 +262,28 @@ def test_polling_keeps_the_tip_from_which_the_curve_continues(stored_chain):
             return timer.cancelled()
 
     assert asyncio.run(poll_twice())
+
+
+def test_curve_gains_the_epochs_that_a_restored_node_has_fetched(stored_chain):
+    async def poll_first_epoch(monitor, load_tip):
+        history = SimpleNamespace(load_tip=load_tip)
+        monitor.poll_losses(history)
+        await monitor._curve_task
+        return monitor._first_curve_epoch, min(monitor._losses)
+
+    async def load_tip(epoch, may_restore):
+        if stored_chain.status_fields and epoch < 3:
+            raise ChainError(epoch, "the delta is missing")
+        return stored_chain.tips[epoch]
+
+    async def poll_twice():
+        async with Monitor(stored_chain, stored_chain.learner).follow_tip(0) as monitor:
+            stored_chain.status_fields = {"lacks_history": True}
+            assert await poll_first_epoch(monitor, load_tip) == (3, 3)
+            stored_chain.status_fields = {}
+            assert await poll_first_epoch(monitor, load_tip) == (0, 0)
+
+    asyncio.run(poll_twice())
 
 
 def test_metrics_count_the_bans_of_expired_accounts(stored_chain):

@@ -10,7 +10,7 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from loom_mesh.api import http_client, restoration
-from loom_mesh.api.history import History
+from loom_mesh.api.history import History, RetiredRunView
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.sync import history as sync_history
@@ -56,6 +56,24 @@ def test_applying_deltas_is_limited_to_the_time_share(create_stored_chain, monke
     monkeypatch.setattr(restoration, "REPLAY_BURST_SECONDS", 0)
     monkeypatch.setattr(chain.archive, "advance_tip", advance_tip)
     asyncio.run(load_tip())
+    assert start_times[1] - start_times[0] >= 0.99 * delta_seconds / restoration.REPLAY_TIME_SHARE
+
+
+def test_retired_run_shares_the_time_share_of_the_current_run(create_stored_chain, start_api, monkeypatch):
+    old, chain, start_times, delta_seconds = *(create_stored_chain().append_epochs(2) for _ in range(2)), [], 0.2
+
+    def advance_tip(learner, tip, adopted):
+        start_times.append(time.monotonic())
+        time.sleep(delta_seconds)
+        return chain.tips[tip.state.epoch + 1]
+
+    monkeypatch.setattr(restoration, "REPLAY_BURST_SECONDS", 0)
+    for archive in (old.archive, chain.archive):
+        monkeypatch.setattr(archive, "advance_tip", advance_tip)
+    chain.find_retired_run = lambda _: RetiredRunView(old.archive, old.tip.state, lambda *_: False)
+    url = start_api(chain)
+    for prefix in ("/v1", f"/runs/{'0' * 64}/v1"):
+        assert b"".join(http_client.stream_response(url, f"{prefix}/checkpoints/1/weights", 2**30, 60))
     assert start_times[1] - start_times[0] >= 0.99 * delta_seconds / restoration.REPLAY_TIME_SHARE
 
 

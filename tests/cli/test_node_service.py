@@ -63,6 +63,19 @@ def test_paused_node_holds_its_directory_and_exits_with_zero(run_loom, monkeypat
     assert "is paused: the time is outside --hours" in errors[0] and "in use by another node" in errors[1]
 
 
+@pytest.mark.skipif(not hasattr(signal, "SIGHUP"), reason="the platform has no SIGHUP")
+def test_paused_node_exits_with_zero_when_its_terminal_closes(run_loom, monkeypatch, request):
+    def close_terminal(seconds):
+        signal.raise_signal(signal.SIGHUP)
+        pytest.fail("the node has not handled SIGHUP")
+
+    previous_handler = signal.signal(signal.SIGHUP, lambda *_: None)  # The default action would end this process.
+    request.addfinalizer(lambda: signal.signal(signal.SIGHUP, previous_handler))
+    monkeypatch.setattr(Participation, "explain_pause", lambda *arguments: "the time is outside --hours")
+    monkeypatch.setattr(node, "time", SimpleNamespace(sleep=close_terminal))
+    assert run_loom("node --genesis genesis.json").exit_status == 0
+
+
 def test_pause_cancels_the_training(run_loom, monkeypatch):
     cores, run_node = [], runtime.run_node
 

@@ -14,6 +14,7 @@ import msgspec
 from loom_mesh.api import views
 from loom_mesh.api.history import History, NodeView, RetiredRunView
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response
+from loom_mesh.api.restoration import TimeBudget
 from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.chain.records import LateProof
 from loom_mesh.chain.state import ChainState
@@ -27,9 +28,9 @@ Result = TypeVar("Result")
 
 
 class ChainRoutes:
-    def __init__(self, node: NodeView | RetiredRunView, learner: Learner) -> None:
+    def __init__(self, node: NodeView | RetiredRunView, learner: Learner, budget: TimeBudget) -> None:
         self._node, self._learner, self._genesis = node, learner, node.archive.rules.genesis
-        self.history = History(node, learner)
+        self.history = History(node, learner, budget)
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-read")
         # Requests for the latest weights have their own limits, so that those for old epochs cannot block them.
         self._weight_transfers = [asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT) for _ in range(2)]

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, Protocol, TypeVar, TypeVarTuple
 
-from loom_mesh.api.restoration import POLL_INTERVAL_SECONDS, DeltaRestorer, RestorationPendingError
+from loom_mesh.api.restoration import POLL_INTERVAL_SECONDS, DeltaRestorer, RestorationPendingError, TimeBudget
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.checkpoints import Tip, skip_replaced_weights
 from loom_mesh.chain.records import LedgerEntry
@@ -49,12 +49,12 @@ class NodeView(Protocol):
 
 
 class History:
-    def __init__(self, node: NodeView | RetiredRunView, learner: Learner) -> None:
+    def __init__(self, node: NodeView | RetiredRunView, learner: Learner, budget: TimeBudget | None = None) -> None:
         self._node, self._learner = node, learner
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
         self._ledger_executor = ThreadPoolExecutor(1, thread_name_prefix="api-ledger")
         self._cached_tip: Tip | None = None  # With it, reading the epochs in order costs one delta each.
-        self._restorer = DeltaRestorer(node.archive, learner, node.fetch_epoch)
+        self._restorer = DeltaRestorer(node.archive, learner, node.fetch_epoch, budget)
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:

@@ -75,6 +75,7 @@ class Monitor:
         self._missed_epochs = asyncio.Event()
         self._probe_epoch, self._lowest_probe_loss = 0, self._uniform_loss
         self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
+        self._awaits_history = False  # When the curve was last polled.
         self._error: str | None = None
         self._curve_deadline = 0.0
         self._curve_task: asyncio.Task[None] | None = None
@@ -152,6 +153,10 @@ class Monitor:
     def poll_losses(self, history: History) -> dict[str, object]:
         """Return the points of the curve computed so far, and continue with the missing ones in the background."""
         self._curve_deadline = time.monotonic() + CURVE_IDLE_TIMEOUT_SECONDS
+        status, has_awaited_history = self.node.get_status(), self._awaits_history
+        self._awaits_history = status.lacks_history or not status.is_caught_up
+        if has_awaited_history and not self._awaits_history:
+            self._first_curve_epoch = 0
         if self._curve_task is None or self._curve_task.done():
             self._curve_task = asyncio.create_task(self._evaluate_missing_epochs(history))
         else:  # The task may sleep for longer than the cache's timeout, and its next point starts from that tip.

@@ -49,10 +49,16 @@ class TimeBudget:
 
 
 class DeltaRestorer:
-    def __init__(self, archive: Archive, learner: Learner, fetch_epoch: Callable[[int, bool], bool]) -> None:
+    def __init__(
+        self,
+        archive: Archive,
+        learner: Learner,
+        fetch_epoch: Callable[[int, bool], bool],
+        budget: TimeBudget | None = None,
+    ) -> None:
         self._archive, self._learner, self._fetch_epoch = archive, learner, fetch_epoch
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-replay")
-        self._closed, self.budget = threading.Event(), TimeBudget()
+        self._closed, self.budget = threading.Event(), budget or TimeBudget()
         self._expiry_timer: asyncio.TimerHandle | None = None
         # Only the executor's thread changes these.
         self._replay: Iterator[int] | None = None

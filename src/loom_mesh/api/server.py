@@ -16,7 +16,7 @@ from loom_mesh.api.chain_routes import ChainRoutes
 from loom_mesh.api.http_server import HttpError, Response, create_json_response, serve_http
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.api.monitor import Monitor
-from loom_mesh.api.restoration import RestorationPendingError
+from loom_mesh.api.restoration import RestorationPendingError, TimeBudget
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
@@ -61,7 +61,8 @@ class _LazyLearner:
 class _Routes:
     def __init__(self, monitor: Monitor, create_learner: LearnerFactory | None) -> None:
         self._monitor, self._node, self._genesis = monitor, monitor.node, monitor.node.archive.rules.genesis
-        self._chain_routes, self._create_learner = ChainRoutes(monitor.node, monitor.learner), create_learner
+        self._create_learner, self._budget = create_learner, TimeBudget()  # All runs share the budget.
+        self._chain_routes = ChainRoutes(monitor.node, monitor.learner, self._budget)
         self._retired_routes: dict[str, ChainRoutes] = {}  # By run id.
 
     def close(self) -> None:
@@ -120,7 +121,7 @@ class _Routes:
                 config = replace(config, data=self._genesis.config.data)
             if self._create_learner and _get_learner_settings(config) != _get_learner_settings(self._genesis.config):
                 learner = cast(Learner, _LazyLearner(functools.partial(self._create_learner, config)))
-            self._retired_routes[run_id] = ChainRoutes(run, learner)
+            self._retired_routes[run_id] = ChainRoutes(run, learner, self._budget)
         return self._retired_routes[run_id]
 
     def _read_overview(self, state: ChainState, node_id: int | None) -> Response:

@@ -38,6 +38,7 @@ from loom_mesh.node.first_start import transfer_generated_log
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.options import DEFAULT_API_ADDRESS, NodeOptions
 from loom_mesh.node.participation import DepartureReserves, Participation, compute_departure_reserves, parse_hour_ranges
+from loom_mesh.node.stop_signals import interrupt_on_hangup
 from loom_mesh.storage.interface import StorageError
 
 logger = logging.getLogger(__name__)
@@ -103,7 +104,7 @@ def log_in_background(level: int) -> Iterator[None]:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with log_in_background(logging.DEBUG if arguments.verbose else logging.INFO):
+    with log_in_background(logging.DEBUG if arguments.verbose else logging.INFO), interrupt_on_hangup():
         return _run_node(arguments)
 
 
