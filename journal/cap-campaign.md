@@ -36,4 +36,5 @@ them. It had been selected for its overrun, and other seeds show no regression. 
 | `6e23057` | 96.6% | 97.0% | Seed 58 (86%) | Seed 51 (85.0 kB) |
 | `dd63720` | 96.2% | 97.8% | Seed 49 (79%) | Seeds 49, 50 and 59 (82.1, 81.6 and 81.4 kB) |
 
-The cap and the progress of seed 49 are separate expected failures in `tests/testbed/simulator/test_timeline.py`.
+Seed 49 keeps the cap and its progress since [servers open fewer slots](starved-downloads.md), which may be due to new draws alone.
+`tests/testbed/simulator/test_timeline.py` checks both.

@@ -106,14 +106,9 @@ def uneven_link_report():
     return report
 
 
-def test_uneven_links_with_joiners_keep_the_cap_on_another_seed(uneven_link_report, request):
-    reason = "P5: a round fails while newcomers download"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_uneven_links_with_joiners_keep_the_cap_on_another_seed(uneven_link_report):
     assert uneven_link_report["violations"] == []
 
 
-def test_uneven_links_with_joiners_keep_progress_on_another_seed(uneven_link_report, request):
-    assert all("of the updates merged in" in failure for failure in uneven_link_report["progress"]["failures"])
-    reason = "progress: three of the 14 blocks follow failed views and have no delta"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_uneven_links_with_joiners_keep_progress_on_another_seed(uneven_link_report):
     assert uneven_link_report["has_progress"]
