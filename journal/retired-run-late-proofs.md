@@ -9,6 +9,9 @@
 **Fix.** The successor's genesis holds the proofs whose credit it inherits, and every node serves exactly those for the retired run. A proof
 that only a follower knew is credited by a block of the successor instead, so it counts once over both runs.
 
+An independent tester of the fix found that a migrated directory still read its own proofs until its node had started, because it had no
+summary of the retired run. The reader now derives that summary.
+
 Repairing the record between peers was rejected: a node cannot tell when it has all proofs.
 
 **Cost (calculated).** About 250 bytes of `genesis.json` per proof.

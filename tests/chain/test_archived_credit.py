@@ -10,11 +10,13 @@ from loom_mesh.api.client import MAX_STATE_BYTES
 from loom_mesh.chain import retained_credit
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.archived_credit import archive_open_tasks, iterate_owned_tasks
+from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
 from loom_mesh.chain.genesis import INITIAL_UPGRADES
 from loom_mesh.chain.records import Equivocation, Kind, RemoveKey, Topic, Upgrade, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.state import Absentee, Ban, ChainState, MergedResult, RetainedTask
+from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import find_change_start
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.late_proofs import create_late_proof, iterate_late_proofs
@@ -293,3 +295,23 @@ def test_removed_key_serves_its_refusers_in_turn():
         reports.append((*message.receivers, [proof.epoch for proof in message.message.proofs]))
         timer.handle_expiry()
     assert reports == [(peer, epochs) for peer in (hostile, honest) for epochs in ([6, 5, 4, 3], [2, 1])]
+
+
+def test_node_that_an_upgrade_deregisters_proves_its_last_tasks_after_their_periods(create_chain, monkeypatch, request):
+    monkeypatch.setitem(INITIAL_UPGRADES, create_chain(8).genesis.version, INITIAL_UPGRADES[3])
+    chain = create_chain(8, group_count=1)
+
+    def create_task_commitment(*task):
+        salt = create_commitment_salt(*task) if chain.state.assignments[0].settings.has_protocol_2 else b""
+        return create_commitment(Update(chain.get_change_hash(*task), (), None, salt))
+
+    chain.create_commitment = create_task_commitment
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=2) for node_id in range(1, 8)))
+    state = chain.append_block(steer_chain(chain, Upgrade(2, "0.3.0")))
+    assert state.upgrade.protocol_version == 2 and 0 not in state.registry
+    append_blocks(chain, 30)
+    assert chain.state.has_protocol_2 and chain.state.absentees[hash_public_key(chain.keys[0].public_key)].tasks
+    credit = chain.append_block(*(create_proof(chain, 0, epoch) for epoch in range(1, state.epoch + 1))).credits[0]
+    reason = "a commitment of protocol 1 covers no key, and the periods that a claim needs have expired"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert credit == state.epoch

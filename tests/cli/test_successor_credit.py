@@ -3,6 +3,8 @@ import io
 import shutil
 from pathlib import Path
 
+import pytest
+
 from loom_mesh.chain.records import RemoveKey, hash_public_key
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.main import main
@@ -42,6 +44,23 @@ def test_downloaded_run_has_the_late_credit_that_its_successor_inherited(create_
     replace_store_by_downloads(directory)
     assert run_loom(f"credits ada --run-id {chain.run_id}").stdout == expected
     assert [int(row["credit"]) for row in csv.DictReader(io.StringIO(expected))] == [2, 0, 0, 0]
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_follower_reports_the_inherited_late_credit_before_its_first_start(
+    create_stored_chain, monkeypatch, run_loom, is_inherited
+):
+    chain, proof = finish_chain(create_stored_chain, monkeypatch)
+    write_json(Path("0.json"), chain.genesis.members[0])
+    for name, has_proof in (("ada", is_inherited), ("bob", not is_inherited)):
+        chain.archive.write_values({LATE_PROOFS_KEY: [proof] * has_proof})
+        shutil.copytree(chain.directory.path, name)
+    expected = run_loom("credits ada").stdout
+    assert run_loom("credits bob").stdout != expected
+    assert run_loom("migrate --device numpy ada --members 0.json").exit_status == 0
+    assert run_loom("migrate --device numpy bob --genesis ada/genesis.json").exit_status == 0
+    assert run_loom(f"credits bob --run-id {chain.run_id}").stdout == expected
+    assert run_loom(f"verify bob --device numpy --workers 1 --run-id {chain.run_id}").exit_status == 0
 
 
 def test_expired_account_is_removed_by_its_listed_key_hash(create_stored_chain, run_loom):

@@ -14,7 +14,7 @@ from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.archive import Archive, find_latest_epoch
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.retired_store import RetiredStore
-from loom_mesh.sync.run_summary import read_summary, verify_released_summary, verify_summary
+from loom_mesh.sync.run_summary import create_summary, read_summary, verify_released_summary, verify_summary
 
 
 class DownloadedStore(RetiredStore):
@@ -38,8 +38,12 @@ def open_downloaded_run(
     """Return None unless the node has stored the summaries that link `run_id` to its current run."""
     current = resources.enter_context(directory.open_store(read_only=True))
     earlier, end = open_retired_archives(directory, resources), read_genesis(directory).predecessor
+    ends = filter(None, (end, *(archive.rules.genesis.predecessor for archive in earlier.values())))
+    has_late_proofs = any(item.late_proofs for item in ends) or any(map(Archive.read_late_proofs, earlier.values()))
     while end:
         summary = read_summary(store := DownloadedStore(end, current, earlier))
+        if not summary and has_late_proofs and (own := earlier.get(end.run_id)):
+            summary = create_summary(own, end) or b""  # The node has not started, and its own proofs may differ.
         is_selected = end.run_id.hex() == run_id
         if is_selected and (released_genesis := verify_released_summary(summary, end)):
             return ReleasedRun(released_genesis, store)
