@@ -21,6 +21,7 @@ from loom_mesh.chain.records import (
     Record,
     Steering,
     Upgrade,
+    hash_public_key,
 )
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_quorum
 from loom_mesh.crypto.blob_tree import build_index_blobs
@@ -402,6 +403,11 @@ class ChainState(Record, frozen=True, dict=True):
 
     def find_expired_account(self, key_hash: bytes) -> ExpiredAccount | None:
         return next((item for item in self.expired_accounts.get(key_hash[0], ()) if item.key_hash == key_hash), None)
+
+    def is_banned_key(self, public_key: bytes) -> bool:
+        if expired := self.find_expired_account(hash_public_key(public_key)):
+            return expired.is_banned
+        return any(self.accounts[node_id].identity.public_key == public_key for node_id in self.banned)
 
     def find_assignment(self, epoch: int) -> Assignment | None:
         """Search the recent epochs and those in the pipeline."""

@@ -68,6 +68,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         ticket_path = path.with_name(path.name.removesuffix(".json") + TICKET_SUFFIX)
         try:
             identity = read_json(path, Member).identity
+            if state.is_banned_key(identity.public_key):
+                raise ValueError(f"the key of {path} is banned, and no ticket lifts a ban")
             ticket = create_ticket(genesis.run_id, key, identity, state.epoch, state.block_hash)
             write_json(ticket_path, TicketFile(ticket, peers, genesis))
         except (ValueError, OSError) as error:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import ChangeTraining
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import StoredLocations, list_locations, pin_data_config
@@ -34,8 +35,8 @@ def verify_data_copies(genesis: Genesis, directory: DataDirectory, overrides: li
     return results
 
 
-def _list_steered_data(genesis: Genesis, directory: DataDirectory) -> list[DataConfig]:
-    """Return the active and the scheduled data according to the node's store."""
+def read_stored_state(genesis: Genesis, directory: DataDirectory) -> ChainState:
+    """Return the latest state of the node's store, or the initial one if that is missing or damaged."""
     state = (rules := ChainRules(genesis)).create_initial_state()
     with (
         contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
@@ -43,5 +44,11 @@ def _list_steered_data(genesis: Genesis, directory: DataDirectory) -> list[DataC
     ):
         archive = Archive(rules, store)
         state = archive.read_state(archive.read_latest_epoch())
+    return state
+
+
+def _list_steered_data(genesis: Genesis, directory: DataDirectory) -> list[DataConfig]:
+    """Return the active and the scheduled data according to the node's store."""
+    state = read_stored_state(genesis, directory)
     changes = [item.change for item in state.pending_steering if isinstance(item.change, ChangeTraining)]
     return list(dict.fromkeys(filter(None, [state.controls.data, *(change.data for change in changes)])))

@@ -17,7 +17,7 @@ from loom_mesh import __version__
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.cli import resources
-from loom_mesh.cli.data_copies import verify_data_copies
+from loom_mesh.cli.data_copies import read_stored_state, verify_data_copies
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
 from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
@@ -149,6 +149,8 @@ class Doctor:
 
     def _check_admission(self, files: RunFiles, key: NodeKey) -> Finding:
         check_admission(files, key)
+        if read_stored_state(files.genesis, self._directory).is_banned_key(key.public_key):
+            return Finding("FAIL", "this key is banned; ask the run's operator")
         if not (ticket := files.ticket) or has_run_started(self._directory):
             return Finding("ok", f"the {'ticket' if ticket else 'genesis'} admits this key")
         invitation, name = ticket.invitation, "invitation" if ticket.invitation else "ticket"
@@ -172,7 +174,9 @@ class Doctor:
         if report.is_admitted:
             return Finding("ok", text)
         cause = "another key has used it" if report.is_used else "the run or its admission key has changed"
-        return Finding("FAIL", f"the {name} was revoked, or {cause}; ask the operator for a new one")
+        return Finding(
+            "FAIL", f"this key is banned, the {name} was revoked, or {cause}; ask the operator for a new one"
+        )
 
     def _check_disk(self, genesis: Genesis) -> Finding:
         store_path, stored_bytes = self._directory.store_path, 0

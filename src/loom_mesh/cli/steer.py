@@ -146,6 +146,11 @@ def _submit_file(arguments: argparse.Namespace) -> None:
     indexed = [(index, signatures[key]) for index, key in enumerate(state.authority.steering_keys) if key in signatures]
     steering = replace(file.steering, signatures=tuple(indexed[: state.authority.threshold]))
     if reason := explain_refusal(file.run_id, BLS, state, steering):
+        if steering.number <= state.steering_count:
+            reason += (
+                ". A block already holds a change with that number. If that was this file, it was accepted, and "
+                "`loom steer show` prints its effect; otherwise create the change again"
+            )
         raise ValueError(f"the chain would refuse {arguments.file}: {reason}")
     if reason := explain_futile_change(state, steering):
         raise ValueError(f"{arguments.file} was not submitted: {reason}")

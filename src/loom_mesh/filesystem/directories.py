@@ -8,11 +8,20 @@ from pathlib import Path
 _JUNCTION_REPARSE_TAG = 0xA0000003  # `stat` has it only on Windows, and `Path.is_junction` needs Python 3.12.
 
 
+def sync_descriptor(descriptor: int, path: object) -> None:
+    """Unlike that of `os.fsync`, the error names `path`."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        error.filename = error.filename or str(path)
+        raise
+
+
 def sync_directory(path: Path) -> None:
     if sys.platform != "win32":  # Windows cannot open a directory; NTFS journals its entries.
         descriptor = os.open(path, os.O_RDONLY)
         try:
-            os.fsync(descriptor)
+            sync_descriptor(descriptor, path)
         finally:
             os.close(descriptor)
 
@@ -53,7 +62,7 @@ def sync_tree(directory: Path) -> None:
             sync_tree(path)
         else:
             with path.open("r+b") as file:  # Windows syncs only files that are open for writing.
-                os.fsync(file.fileno())
+                sync_descriptor(file.fileno(), path)
     sync_directory(directory)
 
 

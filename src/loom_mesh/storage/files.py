@@ -10,7 +10,7 @@ from typing import BinaryIO
 
 import filelock
 
-from loom_mesh.filesystem.directories import sync_directory
+from loom_mesh.filesystem.directories import sync_descriptor, sync_directory
 
 
 @contextlib.contextmanager
@@ -52,4 +52,4 @@ def write_atomic_file(path: Path, data: bytes, mode: int = 0o666, *, is_exclusiv
 
 def sync_file(file: BinaryIO) -> None:
     file.flush()
-    os.fsync(file.fileno())
+    sync_descriptor(file.fileno(), file.name)

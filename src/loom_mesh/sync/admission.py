@@ -127,10 +127,11 @@ class TicketExchange:
             return
         state, rules, key, invitation = self.local.state, self.local.rules, query.public_key, query.invitation
         expired = state.find_expired_account(hash_public_key(key))  # A key can be banned before it joins.
-        has_account = not expired.is_banned if expired else state.has_public_key(key)
+        is_banned = state.is_banned_key(key)
+        has_account = not is_banned and (expired is not None or state.has_public_key(key))
         is_used = invitation is not None and invitation.invitation_id in state.used_invitations
         identity = Identity(key, query.transport_key, "")
-        is_admitted = not expired and verify_admission(
+        is_admitted = not (expired or is_banned) and verify_admission(
             rules.genesis, rules.scheme, state, identity, query.admission, invitation
         )
         self._send_reply(peer, InvitationReport(is_used, has_account, is_admitted))
