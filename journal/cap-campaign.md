@@ -26,6 +26,17 @@ The `consensus` and `home` seeds that failed pass on the final code, whose draws
 Such requests probably also close the victim's accounts: seed 8007 merges only 60% of its updates, from 32% before these fixes. Leaving a
 peer that ignores throttles out of the budget was not tried.
 
+## Later seeds
+
+| Family | Code and seeds | Over the cap |
+|---|---|---|
+| `home` | 16 at `17c4de2`, 10 at `9e5a461` | 8021 (96 kB) |
+| `long_tasks` | 11 at `17c4de2` | 8009 (102 kB) |
+| `mixed` | 14 at `17c4de2`, 49 at `316cd38` | 8007 (87 kB), which has 80.6 kB with later draws |
+
+Each family has an expected failure in `tests/testbed/simulator/test_campaign.py`. That of `mixed` is seed 8007 with a pause of 42 s instead of
+35 s (83 kB). No fix was tried: these windows hold a minute or more of failed views, whose votes are never refused.
+
 ## Uneven links with joiners
 
 Seed 49 of `scenarios/regressions/uneven-links-with-joiners.toml` merged 93% of its updates before the changes to the traffic, and 79% after

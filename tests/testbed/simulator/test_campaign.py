@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.testbed.simulator.campaign import BoundedFaultSimulation
@@ -29,16 +30,23 @@ def test_node_that_never_catches_up_fails_the_recovery_check():
     assert {violation.invariant for violation in simulation.monitor.records.violations} == {"recovery"}
 
 
+def create_mixed_pause_config():
+    """The drawn pause of 35 s stays just under the cap."""
+    config = SCENARIO_FAMILIES["mixed"](8007)
+    return replace(config, faults=(replace(config.faults[0], duration_seconds=42),))
+
+
 @pytest.mark.parametrize(
-    ("family", "seed", "epoch", "reason"),
+    ("config", "epoch", "reason"),
     [
-        ("home", 8021, 20, "P5: a public node serves votes and lookups in an epoch of a minute"),
-        ("long_tasks", 8009, 5, "P5: an aggregator repeats prepare votes in an epoch of 14 minutes"),
+        (SCENARIO_FAMILIES["home"](8021), 20, "P5: a public node serves votes and lookups in an epoch of a minute"),
+        (create_mixed_pause_config(), 7, "P5: a pause that is too short for a renewal, and a failed round"),
+        (SCENARIO_FAMILIES["long_tasks"](8009), 5, "P5: an aggregator repeats prepare votes in an epoch of 14 minutes"),
     ],
-    ids=["home", "long_tasks"],
+    ids=["home", "mixed", "long_tasks"],
 )
-def test_family_stays_under_the_traffic_cap(request, family, seed, epoch, reason):
-    simulation = BoundedFaultSimulation(SCENARIO_FAMILIES[family](seed))
+def test_family_stays_under_the_traffic_cap(request, config, epoch, reason):
+    simulation = BoundedFaultSimulation(config)
     violations = simulation.monitor.records.violations
     assert simulation.run_until(lambda: violations or simulation.monitor.latest_state.epoch >= epoch)
     assert {violation.invariant for violation in violations} <= {"traffic"}
