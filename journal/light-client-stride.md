@@ -22,5 +22,8 @@ newcomer fetches each old segment from its peers within the traffic cap, which t
 
 The wait for a few segments remains. `--trusted-checkpoint` or the directory of the operator's own node avoids it.
 
+`verify` of 600 epochs took 47 s at the URL of an idle node that holds them, and 24 s on its directory. It requests each entry and part twice, once per pass, and no
+request took a second. A cache would need the disk space of the whole chain.
+
 **Tests.** The last three in `tests/audit/test_light_client.py`. With one replacement in 16,384 epochs and a snapshot in each, the old client read 4,112 epochs, and the
 new one reads at most 30.
