@@ -36,6 +36,9 @@ that credit.
 Tasks of protocol 1 keep the first rule, also for absent members, who lost them in a migration within eight epochs of the upgrade. So does a
 task whose [commitment](missing-commitments.md) had not reached the chain, for members without a miss. No proof exists for either.
 
+An independent tester of the fix migrated an epoch 40 before a member's last, which then had credit 9 for 12 tasks: it had dropped their results once
+the discarded blocks credited them. A store now keeps every result, at about 120 bytes per epoch (calculated).
+
 **Cost.** Open credit appears in the successor's first blocks instead of its genesis. A member that loses its store, or never runs the successor,
 forfeits its open credit, as it does in a run without a migration: up to five epochs with 16 nodes, and 39 with 4,000.
 

@@ -34,8 +34,8 @@ def crash_hosts(simulation, hosts):
     return [sum(event.host_index == host.index for event in events) for host in hosts]
 
 
-def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, late_proofs=()):
-    last_state = old.monitor.latest_state
+def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, late_proofs=(), last_state=None):
+    last_state = last_state or old.monitor.latest_state
     last_state = old.rules.apply_late_proofs(last_state, late_proofs)[0] if late_proofs else last_state
     _, state, _, predecessor = inherit_current_run(old.genesis, last_state)
     learner = HashLearner(old.config.checkpoint_bytes)
@@ -104,6 +104,16 @@ def test_migration_gives_exact_credit_to_survivors_and_to_a_member_that_has_stop
     simulation = migrate_simulation(monkeypatch, old)
     assert simulation.run_to_epoch(12)
     assert simulation.monitor.latest_state.credits == (task_count, *[last_epoch] * 5)
+
+
+def test_members_whose_stores_are_ahead_of_the_migrated_epoch_prove_its_open_tasks(monkeypatch):
+    old = start_simulation()
+    assert old.run_to_epoch(52)
+    assert all(min(host.process.core.membership.results) > 12 for host in old.hosts)
+    simulation = migrate_simulation(monkeypatch, old, last_state=old.monitor.chain[12].state)
+    assert max(simulation.monitor.latest_state.credits) < 12
+    assert simulation.run_to_epoch(12)
+    assert simulation.monitor.latest_state.credits == (12,) * 6
 
 
 def test_founders_of_a_large_successor_take_turns_with_their_proofs(monkeypatch):

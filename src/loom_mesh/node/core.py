@@ -80,7 +80,7 @@ from loom_mesh.network.messages import (
 from loom_mesh.node.assembler import AssembledBlock, BlockAssembler
 from loom_mesh.node.effect_runner import EffectRunner
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings
-from loom_mesh.node.membership_store import MembershipStore, read_membership_log
+from loom_mesh.node.membership_store import MembershipStore, read_membership_log, read_retired_results
 from loom_mesh.node.rollback_check import RollbackCheck, RollbackCheckEnded
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.store_writer import StoreWriter
@@ -168,10 +168,11 @@ class NodeCore:
         self._uplink = UplinkDeclaration(profile.uplink_bytes_per_second or local.plan.uplink_bytes_per_second)
         applicant = Applicant(settings.name, settings.ticket, profile)
         membership_log = read_membership_log(self.archive)
-        self._membership_store = MembershipStore(environment, self._writer)
+        self._membership_store = MembershipStore(environment, self._writer, membership_log)
         self.membership = Membership(self.outbox, local, applicant, membership_log)
-        self._retired_logs = {
-            run_id: read_membership_log(archive) for run_id, archive in environment.retired_archives.items()
+        self._retired_results = {
+            run_id: read_retired_results(local, run_id, archive)
+            for run_id, archive in environment.retired_archives.items()
         }
         archives = environment.retired_archives.values()  # The node that migrated a run may have lacked some proofs.
         self._forwarded = ForwardedProofs(proof for archive in archives for proof in archive.read_late_proofs())
@@ -773,8 +774,7 @@ class NodeCore:
         self.membership.submit_operations(operations + self.exchange.list_evidence())
 
     def _get_results_by_run(self) -> ResultsByRun:
-        results = {run_id: log.results for run_id, log in self._retired_logs.items()}
-        return results | {self.local.run_id: self.membership.results}
+        return self._retired_results | {self.local.run_id: self.membership.results}
 
     def _submit_registration(self, state: ChainState) -> None:
         if reachability := self.transport.get_reachability():

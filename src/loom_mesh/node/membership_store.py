@@ -6,10 +6,13 @@ import functools
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.chain.archived_credit import iterate_owned_tasks
+from loom_mesh.chain.records import hash_public_key
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.machine import MembershipLog
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.node.store_writer import StoreWriter
+from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import RESERVED_RECORD_BYTES, RESERVED_RECORD_KEY, StorageError
 
@@ -23,16 +26,31 @@ def read_membership_log(archive: Archive) -> MembershipLog:
     return replace(log, results=reserved_results | log.results)
 
 
+def _get_result_key(epoch: int) -> str:
+    return f"result/{epoch}"
+
+
+def read_retired_results(local: LocalState, run_id: bytes, archive: Archive) -> dict[int, TaskResult]:
+    """Return the results of the retired run `run_id`, with those of this node's archived tasks that its log dropped."""
+    owned = iterate_owned_tasks(local.state, hash_public_key(local.key.public_key))
+    open_epochs = (epoch for tasks, epochs in owned if run_id.startswith(tasks.run_prefix) for epoch in epochs)
+    results = {epoch: archive.read_value(_get_result_key(epoch), TaskResult) for epoch in open_epochs}
+    return {epoch: result for epoch, result in results.items() if result} | read_membership_log(archive).results
+
+
 class MembershipStore:
-    def __init__(self, environment: Environment, writer: StoreWriter) -> None:
-        self._environment, self._writer = environment, writer
+    def __init__(self, environment: Environment, writer: StoreWriter, log: MembershipLog) -> None:
+        self._environment, self._writer, self._results = environment, writer, log.results
         self._unsynced_log: MembershipLog | None = None
         self._reserved_results: dict[int, TaskResult] = {}  # The latest that were submitted for the reserved record.
         self._has_write_failed = False  # Since the latest log was synced.
 
     def write_log(self, log: MembershipLog) -> None:
-        self._unsynced_log = log
-        self._writer.write_values({MEMBERSHIP_LOG_KEY: log}, on_synced=functools.partial(self._handle_sync, log))
+        """A dropped result gets its own record, because a migration can discard the block that has credited it."""
+        dropped = {_get_result_key(epoch): item for epoch, item in self._results.items() if epoch not in log.results}
+        self._unsynced_log, self._results = log, log.results
+        handle_sync = functools.partial(self._handle_sync, log)
+        self._writer.write_values({MEMBERSHIP_LOG_KEY: log, **dropped}, on_synced=handle_sync)
         if self._has_write_failed:
             self.handle_storage_error()
 
