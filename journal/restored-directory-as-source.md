@@ -12,6 +12,10 @@ successor fall back to the run that it continues. `steer submit` first waits whi
 
 The vote log is no evidence here, unlike in `loom migrate`: its second copy is written before its batch, so a running node would be refused at random.
 
+An independent tester of this fix found two regressions. After `migrate --discard-later-epochs`, the retired run was refused although it can never catch up, so
+only the current run is checked now. And `invite` refused a slow copy of a running node's directory, whose `known-mesh.json` was newer than its store. The operator's
+commands now only warn unless the store is empty. `steer submit` stays strict, and refuses an outdated number.
+
 **Remaining.** A directory answers as of its last stored epoch, which the commands print. Without a later record, nothing shows that the mesh has moved on.
 
-**Tests.** The first four in `tests/cli/test_restored_sources.py`. The testers' cases pass on real processes.
+**Tests.** The first six in `tests/cli/test_restored_sources.py`. The testers' cases pass on real processes.

@@ -35,18 +35,11 @@ def record_epoch(directory, epoch):
     directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
 
 
-@pytest.mark.parametrize(
-    "command",
-    [
-        EXPORT,
-        "credits ada",
-        "verify ada --device numpy --workers 1",
-        "invite --source ada",
-        "admit 0.json --source ada",
-        "steer show ada",
-        "steer pause --source ada",
-    ],
-)
+OPERATOR_COMMANDS = ["invite --source ada", "admit 0.json --source ada", "steer show ada", "steer pause --source ada"]
+READING_COMMANDS = [EXPORT, "credits ada", "verify ada --device numpy --workers 1"]
+
+
+@pytest.mark.parametrize("command", READING_COMMANDS)
 def test_store_that_lacks_recorded_epochs_has_no_latest_epoch(run_loom, create_stored_chain, command):
     directory = copy_directory(create_stored_chain().append_epochs(2))
     record_epoch(directory, 40)
@@ -54,6 +47,25 @@ def test_store_that_lacks_recorded_epochs_has_no_latest_epoch(run_loom, create_s
     assert result.exit_status == 2 and "epoch 40 was finalized" in result.stderr and not result.stdout
     record_epoch(directory, 2)
     assert (result := run_loom(command)).exit_status == 0, result.stderr
+
+
+@pytest.mark.parametrize("command", OPERATOR_COMMANDS)
+@pytest.mark.parametrize("epoch_count", [0, 2])
+def test_operator_command_refuses_an_empty_store_and_warns_of_a_slow_copy(
+    run_loom, create_stored_chain, command, epoch_count
+):
+    record_epoch(copy_directory(create_stored_chain().append_epochs(epoch_count)), 40)
+    result = run_loom(command)
+    assert (result.exit_status, bool(result.stdout)) == ((0, True) if epoch_count else (2, False))
+    assert "epoch 40 was finalized" in result.stderr
+
+
+@pytest.mark.parametrize("command", READING_COMMANDS)
+@pytest.mark.parametrize("names_run", [False, True])
+def test_retired_run_opens_after_its_later_epochs_were_discarded(run_loom, create_stored_chain, command, names_run):
+    record_epoch(copy_directory(chain := create_stored_chain().append_epochs(2)), 40)
+    assert run_loom(f"{MIGRATE} ada --members 0.json --discard-later-epochs").exit_status == 0
+    assert (result := run_loom(command + f" --run-id {chain.run_id}" * names_run)).exit_status == 0, result.stderr
 
 
 def test_only_a_stored_epoch_can_be_named(run_loom, create_stored_chain):

@@ -125,7 +125,7 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
     key_path, run_id = arguments.run_directory / ADMISSION_KEY_FILE_NAME, genesis.run_id.hex()
     key = NodeKey(read_key_file(key_path)) if key_path.exists() else None
     state = (
-        read_latest_state(arguments.source, run_id, arguments.trusted_checkpoint)
+        read_latest_state(arguments.source, run_id, arguments.trusted_checkpoint, allows_lag=True)
         if arguments.source
         else ChainRules(genesis).create_initial_state()
     )
@@ -164,7 +164,7 @@ def open_operator_source(
 
 
 def read_latest_state(
-    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
+    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None, allows_lag: bool = False
 ) -> ChainState:
     with open_operator_source(location, run_id, trusted_checkpoint) as source:
-        return load_verified_state(source, select_epoch(source, None))
+        return load_verified_state(source, select_epoch(source, None, allows_lag))

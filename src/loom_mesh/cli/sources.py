@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import functools
+import sys
 from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
@@ -144,7 +145,8 @@ def open_stored_run(
 
 @contextlib.contextmanager
 def _open_store(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
-    known = read_known_mesh(directory)  # A running node writes it after its store, unlike the vote log.
+    # A running node writes it after its store, unlike the vote log. A retired run never catches up.
+    known = read_known_mesh(directory) if directory.genesis_path == DataDirectory(directory.path).genesis_path else None
     with directory.open_store(read_only=True) as store:
         run: Archive | ReleasedRun
         if directory.read_genesis_header().version == RELEASED_VERSION:
@@ -272,18 +274,25 @@ def read_stored_epoch(source: ChainSource | ReleasedRun) -> int:
     return max(source.read_latest_epoch(), checkpoint[0] if checkpoint else 0)
 
 
-def select_epoch(source: ChainSource | ReleasedRun, epoch: int | None) -> int:
-    """Return `epoch` if the source has finalized it, or the latest epoch for None."""
+def select_epoch(source: ChainSource | ReleasedRun, epoch: int | None, allows_lag: bool = False) -> int:
+    """Return `epoch` if the source has finalized it, or the latest epoch for None.
+
+    `allows_lag` accepts a store that is outdated but not empty, as in a slow copy of a running node's directory.
+    """
     if isinstance(source, RemoteArchive) and epoch is not None:  # A node that is catching up names no latest epoch.
         if epoch:
             source.read_entry(epoch)
         return epoch
     finalized_epoch, recorded_epoch = read_stored_epoch(source), _get_recorded_epoch(source)
     if recorded_epoch > finalized_epoch and (epoch is None or epoch > finalized_epoch):
-        raise FileNotFoundError(
+        cause = (
             f"the directory records that epoch {recorded_epoch} was finalized, but its store ends at epoch "
-            f"{finalized_epoch}; let its node catch up, or use another node"
+            f"{finalized_epoch}"
         )
+        if not (allows_lag and finalized_epoch):
+            advice = "let its node catch up, use another node, or name a stored epoch if the command takes one"
+            raise FileNotFoundError(f"{cause}; {advice}")
+        print(f"loom: warning: {cause}, whose state is used", file=sys.stderr)
     if epoch is not None and epoch > finalized_epoch:
         raise ValueError(f"{epoch=} is after the source's {finalized_epoch=}")
     return finalized_epoch if epoch is None else epoch

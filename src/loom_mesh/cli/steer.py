@@ -105,7 +105,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _show_state(arguments: argparse.Namespace) -> None:
     with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
-        _print_state(load_verified_state(source, select_epoch(source, None)))
+        _print_state(load_verified_state(source, select_epoch(source, None, allows_lag=True)))
 
 
 def _print_public_key(arguments: argparse.Namespace) -> None:
@@ -114,10 +114,8 @@ def _print_public_key(arguments: argparse.Namespace) -> None:
 
 def _create_file(arguments: argparse.Namespace) -> None:
     genesis = read_json(arguments.run_directory / GENESIS_FILE_NAME, Genesis)
-    number = (
-        arguments.number
-        or read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint).steering_count + 1
-    )
+    location = arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint
+    number = arguments.number or read_latest_state(*location, allows_lag=True).steering_count + 1
     if max(number, arguments.epoch) >= 2**31:
         raise ValueError(f"{number=} and epoch={arguments.epoch} must be below {2**31}")
     file = SteeringFile(genesis.run_id, Steering(number, arguments.epoch, arguments.create_change(arguments, genesis)))

@@ -176,7 +176,7 @@ def _adopt_weights(arguments: argparse.Namespace, genesis: Genesis) -> AdoptWeig
         raise ValueError("`loom steer adopt` needs --source, from which it reads the restore points")
     if arguments.url and not (is_url(arguments.url) and create_public_url(arguments.url) == arguments.url):
         raise ValueError("--url becomes public, so it must be an http:// or https:// URL without credentials")
-    state = read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint)
+    state = read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint, allows_lag=True)
     lasting = [
         point for point in state.restore_points if compute_retention_end(point[0]) > state.epoch + SUBMISSION_EPOCHS
     ]
@@ -192,7 +192,7 @@ def _remove_key(arguments: argparse.Namespace, genesis: Genesis) -> RemoveKey:
         return RemoveKey(hash_public_key(key))
     if not arguments.source:  # The chain keeps only the hash of an expired account's key, and it has no checksum.
         raise ValueError("`loom steer remove` needs --source to check that a key hash names an account")
-    state = read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint)
+    state = read_latest_state(arguments.source, genesis.run_id.hex(), arguments.trusted_checkpoint, allows_lag=True)
     if all(account.key_hash != key for account in list_all_accounts(state)):
         raise ValueError(f"no account has the key hash {key.hex()} at epoch {state.epoch}")
     return RemoveKey(key)
