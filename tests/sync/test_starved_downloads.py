@@ -16,6 +16,7 @@ TINY_MODEL = ModelConfig(width=32, hidden_width=64, layer_count=2, head_count=2,
 TINY_RUN = RunConfig(
     model=TINY_MODEL, mesh=MeshConfig(traffic_fraction=0.3, payload_bytes=2000, uplink_bits_per_second=4e6)
 )
+SMALL_CAP_MODEL = ModelConfig(width=96, hidden_width=256, layer_count=2, head_count=2, sequence_length=16)
 
 
 def start_mesh(run, node_count, epoch, checkpoint_bytes=170_000, training_seconds=0.15):
@@ -46,8 +47,7 @@ def test_servers_that_their_budgets_limit_serve_twelve_newcomers_in_turn():
 
 
 def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_chunk():
-    model = ModelConfig(width=96, hidden_width=256, layer_count=2, head_count=2, sequence_length=16)
-    run = RunConfig(model=model, mesh=MeshConfig(uplink_bits_per_second=200_000, snapshot_interval_epochs=8))
+    run = RunConfig(model=SMALL_CAP_MODEL, mesh=MeshConfig(uplink_bits_per_second=200_000, snapshot_interval_epochs=8))
     simulation = start_mesh(run, node_count=4, epoch=50, checkpoint_bytes=40_000)
     assert simulation.genesis.plan.traffic_cap_bytes < 22_000
     newcomer = simulation.admit_host()
@@ -56,6 +56,18 @@ def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_ch
     assert simulation.run_until(lambda: not newcomer.process.core.get_status().lacks_history)
     assert all(has_delta(simulation, newcomer, epoch) for epoch in range(1, 51))
     assert {item.invariant for item in simulation.monitor.records.violations} <= {"traffic"}  # Failed views exceed it.
+
+
+def test_newcomer_behind_a_symmetric_nat_outruns_the_chain_under_a_small_cap():
+    run = RunConfig(model=SMALL_CAP_MODEL, mesh=MeshConfig(uplink_bits_per_second=200_000))
+    settings = {"checkpoint_bytes": 1_250_000, "training_seconds": 0.15, "outbound_only_fraction": 0.75}
+    simulation = Simulation(create_small_config(node_count=4, run=run, latency_seconds=0.03, **settings))
+    assert simulation.run_to_epoch(60)
+    profile = simulation._draw_profile(4, is_hostile=False, is_slow=False, is_outbound_only=True)
+    link = profile.link._replace(addressing=profile.link.addressing._replace(is_symmetric=True))
+    simulation.issue_ticket(newcomer := simulation.add_host(profile._replace(link=link)))
+    simulation.start_process(newcomer)
+    assert reaches_registry_size(simulation, 5, last_epoch=200)
 
 
 def test_slow_downlink_receives_few_chunks_twice(request):

@@ -16,7 +16,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.overlay.chunk_server import MIN_QUEUE_BYTES, ChunkServer, estimate_wire_bytes
+from loom_mesh.overlay.chunk_server import MIN_QUEUE_BYTES, STATUS_BYTES, ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.chunk_source import ChunkSource
@@ -200,6 +200,9 @@ class SyncServer:
         self._epoch_bytes += sent_bytes
         if sent_bytes:
             self._copy_counts[peer, key.digest or key] += 1
+        if sent_bytes and is_dependent and self._min_quota_bytes:
+            # Under a small cap, a peer's inbound quota holds too few requests for its only server to outrun the chain.
+            self._transport.expect_bytes(peer, STATUS_BYTES)
         self._window_bytes += sent_bytes * (key.stream != Stream.ENTRY)
         self._admitted_bytes += sent_bytes * (is_admitted and not is_repair)
         if self._is_voting(peer):
