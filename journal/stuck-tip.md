@@ -10,6 +10,9 @@ weights without `--url`. Its status blamed the training data.
 | The failed job ran again without delay, and also after a snapshot had passed its block, so its error stayed in the status | It waits for an epoch, and ends with its block |
 | Missing weights were reported as missing training data | The status names the adoption |
 
+A tester of this fix found a regression: a newcomer without the training data now reached the latest epoch by a snapshot, joined, and halted a registry of
+two. After a snapshot, a node joins only once it has read the shared batches.
+
 Repair still waits for the tip, which no longer depends on it.
 
 **Cost.** A node that lacks its training data for good downloads a snapshot now and then, at growing intervals. One that cannot apply a block

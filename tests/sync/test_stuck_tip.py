@@ -141,3 +141,26 @@ def test_node_takes_a_later_snapshot_if_no_peer_holds_the_next_delta():
     simulation.start_process(host)
     assert simulation.run_until(lambda: get_tip_epoch(host) == 8)
     assert simulation.run_until(lambda: get_tip_epoch(host) > 8, 3000)
+
+
+def test_newcomer_joins_after_a_snapshot_only_once_it_can_read_the_training_data(monkeypatch):
+    run = RunConfig(mesh=replace(SMALL_MESH, snapshot_interval_epochs=2))
+    simulation = Simulation(create_small_config(node_count=2, run=run, checkpoint_bytes=3000, training_seconds=5))
+    assert simulation.run_to_epoch(12)
+    newcomer, learner = simulation.admit_host(), simulation.learner
+    newcomer.is_mirror_down = True
+
+    def require_mirror(method):
+        def call_or_fail(*arguments):
+            if learner.cost.is_mirror_down:
+                raise DataUnavailableError("status 500", retry_after_seconds=5)
+            return method(*arguments)
+
+        return call_or_fail
+
+    for name in ("apply_delta", "prefetch_batches"):
+        monkeypatch.setattr(learner, name, require_mirror(getattr(learner, name)))
+    assert simulation.run_to_epoch(40)
+    assert get_tip_epoch(newcomer) >= 12 and len(simulation.monitor.latest_state.registry) == 2
+    newcomer.is_mirror_down = False
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(40))

@@ -196,7 +196,7 @@ class NodeCore:
         self._latest_reception = self.outbox.time(), 0  # When the count of received bytes last changed, and that count.
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self._assembler: BlockAssembler | None = None
-        self._is_finalizing = self._is_leaving = False
+        self._is_finalizing = self._is_leaving = self._is_checking_data = False
 
     @property
     def local(self) -> LocalState:
@@ -689,6 +689,7 @@ class NodeCore:
     def _handle_snapshot(self, tip: Tip) -> None:
         if tip.state.epoch > self.tip.state.epoch:
             self._sync.history.handle_snapshot()
+            self._check_training_data(tip)
             self._advance_tip(tip, self.archive.read_entry(tip.state.epoch).certificate, is_live=False)
         elif self.ledger.tip_epoch < 0:
             self.tip = tip
@@ -697,6 +698,17 @@ class NodeCore:
             self._start_next_epoch()
         else:
             self.apply_stored_entries()
+
+    def _check_training_data(self, tip: Tip) -> None:
+        """A snapshot brings even a node that can apply no block to the latest epoch, where its join can halt a run."""
+
+        def end_check(_: None) -> None:
+            self._is_checking_data = False
+
+        if not self._is_checking_data:  # The job runs again until it has read the batches that blocks need.
+            self._is_checking_data, learner = True, self.environment.learner
+            job = functools.partial(learner.prefetch_batches, tip.checkpoint, tip.state.assignments[0].settings)
+            self.outbox.submit_job(JobQueue.DATA, job, end_check)
 
     def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
         transport, epoch, now = self.transport, tip.state.epoch, self.outbox.time()
@@ -785,6 +797,8 @@ class NodeCore:
         self.consensus.is_abstaining = self._reporter.is_awaiting_history = (
             lacks_history and not self._votes.has_log() and must_await_history(state, self.local.node_id)
         )
+        if self._is_checking_data and not self._is_voter():
+            return
         is_voter = self._is_voter() and self._votes.has_log()
         if is_voter or self.ledger.tip_epoch >= max(0, state.epoch - MAX_BASE_LAG_EPOCHS):
             self._votes.call_with_stored_nonce(functools.partial(self.membership.submit_registration, state))
