@@ -16,6 +16,12 @@ node gets `--peer` only if its status asks for that and it knows no running publ
 | `528f274`, seeds from 4000 | 98 | 0 |
 | `20ce493`, seeds from 5000 | 132 | 0 |
 | `40afe32`, seeds from 6000 | 377 | 1: a halt. Three more seeds were still running at the end |
+| `dd63720`, seeds from 9000 | 252 | 0 |
+| `17c4de2`, seeds from 10000 | 208 | 1: [a leaver without a handover](untested-leaver.md) |
+| `9e5a461`, seeds from 11000 | 513 | 0 |
+| `74ddc0b`, seeds from 12000 | 519 | 0 |
+
+In the last four rows, the two to four seeds that were running when each campaign was stopped are not counted.
 
 The two halts of `69424eb` pass since, and so do its six lagging seeds at `40afe32`. The campaign found [misclassified NATs](sole-helper-misclassifies-nats.md), [outrun downloads](chain-outruns-downloads.md),
 [a crash](fewer-groups-crash.md), [a dead relay](dead-relay-blocks-training.md), [an unknown address](unknown-public-address.md)
