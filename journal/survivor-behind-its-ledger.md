@@ -12,3 +12,7 @@ because an earlier one would undo credit, bans and changes of keys. A node with 
 
 **Test.** `test_survivor_whose_ledger_is_ahead_migrates_with_its_latest_weights` in `tests/cli/test_restored_sources.py`. On real processes, a survivor with
 blocks up to 263 and weights of 260 migrated, and its successor trained and verified.
+
+A tester of this fix found that a member with all weights, after following such a successor, kept the older weights when it replaced that
+successor. `migrate` now returns to the old store whenever an unstarted successor has adopted weights. The test is
+`test_follower_with_later_weights_replaces_the_successor_of_a_lagging_survivor`, and the tester's script passed twice on real processes.

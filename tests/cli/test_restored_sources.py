@@ -127,6 +127,21 @@ def test_survivor_whose_ledger_is_ahead_migrates_with_its_latest_weights(run_loo
         np.testing.assert_equal(dict(weights), dict(chain.learner.get_weights(chain.tips[weights_epoch].checkpoint)))
 
 
+def test_follower_with_later_weights_replaces_the_successor_of_a_lagging_survivor(run_loom, create_stored_chain):
+    chain = create_stored_chain(era_epochs=64, snapshot_interval_epochs=4)
+    directory = create_catching_up_directory(chain, 4)
+    run_ids = set()
+    for _ in range(2):
+        assert run_loom(f"{MIGRATE} ada --members 0.json --discard-later-epochs").exit_status == 0
+        run_ids.add(read_genesis(directory).run_id)
+    assert len(run_ids) == 1
+    for options in ("--genesis ada/genesis.json", "--members 0.json"):
+        assert (result := run_loom(f"{MIGRATE} complete {options}")).exit_status == 0, result.stderr
+    with open_stored_run(DataDirectory(Path("complete"))) as archive:
+        weights = chain.learner.get_weights(archive.read_snapshot(chain.learner, 0).checkpoint)
+    np.testing.assert_equal(dict(weights), dict(chain.learner.get_weights(chain.tip.checkpoint)))
+
+
 def test_survivor_without_trained_weights_does_not_migrate(run_loom, create_stored_chain):
     create_catching_up_directory(create_stored_chain(era_epochs=64), 0)
     result = run_loom(f"{MIGRATE} ada --members 0.json --discard-later-epochs")

@@ -130,8 +130,8 @@ def _find_better_predecessor(directory: DataDirectory) -> DataDirectory | None:
             contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
             open_stored_run(source, (predecessor.epoch, predecessor.block_hash)) as run,
         ):
-            with directory.open_store() as store:
-                min_epoch = predecessor.epoch + (0 in store.list_snapshots())
+            with directory.open_store() as store:  # Adopted weights may be older than those of the old store.
+                min_epoch = predecessor.epoch + (0 in store.list_snapshots() and not predecessor.adoption)
             if _read_run_id(source) == predecessor.run_id and run.read_latest_epoch() >= min_epoch:
                 return source
     return None
