@@ -7,6 +7,10 @@ left no copy of the old epochs on a node that had announced its departure with t
 
 **Fix.** A leaver with fewer than 22 holders asks the other registered leavers every eight epochs. The checker counts a returned node after 12 epochs.
 
+A tester of this fix saw a leaver return in the middle of a round. The epochs that one holder had reported by then were never offered to the second.
+A round that began with fewer than two holders now starts again when that number rises.
+
 **Cost.** Up to eight empty queries per epoch while leavers wait.
 
-**Test.** `test_waiting_leavers_hand_over_to_a_leaver_that_restarts_and_stays` in `tests/sync/test_handover.py`, with and without the queries.
+**Tests.** `test_waiting_leavers_hand_over_to_a_leaver_that_restarts_and_stays` in `tests/sync/test_handover.py`, with and without the queries,
+and the next test there.

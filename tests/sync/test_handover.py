@@ -204,3 +204,22 @@ def test_public_leaver_hands_over_to_members_behind_nat_before_its_reachability_
     assert simulation.run_until(lambda: not leaver.is_running)
     events = (event for event in simulation.monitor.records.events if event.name == "handed_over")
     assert next(events).fields["holder_count"] == 2
+
+
+def test_epochs_with_one_holder_are_handed_over_again_if_a_leaver_returns_during_the_round(monkeypatch):
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    founders = simulation.hosts[:4]
+    staying, returning = admit_newcomers(monkeypatch, simulation, count=2)
+    with monkeypatch.context() as patch:  # The chain defers the departures.
+        patch.setattr(Membership, "leave_mesh", lambda self: None)
+        for host in (*founders, returning):
+            simulation.request_leave(host)
+        assert simulation.run_until(lambda: count_min_delta_holders(simulation, [staying], range(1, 17)))
+        assert not any(list_event_epochs(simulation, founder, "handed_over") for founder in founders)
+        simulation.restart_process(returning, "intact")
+        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + RETURN_NOTICE_EPOCHS + 1)
+    for founder in founders:
+        if not founder.process.core._sync.explain_handover_wait():
+            founder.process.core.membership.leave_mesh()
+    assert stop_hosts(simulation, founders)
+    assert count_min_delta_holders(simulation, [staying, returning]) == 2

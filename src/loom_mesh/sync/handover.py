@@ -91,6 +91,7 @@ class Handover:
         self._end_epoch, self._round_epochs = 0, MIN_ROUND_EPOCHS  # The rounds so far cover the epochs before it.
         self._verification_count = self._holder_count = 0
         self._is_searching = self._covers_latest_epochs = self.is_started = False
+        self._has_checked = False  # The current rounds may have released epochs to `_holder_count` holders.
         self._finalization_time = outbox.time()
         self.wait_reason: str | None = None
 
@@ -101,9 +102,8 @@ class Handover:
             self._recheck_leavers()
         is_provisional = self.is_started and self.wait_reason is None and self._holder_count < FINAL_HOLDER_COUNT
         if is_provisional and self._select_candidates()[1] > self._holder_count:
-            self._end_epoch = 0
             self._set_wait_reason(CHECK_REASON)
-            self._start_round()
+            self._restart_rounds()
 
     def start(self) -> None:
         if not self.is_started:
@@ -152,6 +152,10 @@ class Handover:
         staying = set(voters).intersection(state.registry).difference(map(state.find_node_id, leavers))
         return len(voters) - len(staying) >= compute_quorum(len(voters))
 
+    def _restart_rounds(self) -> None:
+        self._end_epoch, self._has_checked = 0, False
+        self._start_round()
+
     def _start_round(self) -> None:
         first_epoch, self._end_epoch, self._is_searching = self._end_epoch, self._get_end_epoch(), True
         epochs = EpochSet.from_range(range(first_epoch, self._end_epoch))
@@ -194,7 +198,10 @@ class Handover:
         if self._is_searching or self.wait_reason is None:
             return
         candidates, holder_count = self._select_candidates()
-        self._holder_count, timing = holder_count, self.local.timing
+        if self._has_checked and self._holder_count < min(holder_count, FINAL_HOLDER_COUNT):
+            self._restart_rounds()
+            return
+        self._holder_count, self._has_checked, timing = holder_count, True, self.local.timing
         self._pending -= _find_common_epochs(map(self._get_held_epochs, candidates), self._pending, holder_count)
         if self._pending:
             self._send_queries(candidates, holder_count)
