@@ -89,6 +89,8 @@ def describe_activity(status: NodeStatus) -> str:
             return "finished, but still lacks old epochs; keep the nodes that hold them running"
         case "finished":
             return "finished, and keeps serving the chain"
+        case "registering" if status.lacks_history:
+            return "registering; it still fetches old epochs, which can delay its admission and its first credit"
         case "registering":
             return "registering; it earns credit once the mesh has admitted it"
         case "syncing" if status.sync_target_epoch <= status.finalized_epoch:
