@@ -5,8 +5,10 @@ import random
 
 import pytest
 
+from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.network import congestion
 from loom_mesh.network.interface import Priority
+from loom_mesh.network.paths import MAX_WAIT_SECONDS
 from loom_mesh.network.rate_control import TIMER_SLACK_SECONDS
 
 FRAME_HEADER_BYTES = 28 + 14
@@ -78,3 +80,17 @@ def test_control_messages_build_no_long_queue_beyond_a_slow_uplink(network):
     for _ in range(50):
         sender.endpoint.send_message(receiver.peer, bytes(50), Priority.CONTROL)
     assert 0 < sender.endpoint.sent_bytes < 2 * 400
+
+
+def test_path_is_retried_after_its_waiting_messages_have_overflowed(network):
+    sender, receiver = network.add_node(PUBLIC, is_founder=True), network.add_node(PUBLIC, is_founder=True)
+    receiver.endpoint.close()
+    while True:
+        sender.endpoint.send_message(receiver.peer, bytes(3000), Priority.BULK)
+        if not sender.endpoint._paths.waiting_bytes:
+            break
+    network.advance_time(300)
+    sender.endpoint.send_message(receiver.peer, bytes(3000), Priority.BULK)
+    assert sender.endpoint._paths.waiting_bytes
+    network.advance_time(2 * MAX_WAIT_SECONDS)
+    assert not sender.endpoint._paths.waiting_bytes

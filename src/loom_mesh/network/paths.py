@@ -308,6 +308,7 @@ class PathManager:
 
     def release_messages(self, session: Session) -> None:
         if session not in self._waiting:
+            self._cancel_retry(session)  # An overflow can drop the message that has just started the timer.
             return
         blocked_messages: deque[tuple[float, OutboundMessage]] = deque()
         for expiry_time, message in self._take_waiting_messages(session):
@@ -405,10 +406,13 @@ class PathManager:
         self.sender.queue_message(message)
         return True
 
-    def _take_waiting_messages(self, session: Session) -> deque[tuple[float, OutboundMessage]]:
+    def _cancel_retry(self, session: Session) -> None:
         if session.path.retry_timer:
             session.path.retry_timer.cancel()
             session.path.retry_timer = None
+
+    def _take_waiting_messages(self, session: Session) -> deque[tuple[float, OutboundMessage]]:
+        self._cancel_retry(session)
         messages = self._waiting.pop(session)
         self.waiting_bytes -= sum(len(message.payload) + 1 for _, message in messages)
         return messages
