@@ -33,7 +33,7 @@ Times are those of the test bed, which runs at 12 times the true speed.
 | Merged updates | 99.2% | 99.6% |
 | Completed joins of new keys: median, slowest | 122 s, 326 s | 181 s, 434 s |
 | P1, P2, P4, P6 | Kept | Kept |
-| P3 | Kept: 2,677 updates | Not checked: the replay was stopped |
+| P3 | Kept: 2,677 updates | Kept: 2,690 updates |
 | P5 | **Broken** once, by 1.6% | **Broken** once, by 3.7% |
 
 Both excesses fell into the run's slowest epoch, which had [failed views](cap-campaign.md).
