@@ -120,6 +120,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [An audit missed a forged slice of gossip rounds](audit-misses-forged-slice.md)
 - [Audits were dropped on saturated cores](audits-on-saturated-cores.md)
 - [A voter that a paused mesh needed asked for its deltas every two minutes](backoff-in-a-pause.md)
+- [`doctor` and `admit` accepted a banned key](banned-key-admission.md)
 - [`loom watch` and the metrics were silent on a banned node](banned-node-looks-healthy.md)
 - [What still exceeds the traffic cap](cap-campaign.md)
 - [Servers refused downloads for most of a long epoch](catch-up-refused-in-long-epochs.md)
@@ -138,6 +139,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [`loom credits` omitted the credit that a migration granted](credits-before-first-block.md)
 - [A damaged snapshot closed a finished run](damaged-last-snapshot.md)
 - [One damaged record read as an empty chain](damaged-latest-epoch.md)
+- [An open dashboard hid a divergence from a newcomer](dashboard-hides-divergence.md)
 - [The dashboard mishandled pending requests](dashboard-pending-requests.md)
 - [A pass skipped and repeated training data](data-position.md)
 - [A dead public node stopped the training of four nodes](dead-relay-blocks-training.md)
@@ -168,7 +170,9 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A run that steering had ended early ignored its original `final_epoch`](ended-run-ignores-config.md)
 - [A returning node downloaded snapshots without end](endless-catch-up.md)
 - [Old entries were on fewer than f + 1 nodes](entry-holders.md)
+- [Two errors that did not name their cause](errors-without-a-cause.md)
 - [A node whose account had expired never caught up](expired-account-never-returns.md)
+- [`loom steer remove` could not name an expired account](expired-account-not-removable.md)
 - [The status of an expired account showed no credit](expired-account-status.md)
 - [The API omitted expired accounts](expired-credit-omitted.md)
 - [Each adoption doubled the time of verification](exponential-adoptions.md)
@@ -190,10 +194,13 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Nodes did not notice a second chain](fork-detection.md)
 - [A name could put a formula into the credit table](formula-after-semicolon.md)
 - [The only public founder could not hear its peers after losing its database](founder-without-peers.md)
+- [A node that was stopped on a full disk lost credit](full-disk-loses-results.md)
 - [One start with a clock past 2106 prevented every restart](future-clock.md)
 - [A restart in a halted run ended the divergence alarm](halted-restart-alarm.md)
 - [A custody query stopped an honest node](handover-of-missing-initial-weights.md)
 - [Leavers kept the latest epochs to themselves](handover-without-voters.md)
+- [A closed terminal killed a paused node](hangup-during-pause.md)
+- [A whole input file was held out without a notice](held-out-files.md)
 - [Control messages queued for seconds in the router of a slow uplink](hidden-uplink-queue.md)
 - [A hostile server used up the slow epochs that an honest one needed](hostile-slowdown.md)
 - [An import dropped a trained output layer](import-drops-output-layer.md)
@@ -221,15 +228,20 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A late follower forgot its live peers](late-follower-forgets-peers.md)
 - [Late founders trained on checkpoint 0](late-founders.md)
 - [A late joiner's directory was called corrupt](late-joiner-operator-commands.md)
+- [Each request for credit verified all late proofs](late-proofs-verified-per-request.md)
 - [Returning nodes repeated a round that the others had ended](late-view-timers.md)
 - [A leaver forfeited its last tasks](leaver-forfeits-credit.md)
+- [`invite` and `verify` were silent for minutes](light-client-stride.md)
 - [A local copy hid a steered mixture component](local-copy-hides-component.md)
+- [`prepare` skipped a corpus whose first record was long](long-first-record.md)
 - [A long mirror outage stopped nodes, and a slow mirror was never left](long-mirror-outage.md)
 - [Long Parquet rows exceeded the memory bound](long-parquet-rows.md)
 - [Long tasks behind NAT stalled the mesh](long-task-stalls.md)
 - [A request for an epoch that no node holds never got status 503](lost-epoch-stays-busy.md)
 - [Most peers ignored a returning node for ten minutes](lost-introduction.md)
+- [Each lost segment delays every join](lost-segments-delay-joins.md)
 - [A malformed HTTP response ended nodes](malformed-mirror-response.md)
+- [The status counted a merged update as omitted](merged-share-without-commitment.md)
 - [A migration accepted an altered member file](migration-altered-member.md)
 - [`migrate --config` damaged the model](migration-config.md)
 - [A migration discarded audits without an alarm](migration-discards-audits.md)
@@ -246,6 +258,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A brief mirror error ended a verification](mirror-error-ends-verification.md)
 - [A mirror's failure ended or stalled nodes](mirror-failures.md)
 - [A mirror outage gave status 500](mirror-outage-status-500.md)
+- [A true successor was called none](missed-released-migrations.md)
+- [An unregistered peer could not give the address of the only public node](missing-address-record.md)
 - [A partly merged update had no commitment](missing-commitments.md)
 - [A mistyped key was removed](mistyped-removal.md)
 - [The divergence alarm compared with an assumed loss](monitor-divergence-baseline.md)
@@ -258,6 +272,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A falling MTU was never detected](mtu-decrease.md)
 - [A successor with new founders never finalized](new-founder-without-log.md)
 - [A newcomer could not replace the last public node](newcomer-replaces-public-node.md)
+- [A newcomer was told that it had lost its vote log](newcomer-told-of-lost-log.md)
 - [A block omitted the only group while nodes joined](newcomers-miss-views.md)
 - [Old weights took a whole thread](old-weights-thread-share.md)
 - [Operator commands trusted any directory's first entry](operator-commands-trust-skips.md)
@@ -268,6 +283,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [The pace followed a much larger task only after 22 epochs](pace-after-larger-task.md)
 - [Empty first epochs set a pace at which long tasks could not start](pace-of-empty-epochs.md)
 - [A skipped record was stored in part](partly-skipped-record.md)
+- [A path was not retried after its buffer had overflowed](path-retry-after-overflow.md)
 - [Long tasks closed the paths that each epoch needs](paths-in-long-tasks.md)
 - [The first upgraded node of a successor run ignored `--hours`](pause-awaits-updated-peer.md)
 - [A pause used up the run](pause-consumes-run.md)
@@ -287,6 +303,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Members behind symmetric NATs could not use a public newcomer](relayed-members.md)
 - [Path requests, and the denial of service that remains](remaining-denial-of-service.md)
 - [`loom steer remove` dropped the open credit of the removed node](removal-drops-open-credit.md)
+- [A command failed while its directory's node voted](renamed-marker-race.md)
 - [Polls filled the window after a pause](repeated-poll-rounds.md)
 - [One requester drew the same slice without limit](repeated-slice-requests.md)
 - [Repeated votes filled the windows of failing epochs](repeated-votes.md)
@@ -295,17 +312,24 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Replacing every node, and a newcomer that could not find its only live peer](replacing-every-node.md)
 - [A restarted node accepted replays](replays-after-restart.md)
 - [Replays stopped after a restart of all nodes](replays-await-evidence.md)
+- [A request during a clean stop got status 500](request-during-stop.md)
 - [After a restart, the status denied computed tasks](restart-denies-tasks.md)
 - [A restart recomputed the whole chain](restart-recomputes-chain.md)
 - [Frequent restarts kept a round from ending](restarts-reset-rounds.md)
+- [A restored directory answered for the latest epoch](restored-directory-as-source.md)
+- [A restored directory hid the retired run that it had downloaded](restored-directory-hid-retired-run.md)
 - [A restored founder finalized a second chain](restored-founder-fork.md)
+- [A restored node's dashboard never showed the epochs that it had fetched](restored-loss-curve.md)
 - [A failed proposal could serve as a base](retained-proposed-tip.md)
 - [A retired key regained control](retired-key-schedule.md)
 - [The routes of a retired run ignored unknown parameters](retired-routes-ignore-parameters.md)
 - [Churn lost the epochs of a retired run](retired-run-custody.md)
 - [A retired run with large parts was not copied](retired-run-large-parts.md)
+- [Nodes disagreed on the credit of a retired run](retired-run-late-proofs.md)
 - [A long retired run of 0.1.0 was not copied](retired-run-long-ledger.md)
 - [A migration lost pruned checkpoints](retired-run-pruned-deltas.md)
+- [Each retired run had its own quarter of a thread](retired-runs-time-share.md)
+- [Leavers ignored a leaver that had returned](returned-leaver.md)
 - [A revoked key kept receiving checkpoints](revoked-key-keeps-access.md)
 - [Full windows failed the views that would have ended them](room-for-repairs.md)
 - [A run finished before its adoption](run-end-discards-adoption.md)
@@ -323,7 +347,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One signal aborted a scheduled departure](signal-aborts-scheduled-departure.md)
 - [A skip discarded an intact vote log or nonce](skip-discards-vote-log.md)
 - [Corpus files were skipped, and other files stopped the command](skipped-corpus-files.md)
-- [The test of slow nodes was replaced](slow-node-test.md)
+- [Slow nodes can lengthen epochs by over 15%](slow-node-test.md)
 - [A leaver of three nodes forfeited its last credit](small-mesh-leaver-credit.md)
 - [With one public node, most NATs counted as symmetric](sole-helper-misclassifies-nats.md)
 - [A serving limit starved a node with one server](sole-server-limit.md)
@@ -331,6 +355,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A frozen tip was served as `latest`](stale-latest.md)
 - [A backup from before a migration forked the successor](stale-store-marker.md)
 - [Requests for old weights could starve the replay of a delta](starved-delta-replay.md)
+- [Newcomers that never caught up](starved-downloads.md)
 - [Figures contradicted the node's state](status-contradictory-figures.md)
 - [The status misreported mirror outages](status-data-errors.md)
 - [The status denied tasks whose results were lost](status-denies-lost-results.md)
@@ -349,13 +374,16 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A disk error cancelled a stop](store-error-cancels-stop.md)
 - [A stored `--training-data` hid the run's own data](stored-data-location.md)
 - [A node without weights reported no stall](stuck-download-is-no-stall.md)
+- [A node that could not apply one block never got past it](stuck-tip.md)
 - [A node that opened a port could not resume the run](substitute-relays.md)
 - [A lock did not spread through substitute relays](substitutes-miss-locks.md)
 - [A successor forgot the state of its run](successor-drops-state.md)
 - [Steered data kept a dead location in a successor](successor-keeps-data-location.md)
 - [A successor ignored a linked store](successor-linked-store.md)
 - [A successor's founders never got its weights](successor-weights-on-a-volunteer.md)
+- [A survivor that was catching up could not migrate](survivor-behind-its-ledger.md)
 - [A suspension blocked old epochs](suspension-spends-time-budget.md)
+- [`loom watch` made TensorBoard drop its earlier points](tensorboard-drops-points.md)
 - [One ticket replaced another](ticket-overwritten.md)
 - [Epoch 0 of a successor ignored the trusted checkpoint](trusted-checkpoint-at-epoch-zero.md)
 - [Unavailable data was reported as an invalid chain](unavailable-reported-as-invalid.md)
@@ -368,7 +396,10 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Unreadable data stopped an auditor for good](unreadable-data-stops-audits.md)
 - [Errors printed passwords and terminal escapes](unsanitized-errors.md)
 - [Outputs were not synced, and a killed command blocked its repetition](unsynced-outputs.md)
+- [A restarted public node left without a handover](untested-leaver.md)
+- [The owner of an unused ticket was sent in a circle](unused-ticket-advice.md)
 - [The upgrade banned an honest node of 0.2.0](upgrade-bans-outdated-node.md)
+- [A node that an upgrade deregisters loses its open credit](upgrade-drops-open-credit.md)
 - [A data directory accepted UTF-16 files](utf-16-directory.md)
 - [Views failed in epochs without a task](views-fail-without-tasks.md)
 - [A crash could lose both the vote log and the nonce](vote-log-write-order.md)

@@ -107,6 +107,16 @@ def test_migration_credits_a_task_without_a_commitment_once_and_only_to_present_
     assert_proof_credits_once(chain, chain.keys[1].public_key, results)
 
 
+def test_migration_credits_no_unprovable_task_after_an_unnoticed_crash(create_chain, request):
+    chain, _, _ = start_chain(create_chain)
+    chain.state = replace(chain.state, merged_results={})  # No commitment has reached the chain.
+    migrate_chain(chain)  # Node 1 has crashed after `TASK_COUNT` tasks, and no block holds its first miss yet.
+    credit = get_credit(chain.state, chain.keys[1].public_key)
+    reason = "without a commitment, the chain is the same whether a member has run a task or not"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert credit <= TASK_COUNT
+
+
 def test_migration_just_after_the_upgrade_keeps_an_absent_members_tasks_of_protocol_1(create_chain, monkeypatch):
     monkeypatch.setitem(INITIAL_UPGRADES, create_chain(6).genesis.version, INITIAL_UPGRADES[3])
     chain = create_chain(6, group_count=1)
