@@ -19,3 +19,6 @@ Repair still waits for the tip, which no longer depends on it.
 waits 16 epochs for each factor of four by which a snapshot exceeds a delta.
 
 **Tests.** `tests/sync/test_stuck_tip.py`.
+
+A further tester found that a restart skipped this check, and that the status did not name the mirror meanwhile. An unregistered node now checks at
+each start, and shows the error. The test is `test_newcomer_that_needs_no_data_to_follow_names_the_mirror_and_does_not_join`.

@@ -14,5 +14,5 @@ because an earlier one would undo credit, bans and changes of keys. A node with 
 blocks up to 263 and weights of 260 migrated, and its successor trained and verified.
 
 A tester of this fix found that a member with all weights, after following such a successor, kept the older weights when it replaced that
-successor. `migrate` now returns to the old store whenever an unstarted successor has adopted weights. The test is
-`test_follower_with_later_weights_replaces_the_successor_of_a_lagging_survivor`, and the tester's script passed twice on real processes.
+successor. A first fix returned to the old store after any adoption. The next tester showed that this discarded downloaded weights which were later than
+the old store's. `migrate` now compares the epochs of the weights. The two `test_follower_*` tests in the same file show both cases.

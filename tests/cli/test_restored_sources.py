@@ -142,6 +142,19 @@ def test_follower_with_later_weights_replaces_the_successor_of_a_lagging_survivo
     np.testing.assert_equal(dict(weights), dict(chain.learner.get_weights(chain.tip.checkpoint)))
 
 
+def test_follower_keeps_adopted_weights_that_are_later_than_those_of_its_old_store(run_loom, create_stored_chain):
+    chain = create_stored_chain(era_epochs=64, snapshot_interval_epochs=4)
+    directory = create_catching_up_directory(chain, 5)
+    assert run_loom(f"{MIGRATE} ada --members 0.json --discard-later-epochs").exit_status == 0
+    with directory.find_predecessor().open_store() as store:  # As if it had downloaded the successor's weights.
+        store.delete_blobs(list_part_digests(chain.archive.read_entry(5).manifest))
+    write_json(Path("1.json"), chain.genesis.members[1])
+    assert (result := run_loom(f"{MIGRATE} ada --members 0.json 1.json")).exit_status == 0, result.stderr
+    with open_stored_run(directory) as archive:
+        weights = chain.learner.get_weights(archive.read_snapshot(chain.learner, 0).checkpoint)
+    np.testing.assert_equal(dict(weights), dict(chain.learner.get_weights(chain.tips[5].checkpoint)))
+
+
 def test_survivor_without_trained_weights_does_not_migrate(run_loom, create_stored_chain):
     create_catching_up_directory(create_stored_chain(era_epochs=64), 0)
     result = run_loom(f"{MIGRATE} ada --members 0.json --discard-later-epochs")

@@ -164,3 +164,27 @@ def test_newcomer_joins_after_a_snapshot_only_once_it_can_read_the_training_data
     assert get_tip_epoch(newcomer) >= 12 and len(simulation.monitor.latest_state.registry) == 2
     newcomer.is_mirror_down = False
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(40))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_newcomer_that_needs_no_data_to_follow_names_the_mirror_and_does_not_join(monkeypatch, is_restarted):
+    def prefetch_batches(*arguments):
+        if simulation.learner.cost.is_mirror_down:
+            raise DataUnavailableError("status 500", retry_after_seconds=5)
+
+    run = RunConfig(mesh=replace(SMALL_MESH, snapshot_interval_epochs=2))
+    simulation = Simulation(create_small_config(node_count=2, run=run, checkpoint_bytes=3000, training_seconds=5))
+    assert simulation.run_to_epoch(12)
+    newcomer = simulation.admit_host()
+    newcomer.is_mirror_down = True
+    monkeypatch.setattr(simulation.learner, "prefetch_batches", prefetch_batches)  # Blocks need none, as in a pause.
+    assert simulation.run_to_epoch(21)
+    if is_restarted:
+        monkeypatch.setattr("loom_mesh.sync.weights.WeightSync._select_base", lambda *arguments: None)  # No snapshot.
+        simulation.restart_process(newcomer, "intact")
+    assert simulation.run_to_epoch(40)
+    assert get_tip_epoch(newcomer) >= 38 and len(simulation.monitor.latest_state.registry) == 2
+    assert newcomer.process.core.get_status().data_error == "status 500"
+    newcomer.is_mirror_down = False
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) == 3)
+    assert newcomer.process.core.get_status().data_error is None

@@ -16,6 +16,7 @@ from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.checkpoints import Tip, compute_weights_root
 from loom_mesh.chain.genesis import Genesis, Predecessor
 from loom_mesh.chain.records import AdoptWeights
+from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.files import read_json, write_json
@@ -120,7 +121,7 @@ def _list_continuable_runs(directory: DataDirectory) -> list[DataDirectory]:
     return runs
 
 
-def _find_better_predecessor(directory: DataDirectory) -> DataDirectory | None:
+def _find_better_predecessor(directory: DataDirectory, arguments: argparse.Namespace) -> DataDirectory | None:
     """Return the run that the current one continues, if its store holds more than the current one's.
 
     A successor of it replaces the current run, whose exports then lose their validity.
@@ -130,15 +131,31 @@ def _find_better_predecessor(directory: DataDirectory) -> DataDirectory | None:
             contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
             open_stored_run(source, (predecessor.epoch, predecessor.block_hash)) as run,
         ):
-            with directory.open_store() as store:  # Adopted weights may be older than those of the old store.
-                min_epoch = predecessor.epoch + (0 in store.list_snapshots() and not predecessor.adoption)
-            if _read_run_id(source) == predecessor.run_id and run.read_latest_epoch() >= min_epoch:
+            with directory.open_store() as store:
+                min_epoch = predecessor.epoch + (0 in store.list_snapshots())
+            if _read_run_id(source) == predecessor.run_id and (
+                run.read_latest_epoch() >= min_epoch or _has_discarded_weights(run, predecessor, arguments)
+            ):
                 return source
     return None
 
 
+def _has_discarded_weights(run: Archive | ReleasedRun, predecessor: Predecessor, arguments: argparse.Namespace) -> bool:
+    """Return whether `run` has later weights than those which a survivor adopted for lack of deltas."""
+    if not (adoption := predecessor.adoption) or isinstance(run, ReleasedRun):
+        return False
+    if find_upcoming_adoption(load_verified_state(run, predecessor.epoch)) == adoption:
+        return False
+    return _read_weights_epoch(run, arguments) > adoption.source_epoch
+
+
+def _read_weights_epoch(run: Archive, arguments: argparse.Namespace) -> int:
+    learner = create_learner(run.rules.genesis.config, arguments.training_data, arguments.device)
+    return run.read_latest_tip(learner).state.epoch
+
+
 def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -> None:
-    source = directory if has_run_started(directory) else _find_better_predecessor(directory) or directory
+    source = directory if has_run_started(directory) else _find_better_predecessor(directory, arguments) or directory
     replaced = None if source is directory else read_genesis(directory)
     with open_stored_run(source, arguments.trusted_checkpoint) as run:
         successor = derive_genesis(run, arguments, replaced)
@@ -203,9 +220,7 @@ def _load_other_checkpoint(
     cause = f"{arguments.data_directory} has the blocks up to epoch {predecessor.epoch}, but"
     advice = "Let this node catch up, or migrate another node first"
     try:
-        epoch = run.read_latest_tip(
-            create_learner(genesis.config, arguments.training_data, arguments.device)
-        ).state.epoch
+        epoch = _read_weights_epoch(run, arguments)
     except ChainError:
         raise ValueError(f"{cause} no weights ({error}). {advice}") from None
     if epoch >= predecessor.epoch:

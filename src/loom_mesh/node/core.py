@@ -48,6 +48,7 @@ from loom_mesh.consensus.service import ConsensusService
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
 from loom_mesh.exchange.service import Exchange, is_exchange_message
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint, Update, count_checkpoint_bytes
 from loom_mesh.membership.banned_senders import BannedSenderFilter
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
@@ -197,6 +198,7 @@ class NodeCore:
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self._assembler: BlockAssembler | None = None
         self._is_finalizing = self._is_leaving = self._is_checking_data = False
+        self._data_check_error: str | None = None
 
     @property
     def local(self) -> LocalState:
@@ -210,6 +212,8 @@ class NodeCore:
         self._sync.start()
         if epoch := self.tip.state.epoch:
             self.consensus.handle_finalization(self.local, self.archive.read_entry(epoch).certificate)
+            if not self._is_voter():  # Its previous process may have ended during this check.
+                self._check_training_data(self.tip)
         if self.ledger.tip_epoch >= 0:
             self._trainer.add_tip(self.local, self.tip)
             self._start_next_epoch()
@@ -262,7 +266,7 @@ class NodeCore:
         is_training = self._trainer.is_training(self.tip.state.assignments[-1].epoch) or self._trainer.is_replaying
         idle_seconds = self.outbox.time() - self._finalization_time
         is_current = self._poller.is_tip_current() and not self._rollback_check.is_running
-        data_error = self._runner.get_data_error()
+        data_error = self._runner.get_data_error() or (None if self._is_voter() else self._data_check_error)
         self._reporter.missing_adoption = self._assembler.missing_adoption if self._assembler else None
         status = self._reporter.build_status(
             self.consensus.instance, is_training, idle_seconds, self.exchange.payload_bytes, is_current, data_error
@@ -702,13 +706,19 @@ class NodeCore:
     def _check_training_data(self, tip: Tip) -> None:
         """A snapshot brings even a node that can apply no block to the latest epoch, where its join can halt a run."""
 
-        def end_check(_: None) -> None:
-            self._is_checking_data = False
+        def read_batches() -> None:
+            try:
+                self.environment.learner.prefetch_batches(tip.checkpoint, tip.state.assignments[0].settings)
+            except (DataError, DataUnavailableError) as error:
+                self._data_check_error = str(error)
+                raise
 
-        if not self._is_checking_data:  # The job runs again until it has read the batches that blocks need.
-            self._is_checking_data, learner = True, self.environment.learner
-            job = functools.partial(learner.prefetch_batches, tip.checkpoint, tip.state.assignments[0].settings)
-            self.outbox.submit_job(JobQueue.DATA, job, end_check)
+        def end_check(_: None) -> None:
+            self._is_checking_data, self._data_check_error = False, None
+
+        if not (self._is_checking_data or tip.state.is_finished):
+            self._is_checking_data = True  # The job runs again until it has read the batches that blocks need.
+            self.outbox.submit_job(JobQueue.DATA, read_batches, end_check)
 
     def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
         transport, epoch, now = self.transport, tip.state.epoch, self.outbox.time()
