@@ -328,6 +328,6 @@ def test_node_that_an_upgrade_deregisters_proves_its_last_tasks_after_their_peri
     append_blocks(chain, 30)
     assert chain.state.has_protocol_2 and chain.state.absentees[hash_public_key(chain.keys[0].public_key)].tasks
     credit = chain.append_block(*(create_proof(chain, 0, epoch) for epoch in range(1, state.epoch + 1))).credits[0]
-    reason = "a commitment of protocol 1 covers no key, and the periods that a claim needs have expired"
+    reason = "a commitment of protocol 1 covers no key, and without a receipt the period has none either"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert credit == state.epoch

@@ -73,7 +73,7 @@ def _archive_tasks(run_id: bytes, state: ChainState, tasks: Iterable[Task]) -> C
     for (key_hash, group), items in itertools.groupby(sorted(set(tasks), reverse=True), key=lambda task: task[:2]):
         first_epoch = state.epoch + 1
         for _, _, epoch in items:
-            if result := state.merged_results.get((group, epoch)):
+            if (result := state.merged_results.get((group, epoch))) and not result.awaits_period_key:
                 first_epoch = result.first_epoch
                 commitments[group, first_epoch][epoch - first_epoch] = result.commitment
             if first_epoch <= epoch:

@@ -5,7 +5,7 @@ whoever signs under that key has therefore run every task of the period. See jou
 """
 
 import math
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Literal
 
 from msgspec.structs import replace
@@ -49,14 +49,23 @@ def count_credit_delay_epochs(assignment: Assignment) -> int:
     return count_period_epochs(assignment) + claim_epoch_count + RECEIPT_DELAY_EPOCHS
 
 
+def _is_closed_by_upgrade(state: ChainState, assignment: Assignment, period: CreditPeriod) -> bool:
+    """A node of release 0.2.0 exits at the upgrade, and could not derive the secret of a period that grew after it."""
+    if state.has_protocol_2 and not assignment.settings.has_protocol_2:
+        return True
+    result = state.merged_results.get((period.group, period.last_epoch))
+    return result is not None and result.awaits_period_key
+
+
 def advance_periods(
-    periods: tuple[CreditPeriod, ...], assignment: Assignment, merged_groups: Container[int], has_protocol_2: bool
+    state: ChainState, assignment: Assignment, merged_groups: Container[int]
 ) -> tuple[CreditPeriod, ...]:
     """Add the epoch of `assignment` to the period of each merged group, and delete expired periods.
 
     A merged sketch proves that its attesters ran the earlier tasks of its residual, so omitted ones earn credit too.
     """
     epoch, era, epoch_count = assignment.epoch, assignment.era, count_period_epochs(assignment)
+    periods, has_protocol_2 = state.credit_periods, state.has_protocol_2
     kept = {
         (item.group, item.first_epoch): item for item in periods if locate_attempt(item, epoch)[0] < MAX_ATTEMPT_COUNT
     }
@@ -66,7 +75,7 @@ def advance_periods(
             continue
         first_epoch = max(start_epoch, epoch - MAX_OMITTED_EPOCHS)
         if (previous := latest.get(group)) and previous.first_epoch >= start_epoch:
-            is_open = epoch <= previous.claim_epoch
+            is_open = epoch <= previous.claim_epoch and not _is_closed_by_upgrade(state, assignment, previous)
             first_epoch = previous.first_epoch if is_open else max(first_epoch, previous.last_epoch + 1)
         members, claim_epoch = assignment.groups[group], epoch + (group - epoch) % epoch_count
         attester_count = len(era.get_attesters(group))
@@ -86,9 +95,13 @@ def is_settled(period: CreditPeriod, epoch: int, has_protocol_2: bool) -> bool:
     return set(period.credited) == {period.epoch_mask} or (bool(period.key) and is_overdue)
 
 
+def hash_period_results(change_hashes: Mapping[int, bytes], epochs: Iterable[int]) -> bytes:
+    return hash_values("period", [(epoch, change_hashes[epoch]) for epoch in epochs])
+
+
 def derive_period_secret(period: CreditPeriod, change_hashes: Mapping[int, bytes], epoch_mask: int) -> bytes:
     """Hash the results of the epochs of `period` that `epoch_mask` selects. `change_hashes` is by epoch."""
-    return hash_values("period", [(epoch, change_hashes[epoch]) for epoch in select_members(epoch_mask, period.epochs)])
+    return hash_period_results(change_hashes, select_members(epoch_mask, period.epochs))
 
 
 def get_period_topic(period: CreditPeriod) -> Topic:

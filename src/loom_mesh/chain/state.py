@@ -238,7 +238,11 @@ class CreditPeriod(Record, frozen=True):
 
 class MergedResult(NamedTuple):
     first_epoch: int  # The first task that affects the update's `change_hash`.
-    commitment: Commitment
+    commitment: Commitment  # For the last task of a period of protocol 1, it covers the period's key instead.
+
+    @property
+    def awaits_period_key(self) -> bool:
+        return not self.commitment
 
 
 class RetainedTask(NamedTuple):

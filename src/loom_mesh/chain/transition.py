@@ -213,7 +213,7 @@ class ChainRules:
         commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))
-        periods = advance_periods(state.credit_periods, merged.assignment, merged_groups, state.has_protocol_2)
+        periods = advance_periods(state, merged.assignment, merged_groups)
         if state.has_protocol_2:
             state = replace(state, absentees=advance_absentees(parent, state, periods))
             state = archive_displaced_absentees(self.genesis.run_id, void_tasks_of_offenders(parent, state))

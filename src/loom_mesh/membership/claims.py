@@ -13,6 +13,7 @@ from loom_mesh.chain.credit import (
     count_claim_epochs,
     derive_period_secret,
     get_period_topic,
+    hash_period_results,
     locate_attempt,
 )
 from loom_mesh.chain.reachability import is_public
@@ -29,6 +30,14 @@ COLLECTOR_COUNT = 2
 class TaskResult(NamedTuple):
     group: int
     change_hash: bytes
+
+
+def iterate_proof_secrets(results: Mapping[int, TaskResult], first_epoch: int, epoch: int) -> Iterator[bytes]:
+    """Yield the change hash of `epoch`, then the secret of a period of protocol 1 from `first_epoch` to `epoch`."""
+    yield results[epoch].change_hash
+    epochs = range(first_epoch, epoch + 1)
+    if all(item in results for item in epochs):
+        yield hash_period_results({item: results[item].change_hash for item in epochs}, epochs)
 
 
 @dataclass

@@ -14,7 +14,7 @@ from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
-from loom_mesh.membership.claims import TaskResult
+from loom_mesh.membership.claims import TaskResult, iterate_proof_secrets
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import LATE_DIGEST_BYTES, MAX_REPORTED_PROOF_COUNT, LateProofReport
@@ -56,8 +56,13 @@ def iterate_late_proofs(state: ChainState, public_key: bytes, results: ResultsBy
     key_hash, results = hash_public_key(public_key), {key[:RUN_PREFIX_BYTES]: item for key, item in results.items()}
     for tasks, epochs in iterate_owned_tasks(state, key_hash):
         run_results = results.get(tasks.run_prefix, {})
-        for epoch in filter(run_results.__contains__, reversed(epochs)):
-            if opens_archived_task(proof := create_late_proof(key_hash, epoch, run_results[epoch]), tasks):
+        proofs = (
+            create_late_proof(key_hash, epoch, TaskResult(run_results[epoch].group, secret))
+            for epoch in filter(run_results.__contains__, reversed(epochs))
+            for secret in iterate_proof_secrets(run_results, tasks.first_epoch, epoch)
+        )
+        for proof in proofs:
+            if opens_archived_task(proof, tasks):
                 yield proof
                 break
 
