@@ -9,7 +9,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](delta-holders.md) up to 1,000 nodes |
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](handover-without-voters.md) |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](sequential-restores.md) |
-| A node of 0.2.0 loses open credit at the upgrade | `chain/test_archived_credit.py` | [Was not tried](upgrade-drops-open-credit.md) |
+| A node of 0.2.0 loses credit without a receipt at the upgrade | `chain/test_archived_credit.py` | [Has no proof](upgrade-drops-open-credit.md) |
 | An audit misses a forged slice late in an era | `audit/test_audit_replay.py` | [Failed twice](audit-misses-forged-slice.md) |
 | A migration credits unprovable tasks that were never run | `chain/test_archived_credit.py` | [Would lose other credit](migration-open-credit.md) |
 | A stolen secret; denial of service by members | `network/test_invalid_traffic.py`, `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](remaining-denial-of-service.md) |
@@ -24,6 +24,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](credit-delay.md) |
 | Runs and keys of 0.2.0 | `cli/test_protocol_1_run.py`, `learning/test_learner.py`, `cli/test_new_founders.py`, `sync/test_retired_runs.py` | Would change frozen rules, fork, or risk the only copy |
 | The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py` | [Is open](cap-campaign.md) |
+| A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](starved-downloads.md) |
 
 Of 96 new campaign seeds at an intermediate commit, none stalled, and eleven exceeded the cap, six of them in `home_long_tasks`.
 Both real runs of `benchmark-16.toml` exceeded it once, by 1.6% and 3.7%. Several tests of the cap pass or fail by under 4 kB, so any change of
@@ -42,6 +43,12 @@ the protocol can flip them. Seed 49 of the uneven links with joiners passes sinc
 
 ## Leads
 
+- A record of 98,026 client requests at ac66c1e could observe 111 of 117 promises. Its checker flagged ten:
+  - Seven are in the table above: the fork of disk snapshots, deltas after restores that ignored `History`, late credit, and two of four stopping.
+  - A node that was killed 26 ms after a task lost that credit, probably before the result was on its disk.
+  - One node of five did not serve two of 16 sampled checkpoints of a twice migrated run in time. No answer was wrong.
+  - Four nodes sent two mirrors 67 requests during `Retry-After`, where the checker allows 64. This was not traced.
+  - Two probes failed in their own code, one because `loom watch` now writes subdirectories. Several runs of `loom verify URL` timed out on the loaded machine.
 - The cap limits a handover in bytes per epoch: seven founders need about 250 epochs to hand 900 to three newcomers (extrapolated).
 - Members behind symmetric NATs needed up to 190 epochs to join `benchmark-16.toml`.
 - `loom verify URL` takes minutes on saturated cores, and so does `loom invite` without a trusted checkpoint at a newcomer's URL. There,
@@ -51,6 +58,7 @@ the protocol can flip them. Seed 49 of the uneven links with joiners passes sinc
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
 - `loom replay` refuses omitted updates that can earn credit.
 - An audit of gossip slices holds every group's residual in memory. Expired accounts, archived tasks and relays' reply paths grow with each key.
+- A terminal that was closed one second into a start gave exit status 1, once.
 - A removed key's later offence is not recorded. A node that was stopped before its ban passes `doctor`.
 - A directory that is behind, and records no later epoch, answers as of its last stored one.
 - `keygen --advertise` accepts the broadcast address. `loom node` can repeat a line about missing credit.

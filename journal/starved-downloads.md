@@ -14,7 +14,8 @@ A tester of these fixes found a fourth case: under the small cap, a newcomer beh
 14 requests per epoch from one peer and dropped the rest, and a delta has six parts. While a server has the new quota, each chunk that it sends to such a peer
 pays for the next request. That catch-up takes under 100 epochs instead of about 200.
 
-**Cost.** The quotas take room from failed views. Under the small cap, one window of a failed view exceeded it by 7%. A sole founder that admits 8 or
+**Cost.** The quotas take room from failed views. Under the small cap, one window of a failed view exceeded it by 7%, which is a strict expected
+failure. On real processes and saturated cores, a tester saw up to 35% in three of three runs, and none without the newcomer. A sole founder that admits 8 or
 16 newcomers at once has a few long epochs, of up to 83 s, which exceed the cap as [other failed rounds](cap-campaign.md) do.
 
 ## Open: a slow downlink

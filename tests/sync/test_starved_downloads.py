@@ -46,16 +46,30 @@ def test_servers_that_their_budgets_limit_serve_twelve_newcomers_in_turn():
     assert reaches_registry_size(simulation, 5, last_epoch=170)
 
 
-def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_chunk():
+@pytest.fixture(scope="module")
+def small_cap_simulation():
+    """Its last host has joined, and has fetched its history."""
     run = RunConfig(model=SMALL_CAP_MODEL, mesh=MeshConfig(uplink_bits_per_second=200_000, snapshot_interval_epochs=8))
     simulation = start_mesh(run, node_count=4, epoch=50, checkpoint_bytes=40_000)
     assert simulation.genesis.plan.traffic_cap_bytes < 22_000
     newcomer = simulation.admit_host()
     assert reaches_registry_size(simulation, 5, last_epoch=150)
-    assert list_event_epochs(simulation, newcomer, "skipped")
     assert simulation.run_until(lambda: not newcomer.process.core.get_status().lacks_history)
+    return simulation
+
+
+def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_chunk(small_cap_simulation):
+    simulation, records = small_cap_simulation, small_cap_simulation.monitor.records
+    assert list_event_epochs(simulation, newcomer := simulation.hosts[-1], "skipped")
     assert all(has_delta(simulation, newcomer, epoch) for epoch in range(1, 51))
-    assert {item.invariant for item in simulation.monitor.records.violations} <= {"traffic"}  # Failed views exceed it.
+    assert [item.invariant for item in records.violations] in ([], ["traffic"])
+    assert records.worst_window.window.charged_bytes < 1.1 * simulation.genesis.plan.traffic_cap_bytes
+
+
+def test_serving_a_newcomer_keeps_a_small_cap(small_cap_simulation, request):
+    reason = "P5: the quota for serving takes the room of a failed view"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert not small_cap_simulation.monitor.records.violations
 
 
 def test_newcomer_behind_a_symmetric_nat_outruns_the_chain_under_a_small_cap():
