@@ -22,6 +22,9 @@ protocol 1 gets its own. A run that starts under protocol 2 has no such entry.
 **Result.** On seven real processes, a node of 0.2.0 ran 40 tasks and returned upgraded over 50 epochs later. It had credit 37 without the fix, and 40 with it.
 With 36 simulated nodes in three groups and periods of three epochs, a node that stopped at the upgrade had 13 for 17 tasks without it, and 17 with it.
 
+A tester of the fix found in a chain test that a keyed period hid an earlier one without a receipt from the archive, although a later result of
+protocol 2 could prove it. The archive now takes the nearest later result that covers a task.
+
 **Open.** These tasks of protocol 1 still have no proof:
 
 - those of a period that expired before the upgrade, because the states of protocol 1 are fixed;

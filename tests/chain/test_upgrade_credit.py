@@ -6,10 +6,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.archived_credit import iterate_owned_tasks
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
 from loom_mesh.chain.credit import derive_period_secret, locate_attempt
 from loom_mesh.chain.genesis import INITIAL_UPGRADES
-from loom_mesh.chain.records import Upgrade
+from loom_mesh.chain.records import Upgrade, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.learning.interface import Update
 from loom_mesh.membership.claims import TaskResult
@@ -20,12 +21,13 @@ from tests.chain.test_credit_and_bans import create_receipt
 from tests.chain.test_successor import migrate_chain, steer_chain
 
 
-def append_credited_blocks(chain, count, absent=(0,)):
-    """Each due period gets a receipt that credits all members except `absent`."""
+def append_credited_blocks(chain, count, absent=(0,), omitted_epoch=None):
+    """Each due period but that of `omitted_epoch` gets a receipt that credits all members except `absent`."""
     for _ in range(count):
         receipts = []
         for period in chain.state.credit_periods:
-            if not period.key and locate_attempt(period, chain.state.epoch)[0] >= 0:
+            is_due = not period.key and locate_attempt(period, chain.state.epoch)[0] >= 0
+            if is_due and omitted_epoch not in period.epochs:
                 hashes = {epoch: chain.get_change_hash(epoch, period.group) for epoch in period.epochs}
                 mask = sum(1 << index for index, node_id in enumerate(period.members) if node_id not in absent)
                 secret = derive_period_secret(period, hashes, period.epoch_mask)
@@ -116,3 +118,14 @@ def test_deregistered_node_proves_its_archived_tasks(upgrade_chain, node_count, 
     proofs = list(iterate_late_proofs(state, public_key, results_by_run))
     state = chain.rules.apply_late_proofs(state, proofs * 2)[0] if is_finished else chain.append_block(*proofs * 2)
     assert get_credit(state, public_key) == len(results)
+
+
+def test_later_result_proves_an_archived_task_between_two_periods_with_keys(upgrade_chain):
+    chain = upgrade_chain(8, initial_block_count=2, final_epoch=20, era_epochs=256)
+    omitted_epoch, public_key = chain.state.epoch + 1, chain.keys[0].public_key
+    append_credited_blocks(chain, 20, omitted_epoch=omitted_epoch)
+    state, _ = chain.rules.apply_late_proofs(finish_chain(chain), ())
+    epochs = [epoch for _, owned in iterate_owned_tasks(state, hash_public_key(public_key)) for epoch in owned]
+    assert {omitted_epoch - 1, omitted_epoch, omitted_epoch + 1} <= set(epochs)
+    proofs = list(iterate_late_proofs(state, public_key, {chain.genesis.run_id: create_results(chain, 20)}))
+    assert get_credit(chain.rules.apply_late_proofs(state, proofs)[0], public_key) == len(set(epochs))

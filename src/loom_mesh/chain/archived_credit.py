@@ -71,12 +71,12 @@ def _archive_tasks(run_id: bytes, state: ChainState, tasks: Iterable[Task]) -> C
     masks: defaultdict[tuple[int, int], Counter[bytes]] = defaultdict(Counter)  # By group and first epoch, and by key.
     commitments: defaultdict[tuple[int, int], dict[int, bytes]] = defaultdict(dict)
     for (key_hash, group), items in itertools.groupby(sorted(set(tasks), reverse=True), key=lambda task: task[:2]):
-        first_epoch = state.epoch + 1
+        first_epochs: list[int] = []  # Of the later results. The key of a period of protocol 1 covers only that period.
         for _, _, epoch in items:
             if (result := state.merged_results.get((group, epoch))) and not result.awaits_period_key:
-                first_epoch = result.first_epoch
-                commitments[group, first_epoch][epoch - first_epoch] = result.commitment
-            if first_epoch <= epoch:
+                first_epochs.append(result.first_epoch)
+                commitments[group, result.first_epoch][epoch - result.first_epoch] = result.commitment
+            if (first_epoch := next((item for item in reversed(first_epochs) if item <= epoch), None)) is not None:
                 masks[group, first_epoch][key_hash] |= 1 << epoch - first_epoch
     archive = {(item.run_prefix, item.group, item.first_epoch): item for item in state.archived_tasks}
     for window, added_masks in masks.items():
