@@ -399,7 +399,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [A restarted public node left without a handover](untested-leaver.md)
 - [The owner of an unused ticket was sent in a circle](unused-ticket-advice.md)
 - [The upgrade banned an honest node of 0.2.0](upgrade-bans-outdated-node.md)
-- [A node that an upgrade deregisters loses its open credit](upgrade-drops-open-credit.md)
+- [A node that an upgrade deregistered lost its open credit](upgrade-drops-open-credit.md)
 - [A data directory accepted UTF-16 files](utf-16-directory.md)
 - [Views failed in epochs without a task](views-fail-without-tasks.md)
 - [A crash could lose both the vote log and the nonce](vote-log-write-order.md)

@@ -35,6 +35,7 @@ the protocol can flip them. Seed 49 of the uneven links with joiners passes sinc
 - [Replacing every node](replacing-every-node.md) three times in a mesh of 100, and the handover of 100 founders with a large state, which
   exceeded its script's 300 s.
 - A third new seed of `benchmark-16.toml`, and all 20,000 epochs of [the soak](soak.md). Their runs precede the last fixes.
+- 500 seeds of `ordinary` on the last commit: 513 and 519 passed on two earlier ones.
 - 24 seeds per campaign family, 4,000 simulated nodes, and the real scenarios of the cap.
 - The cost in loss of [the smaller payload behind NAT](payload-behind-nat.md) and of [repeated shared batches](long-mirror-outage.md).
 - A catch-up with the [archived tasks](archived-credit.md) of a long run.
@@ -58,6 +59,7 @@ the protocol can flip them. Seed 49 of the uneven links with joiners passes sinc
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
 - `loom replay` refuses omitted updates that can earn credit.
 - An audit of gossip slices holds every group's residual in memory. Expired accounts, archived tasks and relays' reply paths grow with each key.
+- After three restarts of all nodes just after an upgrade, one node of 18 had credit 59 and its peers 61. This was not traced.
 - A terminal that was closed one second into a start gave exit status 1, once.
 - A removed key's later offence is not recorded. A node that was stopped before its ban passes `doctor`.
 - A directory that is behind, and records no later epoch, answers as of its last stored one.
