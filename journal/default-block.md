@@ -75,6 +75,6 @@ Neither was kept. `tests/consensus/test_bare_quorum.py` is an expected failure.
 
 - An attacker that withholds a prepare certificate, and releases it to a quarter of the voters at the right moment, can fail
   further rounds. The previous rules permitted that too. No test bed behavior does it. Relaying a late certificate at once,
-  but locking on it only after a delay, should let an honest leader end the attack. [That was built later](withheld-certificates.md).
+  but locking on it only after a delay, should let an honest leader end the attack. [That was built later](bugs/withheld-certificates.md).
 - Votes still concentrate on public nodes: one role in a range of 32 takes 4.6 kB per phase.
 - Chained votes are not built.

@@ -12,7 +12,7 @@ Two faults had one cause: an empty store does not say whether its key has voted.
 The first fix capped those confirmations at 12 to bound the polls, so above 36 nodes, 13 empty nodes could still mislead
 each other. A sample (24 confirmations among 32 polls) would have doubled the polls of a 4,000-node start, so it was not
 built. Now only a node that holds a vote log, and so has not lost its disk, uses the cap. The test bed writes that log
-as `loom keygen` does. That left [13 founders that all start late](late-founders.md).
+as `loom keygen` does. That left [13 founders that all start late](bugs/late-founders.md).
 
 The first fix also had a defect that the test bed hid, because it wrote no logs. A founder with a log did not count as a
 first start, got no age for checkpoint 0, and so could not train epoch 1.

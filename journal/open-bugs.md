@@ -4,27 +4,27 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 
 | Bug | Test file | A fix |
 |---|---|---|
-| An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py`, `cli/test_restored_keys.py` | [Is impossible](disk-snapshots.md) |
-| Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` | [Needs the brief's bound](departure-rate.md) |
-| Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](delta-holders.md) up to 1,000 nodes |
-| A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](handover-without-voters.md) |
-| Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](sequential-restores.md) |
-| A node of 0.2.0 loses credit without a receipt at the upgrade | `chain/test_archived_credit.py` | [Has no proof](upgrade-drops-open-credit.md) |
-| An audit misses a forged slice late in an era | `audit/test_audit_replay.py` | [Failed twice](audit-misses-forged-slice.md) |
-| A migration credits unprovable tasks that were never run | `chain/test_archived_credit.py` | [Would lose other credit](migration-open-credit.md) |
-| A stolen secret; denial of service by members | `network/test_invalid_traffic.py`, `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](remaining-denial-of-service.md) |
-| A replay just after a restart | `network/test_invalid_traffic.py` | [Costs a quarter of the votes](replays-after-restart.md) |
-| The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](invalid-signature-cost.md) |
-| Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](pauses-below-two-thirds.md) |
+| An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py`, `cli/test_restored_keys.py` | [Is impossible](bugs/disk-snapshots.md) |
+| Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` | [Needs the brief's bound](bugs/departure-rate.md) |
+| Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) up to 1,000 nodes |
+| A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |
+| Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
+| A node of 0.2.0 loses credit without a receipt at the upgrade | `chain/test_archived_credit.py` | [Has no proof](bugs/upgrade-drops-open-credit.md) |
+| An audit misses a forged slice late in an era | `audit/test_audit_replay.py` | [Failed twice](bugs/audit-misses-forged-slice.md) |
+| A migration credits unprovable tasks that were never run | `chain/test_archived_credit.py` | [Would lose other credit](bugs/migration-open-credit.md) |
+| A stolen secret; denial of service by members | `network/test_invalid_traffic.py`, `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
+| A replay just after a restart | `network/test_invalid_traffic.py` | [Costs a quarter of the votes](bugs/replays-after-restart.md) |
+| The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
+| Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
-| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](slow-node-test.md) |
+| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](bugs/slow-node-test.md) |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
-| Catch-up on a slow downlink | `sync/test_starved_downloads.py` | [Failed](starved-downloads.md) |
-| Lost segments delay joins | `sync/test_lost_retired_ledger.py` | [Was not tried](lost-segments-delay-joins.md) |
-| Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](credit-delay.md) |
+| Catch-up on a slow downlink | `sync/test_starved_downloads.py` | [Failed](bugs/starved-downloads.md) |
+| Lost segments delay joins | `sync/test_lost_retired_ledger.py` | [Was not tried](bugs/lost-segments-delay-joins.md) |
+| Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | Runs and keys of 0.2.0 | `cli/test_protocol_1_run.py`, `learning/test_learner.py`, `cli/test_new_founders.py`, `sync/test_retired_runs.py` | Would change frozen rules, fork, or risk the only copy |
-| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py` | [Is open](cap-campaign.md) |
-| A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](starved-downloads.md) |
+| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py` | [Is open](bugs/cap-campaign.md) |
+| A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](bugs/starved-downloads.md) |
 
 Of 96 new campaign seeds at an intermediate commit, none stalled, and eleven exceeded the cap, six of them in `home_long_tasks`.
 Both real runs of `benchmark-16.toml` exceeded it once, by 1.6% and 3.7%. Several tests of the cap pass or fail by under 4 kB, so any change of
@@ -32,14 +32,14 @@ the protocol can flip them. Seed 49 of the uneven links with joiners passes sinc
 
 ## Not measured
 
-- [Replacing every node](replacing-every-node.md) three times in a mesh of 100, and the handover of 100 founders with a large state, which
+- [Replacing every node](bugs/replacing-every-node.md) three times in a mesh of 100, and the handover of 100 founders with a large state, which
   exceeded its script's 300 s.
 - A third new seed of `benchmark-16.toml`, and all 20,000 epochs of [the soak](soak.md). Their runs precede the last fixes.
 - 500 seeds of `ordinary` on the last commit: 513 and 519 passed on two earlier ones.
 - 24 seeds per campaign family, 4,000 simulated nodes, and the real scenarios of the cap.
-- The cost in loss of [the smaller payload behind NAT](payload-behind-nat.md) and of [repeated shared batches](long-mirror-outage.md).
-- A catch-up with the [archived tasks](archived-credit.md) of a long run.
-- [Proofs after a migration](migration-open-credit.md) of more than 16 members. With 4,000 they need about 250 epochs (calculated), where credit otherwise takes 39.
+- The cost in loss of [the smaller payload behind NAT](bugs/payload-behind-nat.md) and of [repeated shared batches](bugs/long-mirror-outage.md).
+- A catch-up with the [archived tasks](bugs/archived-credit.md) of a long run.
+- [Proofs after a migration](bugs/migration-open-credit.md) of more than 16 members. With 4,000 they need about 250 epochs (calculated), where credit otherwise takes 39.
 - A Windows junction as `store/`, which only a stub has tested, and a full disk of a copy-on-write file system.
 
 ## Leads
@@ -72,6 +72,6 @@ the protocol can flip them. Seed 49 of the uneven links with joiners passes sinc
   strict bound stays an expected failure.
 - The test of an absent node's credit checks its tasks up to its removal, and waits for its catch-up instead of a fixed epoch.
 - The test of an old ticket hides an entry to force the skip, and that of a founder's own chain compares a later epoch.
-- `test_killed_node_recovers` [waits for a lost vote log](recovery-test-precondition.md).
+- `test_killed_node_recovers` [waits for a lost vote log](bugs/recovery-test-precondition.md).
 - An absent member's credit is tested once it returns, and the newcomer's alarm with a stubbed survey, beside one test of a real node.
 - The custody checker does not count a concurrent leaver for 12 epochs after its restart. No campaign draws `request_slowdown`.

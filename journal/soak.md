@@ -22,7 +22,7 @@ count stayed at 144 or 145. In the last run, median memory rose from 35 to 39 MB
 largest rose from 42 to 59 MB. The median epoch grew from 0.28 s to between 0.38 and 0.46 s. Some followers still lagged for over
 100 epochs; they compete for the same cores, but that cause is unproven.
 
-The cause was that [servers refused downloads](catch-up-refused-in-long-epochs.md). On an overloaded machine, the registry fell to 11
+The cause was that [servers refused downloads](bugs/catch-up-refused-in-long-epochs.md). On an overloaded machine, the registry fell to 11
 by epoch 870 without that fix. With it, 18 to 21 nodes were registered in over 99% of the samples, and at least 16. That run was stopped after
 45 minutes, at epoch 2,309 and before the final checks. Its median memory rose from 34 to 43 MB.
 

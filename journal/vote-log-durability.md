@@ -9,7 +9,7 @@ leader's proposal from its vote log; it signed another block and was banned.
 | A commit counter in a second file | Detects the rollback, but the node then needs a block to vote again |
 | The record itself in a second file (chosen) | The same one extra sync, and the node loses nothing |
 
-The copy is overwritten in place before the commit ([why](vote-log-write-order.md)). If that write is torn, the database has the
+The copy is overwritten in place before the commit ([why](bugs/vote-log-write-order.md)). If that write is torn, the database has the
 previous value and the vote has not left.
 The copy also survives when a corrupt database is moved aside.
 

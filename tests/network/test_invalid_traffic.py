@@ -348,7 +348,7 @@ def test_stored_sequence_admits_a_later_message_at_once_and_no_earlier_one(netwo
 
 @pytest.mark.parametrize("case", ["after_stored_sequence", "before_first_response", "clock_is_ahead"])
 def test_restarted_receiver_delivers_no_replay_of_a_recent_message(network, request, case):
-    """The open cases of journal/replays-after-restart.md."""
+    """The open cases of journal/bugs/replays-after-restart.md."""
     client, server = network.add_host(), network.add_host()
     client.restart_endpoint(3600 * (case == "clock_is_ahead"))
     capture_messages(network, client, server)

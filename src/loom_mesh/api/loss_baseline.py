@@ -1,6 +1,6 @@
 """What the divergence alarm compares with. A node cannot evaluate the checkpoints that it has missed, so it asks peers.
 
-Their reports are unverifiable, and only raise this node's alarm. See journal/divergence-before-first-start.md.
+Their reports are unverifiable, and only raise this node's alarm. See journal/bugs/divergence-before-first-start.md.
 """
 
 import math

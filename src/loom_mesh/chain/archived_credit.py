@@ -1,7 +1,7 @@
 """Keeps uncredited tasks provable for good: those of the earliest absentees, of earlier runs, and of a finished run.
 
 An archived task belongs to a key hash, so its `LateProof` needs no period, account or particular run. The members of a
-group share its commitments, so a key adds a constant number of bytes. See journal/archived-credit.md.
+group share its commitments, so a key adds a constant number of bytes. See journal/bugs/archived-credit.md.
 """
 
 import itertools

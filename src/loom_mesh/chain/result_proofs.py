@@ -2,10 +2,10 @@
 
 Under protocol 2, the commitment of a merged update covers a public key whose secret is the update's `change_hash`. That
 hash depends on every task since the group's offset was cleared, so one signature proves all of them. See
-journal/credit-needs-absent-peers.md.
+journal/bugs/credit-needs-absent-peers.md.
 
 A commitment of protocol 1 covers no key, so after an upgrade the attested key of each such period takes its place. See
-journal/upgrade-drops-open-credit.md.
+journal/bugs/upgrade-drops-open-credit.md.
 """
 
 from collections.abc import Iterable

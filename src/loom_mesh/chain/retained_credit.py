@@ -1,6 +1,6 @@
 """Keeps the uncredited tasks of an absent node provable after their periods expire, however long the absence lasts.
 
-They are stored by key hash, so they outlive the node's account. See journal/absent-member-loses-credit.md.
+They are stored by key hash, so they outlive the node's account. See journal/bugs/absent-member-loses-credit.md.
 """
 
 import functools

@@ -1,7 +1,7 @@
 """Proves the open credit of a removed key, which gets no chain and so cannot know which of its tasks are open.
 
 It answers a refusal with a proof of each stored result. A proof verifies itself, so any node accepts one from any key,
-and sends nothing in return. See journal/removal-drops-open-credit.md.
+and sends nothing in return. See journal/bugs/removal-drops-open-credit.md.
 """
 
 from collections.abc import Iterable

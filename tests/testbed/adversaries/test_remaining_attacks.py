@@ -1,4 +1,4 @@
-"""Open attacks of journal/remaining-denial-of-service.md, in a simulated mesh."""
+"""Open attacks of journal/bugs/remaining-denial-of-service.md, in a simulated mesh."""
 
 import pytest
 from msgspec.structs import replace

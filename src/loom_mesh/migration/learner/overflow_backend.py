@@ -1,7 +1,7 @@
 """A NumPy model of the CPU kernels of release 0.1.0, for runs whose training overflowed.
 
 It equals the current backends until then. Those kernels took their integer codes from the bits of a float, also of one
-that is not finite, and could lose a NaN in a maximum. See journal/diverged-released-run.md.
+that is not finite, and could lose a NaN in a maximum. See journal/bugs/diverged-released-run.md.
 """
 
 import numpy as np

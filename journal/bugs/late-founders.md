@@ -1,6 +1,6 @@
 # Late founders trained on checkpoint 0
 
-**Found by** the developers, as the remainder of [first-start.md](first-start.md). In a simulated mesh of 76, 25 founders that started
+**Found by** the developers, as the remainder of [first-start.md](../first-start.md). In a simulated mesh of 76, 25 founders that started
 late and heard only each other began tasks on checkpoint 0 at epoch 4, which breaks P4. So did four of 13, with two of the four
 public founders among them.
 

@@ -20,7 +20,7 @@ take 40 to 60 kB. The worst window in kB, one run each:
 bound.
 
 **Open.** In seed 200002, churn stops seven of one group's 16 members, and two more are hostile, so it misses its threshold of six for six
-epochs. No exchange can merge that update, and [no rule may redraw an era for one group](frozen-draws.md). The waits for it double the
+epochs. No exchange can merge that update, and [no rule may redraw an era for one group](../frozen-draws.md). The waits for it double the
 epoch, and a failed round on top of that upkeep exceeds the cap. A round whose prepare certificate forms just after the next view's votes
 still costs eight vote phases: 108 kB in `home` seed 8001.
 

@@ -1,6 +1,6 @@
 # Servers refused downloads for most of a long epoch
 
-**Found by** the [soak](soak.md), on real processes.
+**Found by** the [soak](../soak.md), on real processes.
 
 **Symptom.** Restarted nodes stayed 5 to 30 epochs behind for hundreds of epochs, and the registry fell from 20 to 11. Their
 logs showed bursts of ten epochs between gaps of 4 to 17 s, so the earlier guess of scarce cores was wrong.

@@ -1,6 +1,6 @@
 # One block of departures gave a hostile tenth a third of the registry
 
-**Found by** the [adversarial review](adversarial-review.md).
+**Found by** the [adversarial review](../adversarial-review.md).
 
 **Cause.** Departures had no limit.
 

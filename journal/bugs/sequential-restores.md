@@ -3,7 +3,7 @@
 **Found by** an independent tester of the core. Four founders were restored from the documented backup, each after the previous one
 voted again. Of 500 epochs, 217 were then on no disk, and no status had warned.
 
-**Cause.** Only a registration waited for [a quorum of holders](history-replicas.md#a-quorum-of-holders). A member that was still
+**Cause.** Only a registration waited for [a quorum of holders](../history-replicas.md#a-quorum-of-holders). A member that was still
 registered skipped the ledger and voted at once, so it looked recovered while its share arrived at two entries per epoch.
 
 **Fix.** Such a member withholds its recovery nonce until it holds its share, or the other holders are a quorum. Its status

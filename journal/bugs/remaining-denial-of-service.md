@@ -1,6 +1,6 @@
 # Path requests, and the denial of service that remains
 
-**Found by** the [adversarial review](adversarial-review.md), and in the leads of an independent tester of the guards.
+**Found by** the [adversarial review](../adversarial-review.md), and in the leads of an independent tester of the guards.
 
 **Symptom.** On the in-memory network, requests for dial-backs from two members spent nearly all of a public node's
 TRANSPORT account, and those of one unadmitted key more than the quota of all such keys. Challenges need that account.
@@ -34,7 +34,7 @@ Each has a strict expected failure.
 
 | Attack | Why no small change fixes it | Test file |
 |---|---|---|
-| Invalid aggregates of 400 senders cost a leader 5 s | A limit on all senders let attackers [empty the body](adversarial-review.md) | `chain/test_hostile_declarations.py` |
+| Invalid aggregates of 400 senders cost a leader 5 s | A limit on all senders let attackers [empty the body](../adversarial-review.md) | `chain/test_hostile_declarations.py` |
 | Attendances and departures take most of a body | They keep the quorum alive, so a limit would trade joins for halts | The same |
 | A newcomer grinds its key to be a replica | A salt from the chain would reassign every stored segment. Such a key displaces no holder | The same |
 | An aggregator signs, but does not aggregate | A voter cannot tell which of its aggregators formed a certificate | `testbed/adversaries/test_remaining_attacks.py` |

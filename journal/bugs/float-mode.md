@@ -1,6 +1,6 @@
 # A changed floating-point mode went unnoticed
 
-**Found by** the developers' review of [defined results](defined-results.md). A library that sets flush-to-zero after the self-test changes
+**Found by** the developers' review of [defined results](../defined-results.md). A library that sets flush-to-zero after the self-test changes
 results, and a signed wrong result bans the key.
 
 **Fix.** The mode belongs to a thread. Each job, and each block of the threaded backend, checks subnormal numbers and rounding before and

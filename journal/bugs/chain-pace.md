@@ -9,7 +9,7 @@ own estimate of the epoch time was longer than the voters'.
 **Fix.** Under protocol 2, leaders put a `PaceDeclaration` in their bodies, and the pace is the median of the latest seven. Voters let
 any two or three epochs take 0.65 of it, counted from finalization. A node assumes the smaller of that pace and its own estimate.
 
-[The earlier lease](pace-lease.md) replaced the estimates from epoch 1 on, and changed blocks and templates. This one only adds a bound,
+[The earlier lease](../pace-lease.md) replaced the estimates from epoch 1 on, and changed blocks and templates. This one only adds a bound,
 once three leaders have measured. The failures of that patch were not diagnosed.
 
 Six seeds of 40 epochs, about 620 pairs of node and base each:

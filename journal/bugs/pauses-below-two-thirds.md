@@ -19,4 +19,4 @@ with one voter, whose lost disk loses finalized epochs. It would also let depart
 
 Newcomers wait, but joins cannot help: with one or two of them, five of eight or six of nine nodes run, one short of the quorum.
 Only an eviction within two blocks of the first crash can. At most two leaders have then counted a miss, and seven nodes tolerate two
-hostile ones, so those could evict honest nodes until they are a third. [Three misses](long-epoch-membership.md) were already unsafe.
+hostile ones, so those could evict honest nodes until they are a third. [Three misses](../long-epoch-membership.md) were already unsafe.

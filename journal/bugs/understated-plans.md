@@ -1,6 +1,6 @@
 # `loom plan` understated times and disk space, and accepted plans that exceed the cap
 
-**Found by** the [simulations of large meshes](exchange-planning.md).
+**Found by** the [simulations of large meshes](../exchange-planning.md).
 
 **Cause.** The forecast treated votes and transfers as independent, although they share links. The byte budget omits the upkeep of
 a merger's edges and a leader's submissions, and was compared with the whole cap. The join time ignored the limit on serving, the

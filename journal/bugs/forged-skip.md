@@ -1,8 +1,8 @@
 # A third of the trusted keys could forge a history
 
-**Found by** the [adversarial review](adversarial-review.md). Six departed keys of 16 made a new client accept a false registry.
+**Found by** the [adversarial review](../adversarial-review.md). Six departed keys of 16 made a new client accept a false registry.
 
-**Cause.** A [skip](light-client.md) needed over a third of the trusted registry, and a newcomer took its target from one peer.
+**Cause.** A [skip](../light-client.md) needed over a third of the trusted registry, and a newcomer took its target from one peer.
 
 **Fix.** It needs over half. A node also shows the target's certificate to up to six other peers. If a third of them hold another block
 for that epoch, it halves the distance, and at last follows entries, each of which needs a quorum of its parent's registry.

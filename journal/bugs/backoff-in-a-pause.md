@@ -1,6 +1,6 @@
 # A voter that a paused mesh needed asked for its deltas every two minutes
 
-**Found by** a rerun of the [bare quorum](default-block.md#a-bare-quorum) at 16 simulated nodes with two withholding public nodes.
+**Found by** a rerun of the [bare quorum](../default-block.md#a-bare-quorum) at 16 simulated nodes with two withholding public nodes.
 
 **Symptom.** Two of eight seeds finalized nothing for 600 s. A voter behind a symmetric NAT lacked one delta for over 400 s.
 

@@ -1,6 +1,6 @@
 # Stale bases in a run's first epochs
 
-**Found by** the developers, as what the [chain's pace](chain-pace.md) and the [first start](first-start.md) had left open.
+**Found by** the developers, as what the [chain's pace](chain-pace.md) and the [first start](../first-start.md) had left open.
 
 **Cause.** The pace needed three leaders that had each measured three epochs. Until then, a slow node trusted its own estimate.
 A founder trained on checkpoint 0 after five confirmations, although the others could be a quorum.

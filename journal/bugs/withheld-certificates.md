@@ -1,6 +1,6 @@
 # Withheld prepare certificates failed round after round
 
-**Found by** the review of the [default block](default-block.md), and first shown by a scripted behavior: two hostile aggregators of 16
+**Found by** the review of the [default block](../default-block.md), and first shown by a scripted behavior: two hostile aggregators of 16
 nodes complete certificates in secret, and release each to a quarter of the voters just before their next vote.
 
 **Symptom.** Of six seeds, three stalled, and the others needed views 4, 9 and 13 (simulated). A release when the view opens did no harm.

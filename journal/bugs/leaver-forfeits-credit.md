@@ -1,6 +1,6 @@
 # A leaver forfeited its last tasks
 
-**Found by** the developers, who recorded it as a cost in [credit-receipts.md](credit-receipts.md).
+**Found by** the developers, who recorded it as a cost in [credit-receipts.md](../credit-receipts.md).
 
 **Cause.** A node exited one block after its removal. Its open period and its tasks in the pipeline were never claimed.
 A growing period also dropped a newcomer that had left.

@@ -4,7 +4,7 @@
 
 **Symptom.** `verify` exited 1 at epoch 2 of a run that 0.1.0 verifies.
 
-**Cause.** A basis overflows there. The results of 0.1.0 after an overflow depend on the backend, and the current ones differ ([defined results](defined-results.md)).
+**Cause.** A basis overflows there. The results of 0.1.0 after an overflow depend on the backend, and the current ones differ ([defined results](../defined-results.md)).
 
 | Attempt, on the stored run and eight new ones with high rates | Outcome |
 |---|---|
