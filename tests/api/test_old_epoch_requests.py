@@ -13,8 +13,8 @@ from loom_mesh.api import http_client, restoration
 from loom_mesh.api.history import History, RetiredRunView
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.config import DataUnavailableError
-from loom_mesh.sync import history as sync_history
-from loom_mesh.sync.history_scan import Content, Holding
+from loom_mesh.sync.history import repair as sync_history
+from loom_mesh.sync.history.scan import Content, Holding
 
 
 def test_peer_supplies_a_part_after_the_replay_has_failed(create_stored_chain, start_api, monkeypatch):

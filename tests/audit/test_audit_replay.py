@@ -9,7 +9,7 @@ from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.records import Aggregate, Certificate, Forgery, Kind, Mismatch, Statement, Topic, hash_statement
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.state import AuditCase, AuditState
-from loom_mesh.sync.custody import find_audit_retention_start
+from loom_mesh.sync.history.custody import find_audit_retention_start
 
 WITHOUT_FIRST_SLICE = ((), (0, 1))  # The first slice carries the commitment of group 0.
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
-from loom_mesh.sync.replicas import is_replica
+from loom_mesh.sync.history.replicas import is_replica
 
 
 def test_classes_that_only_hostile_nodes_declare_do_not_shrink_the_exchange(create_chain):

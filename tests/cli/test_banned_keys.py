@@ -15,7 +15,7 @@ from loom_mesh.cli.steer import SteeringFile
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.network.messages import InvitationQuery, InvitationReport
 from loom_mesh.node.key_file import create_key_file
-from loom_mesh.sync.admission import TicketExchange
+from loom_mesh.sync.catch_up.admission import TicketExchange
 
 
 @pytest.fixture

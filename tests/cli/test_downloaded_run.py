@@ -16,7 +16,7 @@ from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.disk import DATABASE_NAME
 from loom_mesh.storage.retired_store import RetiredStore
-from loom_mesh.sync.run_summary import SUMMARY_KEY, create_summary
+from loom_mesh.sync.history.run_summary import SUMMARY_KEY, create_summary
 
 
 @pytest.mark.parametrize("command", ["verify ada", "export ada --output-directory model", "credits ada"])

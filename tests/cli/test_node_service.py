@@ -17,7 +17,7 @@ from loom_mesh.cli.main import create_parser
 from loom_mesh.node import runtime
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.participation import Participation
-from loom_mesh.sync.handover import OUTDATED_PEERS_REASON
+from loom_mesh.sync.history.handover import OUTDATED_PEERS_REASON
 from loom_mesh.sync.service import SyncService
 
 

@@ -6,7 +6,7 @@ from loom_mesh.chain.departures import count_deferral_epochs
 from loom_mesh.cli.node import LEAVE_EPOCH_COUNT
 from loom_mesh.membership import machine
 from loom_mesh.node.participation import compute_departure_reserves
-from loom_mesh.sync.handover import Handover
+from loom_mesh.sync.history.handover import Handover
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 

@@ -127,7 +127,7 @@ def test_restarted_node_says_where_its_list_of_refusals_starts():
 
 
 def test_refused_joiner_is_told_to_ask_the_operator(monkeypatch):
-    monkeypatch.setattr("loom_mesh.sync.admission.verify_admission", lambda *arguments: False)
+    monkeypatch.setattr("loom_mesh.sync.catch_up.admission.verify_admission", lambda *arguments: False)
     simulation = create_simulation(Fault(20, "join"))
     simulation.advance_time(90)
     assert "invitation is used, expired or revoked" in simulation.hosts[-1].process.core.get_status().stall_reason

@@ -1,7 +1,7 @@
 from types import SimpleNamespace
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
-from loom_mesh.sync.server import SyncServer
+from loom_mesh.sync.catch_up.server import SyncServer
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import run_simulation

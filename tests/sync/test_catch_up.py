@@ -9,7 +9,7 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.messages import PollReply, decode_message
 from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.ledger import UntrustedChainError
+from loom_mesh.sync.catch_up.ledger import UntrustedChainError
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.campaign import run_seed
 from loom_mesh.testbed.simulator.config import Fault

@@ -3,7 +3,7 @@
 import pytest
 
 from loom_mesh.network.chunks import ChunkRequest
-from loom_mesh.sync import weights
+from loom_mesh.sync.catch_up import weights
 from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.emulation.routing import AddressShares

@@ -9,9 +9,11 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.membership.machine import Membership
 from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyReport
 from loom_mesh.storage import layout
-from loom_mesh.sync import custody, history_scan, history_server, replicas
-from loom_mesh.sync.handover import Handover
-from loom_mesh.sync.inventory import EpochSet
+from loom_mesh.sync.history import custody, replicas
+from loom_mesh.sync.history import scan as history_scan
+from loom_mesh.sync.history import server as history_server
+from loom_mesh.sync.history.handover import Handover
+from loom_mesh.sync.history.inventory import EpochSet
 from loom_mesh.sync.service import SyncService
 from loom_mesh.testbed.simulator.custody_checker import RETURN_NOTICE_EPOCHS
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

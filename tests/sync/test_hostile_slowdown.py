@@ -3,7 +3,7 @@
 import math
 
 from loom_mesh.storage.layout import StorageLayout
-from loom_mesh.sync import backpressure
+from loom_mesh.sync.catch_up import backpressure
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation

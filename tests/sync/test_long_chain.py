@@ -13,7 +13,7 @@ from loom_mesh.network.chunks import ChunkRequest
 from loom_mesh.network.messages import decode_message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.storage import layout
-from loom_mesh.sync.server import SyncServer
+from loom_mesh.sync.catch_up.server import SyncServer
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 

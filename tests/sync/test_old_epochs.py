@@ -12,7 +12,9 @@ from loom_mesh.chain.genesis import Predecessor, create_genesis
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.storage import layout
-from loom_mesh.sync import history_scan, history_server, replicas
+from loom_mesh.sync.history import replicas
+from loom_mesh.sync.history import scan as history_scan
+from loom_mesh.sync.history import server as history_server
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration

@@ -20,9 +20,10 @@ from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import CustodyQuery
 from loom_mesh.storage import layout
-from loom_mesh.sync import history_scan, replicas
 from loom_mesh.sync.downloads import Channel
-from loom_mesh.sync.history import SHARE_EPOCH_KEY
+from loom_mesh.sync.history import replicas
+from loom_mesh.sync.history import scan as history_scan
+from loom_mesh.sync.history.repair import SHARE_EPOCH_KEY
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
 from tests.sync.test_old_epochs import (
     OLD_EPOCHS,

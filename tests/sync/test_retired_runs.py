@@ -17,9 +17,9 @@ from loom_mesh.migration.released_run import ReleasedReplayer
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.storage.memory import MemoryStore
-from loom_mesh.sync import released_ledger, run_summary
-from loom_mesh.sync.handover import Handover
-from loom_mesh.sync.pieces import PieceKey
+from loom_mesh.sync.history import released_ledger, run_summary
+from loom_mesh.sync.history.handover import Handover
+from loom_mesh.sync.history.pieces import PieceKey
 from loom_mesh.sync.service import SyncService
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator import mesh

@@ -13,7 +13,7 @@ from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.state import STATE_CHUNK_BYTES
 from loom_mesh.crypto.blob_tree import build_index_blobs, split_chunks
 from loom_mesh.sync.chunk_source import ChunkSource
-from loom_mesh.sync.skip_comparison import SkipComparison
+from loom_mesh.sync.recency.skip_comparison import SkipComparison
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation

@@ -10,7 +10,7 @@ from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.history import History
+from loom_mesh.sync.history.repair import History
 from loom_mesh.testbed.simulator.random_scenarios import SMALL_MESH, create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -180,7 +180,9 @@ def test_newcomer_that_needs_no_data_to_follow_names_the_mirror_and_does_not_joi
     monkeypatch.setattr(simulation.learner, "prefetch_batches", prefetch_batches)  # Blocks need none, as in a pause.
     assert simulation.run_to_epoch(21)
     if is_restarted:
-        monkeypatch.setattr("loom_mesh.sync.weights.WeightSync._select_base", lambda *arguments: None)  # No snapshot.
+        monkeypatch.setattr(
+            "loom_mesh.sync.catch_up.weights.WeightSync._select_base", lambda *arguments: None
+        )  # No snapshot.
         simulation.restart_process(newcomer, "intact")
     assert simulation.run_to_epoch(40)
     assert get_tip_epoch(newcomer) >= 38 and len(simulation.monitor.latest_state.registry) == 2

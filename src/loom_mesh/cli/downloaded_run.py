@@ -14,7 +14,7 @@ from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.archive import Archive, find_latest_epoch
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.retired_store import RetiredStore
-from loom_mesh.sync.run_summary import create_summary, read_summary, verify_released_summary, verify_summary
+from loom_mesh.sync.history.run_summary import create_summary, read_summary, verify_released_summary, verify_summary
 
 
 class DownloadedStore(RetiredStore):

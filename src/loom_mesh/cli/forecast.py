@@ -7,7 +7,7 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW, SECONDS_PER_DAY, Plan
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.overlay.timing import TimingEstimator
-from loom_mesh.sync.server import MIN_LIMITED_SERVER_COUNT
+from loom_mesh.sync.catch_up.server import MIN_LIMITED_SERVER_COUNT
 
 DEFAULT_TOKENS_PER_SECOND = 5000  # One GPU on the 1.3B model.
 OVERHEAD_SECONDS_PER_PARAMETER = 4 / 1.3e9  # Sketching, applying and hashing, on 8 cores.

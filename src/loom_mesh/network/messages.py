@@ -256,7 +256,7 @@ HistoryMessage: TypeAlias = ChunkRequest | ChunkStatus | Chunk | CustodyMessage
 
 
 class PieceMessage(Record, frozen=True, tag=95):
-    """Concerns a later piece of the chunk that `message` names. See sync/pieces.py."""
+    """Concerns a later piece of the chunk that `message` names. See sync/history/pieces.py."""
 
     piece_index: Index
     message: ChunkRequest | ChunkStatus | Chunk

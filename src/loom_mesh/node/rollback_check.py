@@ -18,8 +18,8 @@ from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
-from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.poller import Poller
+from loom_mesh.sync.catch_up.ledger import Ledger
+from loom_mesh.sync.recency.poller import Poller
 
 RETRY_HOPS = 4
 MIN_RETRY_SECONDS = 0.5

@@ -48,7 +48,7 @@ from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
-from loom_mesh.sync.handover import OUTDATED_PEERS_REASON
+from loom_mesh.sync.history.handover import OUTDATED_PEERS_REASON
 
 logger = logging.getLogger(__name__)
 

@@ -15,8 +15,8 @@ from loom_mesh.node.environment import NodeSettings
 from loom_mesh.node.vote_store import FIRST_START_ADVICE, MOVE_ADVICE, VoteStore
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
-from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.weights import WeightSync
+from loom_mesh.sync.catch_up.ledger import Ledger
+from loom_mesh.sync.catch_up.weights import WeightSync
 
 _NONCE_REASON = "this node has no vote log, and votes once a block holds its nonce; until then, restore no other node"
 SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.

@@ -26,7 +26,7 @@ from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS
+from loom_mesh.sync.recency.recency import MAX_BASE_LAG_EPOCHS
 
 MAX_UNCONDITIONAL_BACKLOG = 4  # So few replays run even without spare time, since one slow epoch makes up for them.
 DURATION_SAMPLE_COUNT = 5

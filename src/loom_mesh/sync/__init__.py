@@ -1,1 +1,1 @@
-"""Catch-up from deltas and snapshots, without I/O."""
+"""Catch-up, recency and history, without I/O. This level has their service and the downloads that they share."""

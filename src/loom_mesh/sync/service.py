@@ -14,23 +14,23 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.backpressure import Backpressure
-from loom_mesh.sync.custody import Custody
-from loom_mesh.sync.custody_server import CustodyServer
+from loom_mesh.sync.catch_up.backpressure import Backpressure
+from loom_mesh.sync.catch_up.ledger import Ledger
+from loom_mesh.sync.catch_up.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
+from loom_mesh.sync.catch_up.snapshot_repair import SnapshotRepair
+from loom_mesh.sync.catch_up.weights import WeightSync
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.handover import Handover
-from loom_mesh.sync.history import History
-from loom_mesh.sync.history_server import HistoryServer
-from loom_mesh.sync.inventory import EpochSet, Inventory
-from loom_mesh.sync.ledger import Ledger
+from loom_mesh.sync.history.custody import Custody
+from loom_mesh.sync.history.custody_server import CustodyServer
+from loom_mesh.sync.history.handover import Handover
+from loom_mesh.sync.history.inventory import EpochSet, Inventory
+from loom_mesh.sync.history.repair import History
+from loom_mesh.sync.history.retired_run import CurrentRun, RetiredEpochs, RetiredRun
+from loom_mesh.sync.history.server import HistoryServer
 from loom_mesh.sync.peers import insert_bounded
-from loom_mesh.sync.retired_run import CurrentRun, RetiredEpochs, RetiredRun
-from loom_mesh.sync.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
-from loom_mesh.sync.snapshot_repair import SnapshotRepair
 from loom_mesh.sync.sources import MAX_APPLICANT_COUNT, SourceSelector
 from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
-from loom_mesh.sync.weights import WeightSync
 
 DOWNLOAD_TIMEOUT_EPOCHS = 16
 DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from renewals.

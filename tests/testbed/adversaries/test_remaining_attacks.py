@@ -8,7 +8,7 @@ from loom_mesh.chain.records import Certificate, Kind, Topic, list_part_digests
 from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.messages import Acknowledgement
 from loom_mesh.overlay.aggregation_tree import AggregationTree
-from loom_mesh.sync.server import QUOTA_DOWNLOAD_COUNT
+from loom_mesh.sync.catch_up.server import QUOTA_DOWNLOAD_COUNT
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.adversaries.catalog import BEHAVIORS
 from loom_mesh.testbed.adversaries.config import AdversaryConfig

@@ -19,8 +19,8 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import InvitationQuery, Poll, PollReply, Submission, TicketProof
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.overlay.aggregation_tree import MAX_FLAT_SIZE, AggregationTree
-from loom_mesh.sync import admission
-from loom_mesh.sync.admission import MAX_KEYS_PER_CREDENTIAL
+from loom_mesh.sync.catch_up import admission
+from loom_mesh.sync.catch_up.admission import MAX_KEYS_PER_CREDENTIAL
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.catalog import BEHAVIORS
 from loom_mesh.testbed.adversaries.config import AdversaryConfig

@@ -242,7 +242,7 @@ def test_nodes_that_discard_an_old_delta_break_p1_unless_they_restore_a_copy(
     monkeypatch.setattr(node_image, "NodeCore", create_core)
     if not can_restore:
         monkeypatch.setattr(DeltaRestorer, "restore_delta", lambda *_: asyncio.sleep(0))
-        monkeypatch.setattr("loom_mesh.sync.history.History.handle_tick", lambda *_: None)
+        monkeypatch.setattr("loom_mesh.sync.history.repair.History.handle_tick", lambda *_: None)
     report = build_report(record_history(scenario_path, tmp_path, duration_epochs=3, faults=()))
     assert report["violations"].get("P1", []) == expected
 

@@ -1,6 +1,6 @@
 import pytest
 
-from loom_mesh.sync import backpressure
+from loom_mesh.sync.catch_up import backpressure
 from loom_mesh.testbed.simulator.campaign import ORDINARY_FAMILY, run_seed
 from loom_mesh.testbed.simulator.ordinary_events import OrdinaryEventSimulation
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

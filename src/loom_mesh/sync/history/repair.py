@@ -18,15 +18,15 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import CustodyQuery
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync import history_scan
+from loom_mesh.sync.catch_up.state_sync import StateSync
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel, EntryDownload
-from loom_mesh.sync.history_scan import Content, Holding, MissingBlobs, MissingData
-from loom_mesh.sync.history_server import HANDOVER_RATE_FACTOR
-from loom_mesh.sync.inventory import EpochSet, Inventory
+from loom_mesh.sync.history import scan as history_scan
+from loom_mesh.sync.history.inventory import EpochSet, Inventory
+from loom_mesh.sync.history.released_ledger import ReleasedLedgerDownload
+from loom_mesh.sync.history.replicas import sort_holders
+from loom_mesh.sync.history.scan import Content, Holding, MissingBlobs, MissingData
+from loom_mesh.sync.history.server import HANDOVER_RATE_FACTOR
 from loom_mesh.sync.peers import insert_bounded
-from loom_mesh.sync.released_ledger import ReleasedLedgerDownload
-from loom_mesh.sync.replicas import sort_holders
-from loom_mesh.sync.state_sync import StateSync
 from loom_mesh.sync.streams import Stream
 
 SHARE_EPOCH_KEY = "ledger_share_epoch"

@@ -19,11 +19,11 @@ from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync import replicas
-from loom_mesh.sync.custody_server import send_affordable_messages
-from loom_mesh.sync.history import LedgerView
-from loom_mesh.sync.inventory import EpochSet, Inventory, find_servable_epochs
-from loom_mesh.sync.ledger import MAX_LIVE_LAG_EPOCHS
+from loom_mesh.sync.catch_up.ledger import MAX_LIVE_LAG_EPOCHS
+from loom_mesh.sync.history import replicas
+from loom_mesh.sync.history.custody_server import send_affordable_messages
+from loom_mesh.sync.history.inventory import EpochSet, Inventory, find_servable_epochs
+from loom_mesh.sync.history.repair import LedgerView
 from loom_mesh.sync.peers import insert_bounded
 
 EXTRA_QUERY_COUNT = 4  # Per segment, so that a few slow peers cause no delay.

@@ -20,7 +20,7 @@ from loom_mesh.network.messages import ChainComparison
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.ledger import MAX_LIVE_LAG_EPOCHS, Ledger
+from loom_mesh.sync.catch_up.ledger import MAX_LIVE_LAG_EPOCHS, Ledger
 
 EVIDENCE_KEY = "fork_evidence"
 INTERVAL_EPOCHS = 8  # Between the comparisons that a node starts.

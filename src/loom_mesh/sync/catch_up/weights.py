@@ -20,10 +20,10 @@ from loom_mesh.learning.interface import Learner
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox, StorageFailed
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
+from loom_mesh.sync.catch_up.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
+from loom_mesh.sync.catch_up.snapshot_download import SnapshotDownload
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
 from loom_mesh.sync.fetcher import BlobFetcher
-from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
-from loom_mesh.sync.snapshot_download import SnapshotDownload
 
 DOWNLOADS_KEY = "snapshot_downloads"
 COMPRESSED_SNAPSHOT_SHARE = 0.6

@@ -11,9 +11,9 @@ from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.chunk_source import ChunkSource
-from loom_mesh.sync.custody import compute_custody_proof
+from loom_mesh.sync.history.custody import compute_custody_proof
+from loom_mesh.sync.history.pieces import count_piece_bytes, select_piece
 from loom_mesh.sync.peers import insert_bounded
-from loom_mesh.sync.pieces import count_piece_bytes, select_piece
 from loom_mesh.sync.streams import Stream
 
 # Shares of the uplink that do not wait for idle link time. The ledger cannot be recomputed.

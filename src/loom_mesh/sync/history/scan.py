@@ -14,9 +14,9 @@ from loom_mesh.chain.records import Block, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.storage.archive import Archive, MissingBlobError
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
-from loom_mesh.sync.inventory import EpochSet, build_epoch_mask, iterate_epoch_ranges
-from loom_mesh.sync.replicas import compute_rank, is_delta_holder, is_entry_holder, is_replica
-from loom_mesh.sync.state_sync import MAX_BLOCK_BYTES
+from loom_mesh.sync.catch_up.state_sync import MAX_BLOCK_BYTES
+from loom_mesh.sync.history.inventory import EpochSet, build_epoch_mask, iterate_epoch_ranges
+from loom_mesh.sync.history.replicas import compute_rank, is_delta_holder, is_entry_holder, is_replica
 from loom_mesh.sync.streams import Stream
 
 MAX_STRIPE_EPOCHS = 32

@@ -22,10 +22,15 @@ from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, TimingEstimator
-from loom_mesh.sync.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
+from loom_mesh.sync.catch_up.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
 from loom_mesh.sync.peers import SILENT_POLL_COUNT, PeerSelector, insert_bounded
-from loom_mesh.sync.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
-from loom_mesh.sync.tip_evidence import MAX_WITNESS_COUNT, TipWitnesses, count_needed_witnesses, get_lifetime_seconds
+from loom_mesh.sync.recency.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
+from loom_mesh.sync.recency.tip_evidence import (
+    MAX_WITNESS_COUNT,
+    TipWitnesses,
+    count_needed_witnesses,
+    get_lifetime_seconds,
+)
 
 CONFIRMATION_COUNT = 3
 # After a pause or a partition, the three fastest replies may all be lies, so it takes a third of the registry.

@@ -16,8 +16,8 @@ from loom_mesh.network.messages import ChainComparison
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
+from loom_mesh.sync.catch_up.state_sync import CompareCertificate
 from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS, insert_bounded
-from loom_mesh.sync.state_sync import CompareCertificate
 
 PEER_COUNT = 6
 PEERS_PER_DISPUTE = 3

@@ -24,15 +24,14 @@ from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.retired_store import RetiredStore, get_retired_key
-from loom_mesh.sync.custody_server import CustodyServer, send_affordable_messages
+from loom_mesh.sync.catch_up.ledger import Ledger
 from loom_mesh.sync.downloads import Channel
-from loom_mesh.sync.handover import Handover
-from loom_mesh.sync.history import History
-from loom_mesh.sync.history_server import HistoryServer
-from loom_mesh.sync.inventory import EpochSet, Inventory
-from loom_mesh.sync.ledger import Ledger
-from loom_mesh.sync.pieces import PieceChannel, PieceKey, count_piece_bytes
-from loom_mesh.sync.run_summary import (
+from loom_mesh.sync.history.custody_server import CustodyServer, send_affordable_messages
+from loom_mesh.sync.history.handover import Handover
+from loom_mesh.sync.history.inventory import EpochSet, Inventory
+from loom_mesh.sync.history.pieces import PieceChannel, PieceKey, count_piece_bytes
+from loom_mesh.sync.history.repair import History
+from loom_mesh.sync.history.run_summary import (
     SUMMARY_KEY,
     SUMMARY_STREAM,
     SummaryDownload,
@@ -43,6 +42,7 @@ from loom_mesh.sync.run_summary import (
     verify_released_summary,
     verify_summary,
 )
+from loom_mesh.sync.history.server import HistoryServer
 from loom_mesh.sync.streams import Stream
 
 SUMMARY_TIMEOUT_TICKS = 8  # Without progress for this long, another peer is asked for the root.

@@ -15,8 +15,8 @@ from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import VOTE_LOG_KEY
+from loom_mesh.sync.catch_up.state_sync import StateSync
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel, EntryDownload
-from loom_mesh.sync.state_sync import StateSync
 from loom_mesh.sync.streams import Stream
 
 MIN_PARALLEL_ENTRY_COUNT = 8

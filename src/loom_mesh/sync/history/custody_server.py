@@ -9,8 +9,8 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyReport
 from loom_mesh.overlay.chunk_server import estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
-from loom_mesh.sync.history import History, LedgerView
-from loom_mesh.sync.inventory import EpochSet, Inventory
+from loom_mesh.sync.history.inventory import EpochSet, Inventory
+from loom_mesh.sync.history.repair import History, LedgerView
 from loom_mesh.sync.peers import insert_bounded
 
 MAX_QUERY_COUNT = 64

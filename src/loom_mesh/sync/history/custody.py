@@ -22,8 +22,8 @@ from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
-from loom_mesh.sync.inventory import EpochSet, Inventory, build_epoch_mask, iterate_epoch_ranges
-from loom_mesh.sync.replicas import is_delta_holder, is_replica
+from loom_mesh.sync.history.inventory import EpochSet, Inventory, build_epoch_mask, iterate_epoch_ranges
+from loom_mesh.sync.history.replicas import is_delta_holder, is_replica
 from loom_mesh.sync.streams import Stream
 
 EMPTY_DIGEST = hash_bytes(b"")

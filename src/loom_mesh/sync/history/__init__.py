@@ -1,0 +1,1 @@
+"""Keeps old epochs fetchable: replica assignment, repair, custody and handover."""
