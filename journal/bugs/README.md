@@ -225,6 +225,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A migration ended the divergence alarm](migration-ends-divergence-alarm.md)
 - [A migration forgot the peers' current addresses](migration-forgets-addresses.md)
 - [A migration dropped epochs that its directory recorded](migration-ignores-recorded-epoch.md)
+- [A newcomer's directory rolled a run back to epoch 0](ticket-epoch-ignored.md)
 - [A migration lifted a ban](migration-lifts-ban.md)
 - [Members were refused after a migration](migration-locks-out-members.md)
 - [`loom migrate --config` accepted a plan that exceeds the cap](migration-overfills-window.md)

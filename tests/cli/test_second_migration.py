@@ -190,15 +190,50 @@ def test_successors_use_the_disk_that_is_mounted_on_the_store(run_loom, create_s
     assert run_loom("export elsewhere --device numpy --output-directory model").exit_status == 0
 
 
-@pytest.mark.parametrize("evidence", ["known_mesh", "vote_log"])
-def test_migration_refuses_a_store_that_lacks_recorded_epochs(run_loom, create_stored_chain, evidence):
-    chain = create_stored_chain().append_epochs(2)
+@pytest.fixture(params=["known_mesh", "vote_log", "ticket"])
+def outdated_chain(request, run_loom, create_stored_chain):
+    """Its store ends at epoch 2, and another file records epoch 40. `unaware` is a copy without that file."""
+    chain, evidence = create_stored_chain().append_epochs(2), request.param
+    shutil.copytree(chain.directory.path, "unaware")
     if evidence == "known_mesh":
         known = KnownMesh(chain.genesis.seed, 40, bytes(32), ())
         chain.directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
-    else:
+    elif evidence == "vote_log":
         chain.archive.store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(41))})
+    else:
+        ticket = create_ticket(chain.genesis.run_id, chain.keys[0], chain.genesis.members[0].identity, 40, bytes(32))
+        write_json(chain.directory.ticket_path, ticket)
     write_json(Path("0.json"), chain.genesis.members[0])
+    return chain
+
+
+@pytest.mark.parametrize("command", ["credits", "export --device numpy --output-directory model"])
+def test_store_that_lacks_recorded_epochs_gives_no_answer(run_loom, outdated_chain, command):
+    result = run_loom(command, outdated_chain.directory.path)
+    assert result.exit_status == 2 and "was finalized" in result.stderr and not result.stdout
+
+
+def test_follower_refuses_to_drop_recorded_epochs(run_loom, outdated_chain):
+    directory, command = outdated_chain.directory, f"{MIGRATE} --genesis unaware/genesis.json"
+    assert run_loom(f"{MIGRATE} unaware --members 0.json").exit_status == 0
+    result = run_loom(command, directory.path)
+    assert result.exit_status == 2 and "epoch 40 was finalized" in result.stderr
+    assert read_genesis(directory) == outdated_chain.genesis
+    result = run_loom(command, directory.path, "--discard-later-epochs")
+    assert result.exit_status == 0 and "epoch 40 was finalized" in result.stdout
+
+
+def test_follower_refuses_to_drop_one_stored_epoch(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(1)
+    shutil.copytree(chain.directory.path, "behind")
+    write_json(Path("0.json"), chain.append_epochs(1).genesis.members[0])
+    assert run_loom(f"{MIGRATE} behind --members 0.json").exit_status == 0
+    result = run_loom(f"{MIGRATE} --genesis behind/genesis.json", chain.directory.path)
+    assert result.exit_status == 2 and "epoch 2 was finalized" in result.stderr
+
+
+def test_migration_refuses_a_store_that_lacks_recorded_epochs(run_loom, outdated_chain):
+    chain = outdated_chain
     result = run_loom(MIGRATE, chain.directory.path, "--members", "0.json")
     assert result.exit_status == 2 and "epoch 40 was finalized" in result.stderr
     assert read_genesis(chain.directory) == chain.genesis
@@ -213,7 +248,7 @@ def test_tickets_of_a_replaced_successor_stay_valid(run_loom, create_stored_chai
     for index in range(2):
         write_json(Path(f"{index}.json"), chain.genesis.members[index])
     assert run_loom(f"{MIGRATE} behind --members 0.json").exit_status == 0
-    assert run_loom(f"{MIGRATE} ahead --genesis behind/genesis.json").exit_status == 0
+    assert run_loom(f"{MIGRATE} ahead --genesis behind/genesis.json --discard-later-epochs").exit_status == 0
     replaced_run_id, identity = read_genesis(ahead).run_id, Identity(key.public_key, key.transport_key, "")
     ticket = create_ticket(replaced_run_id, chain.keys[0], identity, 0, replaced_run_id)
     for members in ("0.json", "0.json 1.json"):  # The second successor continues the first.

@@ -43,7 +43,6 @@ from loom_mesh.network.messages import InvitationQuery
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.addresses import resolve_peer, select_advertised_address, select_listen_address
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.first_start import has_run_started
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.known_mesh import read_known_mesh
@@ -149,9 +148,9 @@ class Doctor:
 
     def _check_admission(self, files: RunFiles, key: NodeKey) -> Finding:
         check_admission(files, key)
-        if read_stored_state(files.genesis, self._directory).is_banned_key(key.public_key):
+        if (state := read_stored_state(files.genesis, self._directory)).is_banned_key(key.public_key):
             return Finding("FAIL", "this key is banned; ask the run's operator")
-        if not (ticket := files.ticket) or has_run_started(self._directory):
+        if not (ticket := files.ticket) or state.epoch or read_known_mesh(self._directory):
             return Finding("ok", f"the {'ticket' if ticket else 'genesis'} admits this key")
         invitation, name = ticket.invitation, "invitation" if ticket.invitation else "ticket"
         text = f"the invitation is valid until epoch {invitation.expiry_epoch}" if invitation else "the ticket is valid"

@@ -12,9 +12,10 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.first_start import declare_first_start, declare_move, has_run_started
+from loom_mesh.node.first_start import declare_first_start, declare_move
 from loom_mesh.node.identity import derive_default_name
 from loom_mesh.node.key_file import create_key_file, read_key_file
+from loom_mesh.node.recorded_epoch import read_recorded_epoch
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -44,7 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def create_identity(
     directory: DataDirectory, name: str | None, address: Address | None = None, reuses_key: bool = False
 ) -> Member:
-    if not directory.key_path.exists() and (directory.genesis_path.exists() or has_run_started(directory)):
+    if not directory.key_path.exists() and (directory.genesis_path.exists() or read_recorded_epoch(directory)):
         # A new identity would reset the vote log, which the old key needs if it is restored later.
         raise FileNotFoundError(
             f"{directory.path} holds a run, but {directory.key_path.name} is missing; restore the key from a backup, "

@@ -34,10 +34,11 @@ from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration import records
 from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.first_start import FIRST_START_ADVICE, has_run_started, read_recorded_epoch, transfer_vote_log
+from loom_mesh.node.first_start import FIRST_START_ADVICE, transfer_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.storage.files import write_atomic_file
@@ -116,7 +117,7 @@ def _read_run_id(directory: DataDirectory) -> bytes:
 def _list_continuable_runs(directory: DataDirectory) -> list[DataDirectory]:
     """Return the current run, and its predecessors as long as a run can be replaced because it finalized nothing."""
     runs = [directory]
-    while not has_run_started(runs[-1]) and (predecessor := runs[-1].find_predecessor()):
+    while not read_recorded_epoch(runs[-1]) and (predecessor := runs[-1].find_predecessor()):
         runs.append(predecessor)
     return runs
 
@@ -155,14 +156,16 @@ def _read_weights_epoch(run: Archive, arguments: argparse.Namespace) -> int:
 
 
 def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -> None:
-    source = directory if has_run_started(directory) else _find_better_predecessor(directory, arguments) or directory
+    source = (
+        directory if read_recorded_epoch(directory) else _find_better_predecessor(directory, arguments) or directory
+    )
     replaced = None if source is directory else read_genesis(directory)
     with open_stored_run(source, arguments.trusted_checkpoint) as run:
         successor = derive_genesis(run, arguments, replaced)
         predecessor = successor.predecessor
         assert predecessor is not None
         audit_alarms = _list_audit_alarms(run, predecessor.epoch)
-        if has_run_started(source) and not predecessor.epoch:
+        if read_recorded_epoch(source) and not predecessor.epoch:
             raise ValueError(f"{directory.path} lacks the finalized epochs of its run; migrate another node first")
         _check_recorded_epoch(source, predecessor.epoch, arguments)
         learner = create_learner(successor.config, arguments.training_data, arguments.device)
@@ -236,16 +239,20 @@ def _load_other_checkpoint(
     return predecessor, load_first_checkpoint(run, predecessor, learner, arguments)
 
 
-def _check_recorded_epoch(source: DataDirectory, stored_epoch: int, arguments: argparse.Namespace) -> None:
-    """A crash can lose the latest entry, which a vote log may precede."""
-    if (epoch := read_recorded_epoch(source)) <= stored_epoch:
+def _check_recorded_epoch(source: DataDirectory, continued_epoch: int, arguments: argparse.Namespace) -> None:
+    """Refuse to drop finalized epochs of `source`. Only warn of one that a crash has left in the vote log alone."""
+    if (epoch := read_recorded_epoch(source)) <= continued_epoch:
         return
-    cause = f"{source.path} records that epoch {epoch} was finalized, but its store ends at epoch {stored_epoch}"
-    if epoch > stored_epoch + 1 and not arguments.discard_later_epochs:
-        raise ValueError(
-            f"{cause}. Check that its disk is mounted, or migrate another node first. Only if no node has the later "
-            "epochs, pass --discard-later-epochs"
+    cause = (
+        f"{source.path} records that epoch {epoch} was finalized, but the successor continues epoch {continued_epoch}"
+    )
+    if read_recorded_epoch(source, counts_last_vote=False) > continued_epoch and not arguments.discard_later_epochs:
+        advice = (
+            "Create the successor on the node with the latest epoch"
+            if arguments.genesis
+            else "Check that its disk is mounted, or migrate another node first"
         )
+        raise ValueError(f"{cause}. {advice}. To give up the later epochs, pass --discard-later-epochs")
     print(f"Warning: {cause}")
 
 
@@ -304,10 +311,16 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
     ancestor_run_ids = () if _is_released(directory) else read_genesis(directory).ancestor_run_ids
     first_run = list(runs.values())[-1]
     first_predecessor = first_run.read_genesis_header().predecessor
-    if first_predecessor and first_predecessor.run_id in successor.ancestor_run_ids and not has_run_started(first_run):
+    if (
+        first_predecessor
+        and first_predecessor.run_id in successor.ancestor_run_ids
+        and not read_recorded_epoch(first_run)
+    ):
         source = source or first_run  # The node's first run was a successor, which has been replaced.
     if successor.run_id in ancestor_run_ids or source is None or (predecessor := successor.predecessor) is None:
         raise ValueError(_explain_missing_link(directory, successor, ancestor_run_ids, arguments.genesis))
+    if predecessor.run_id in runs:
+        _check_recorded_epoch(source, predecessor.epoch, arguments)
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, last_epoch, lowest_loss = None, 0, None
     if predecessor.run_id in runs:

@@ -24,8 +24,8 @@ from loom_mesh.migration.records import Genesis as ReleasedGenesis
 from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
 from loom_mesh.node.first_start import is_local_store
-from loom_mesh.node.known_mesh import read_known_mesh
 from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
 
@@ -33,7 +33,7 @@ MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
 
 
 class _DirectoryArchive(Archive):
-    recorded_epoch = 0  # Finalized according to known-mesh.json, which outlasts a lost store.
+    recorded_epoch = 0  # Finalized according to any file of the directory.
 
 
 @contextlib.contextmanager
@@ -145,15 +145,15 @@ def open_stored_run(
 
 @contextlib.contextmanager
 def _open_store(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
-    # A running node writes it after its store, unlike the vote log. A retired run never catches up.
-    known = read_known_mesh(directory) if directory.genesis_path == DataDirectory(directory.path).genesis_path else None
+    # A retired run never catches up.
+    recorded_epoch = 0 if directory.is_retired else read_recorded_epoch(directory, counts_last_vote=False)
     with directory.open_store(read_only=True) as store:
         run: Archive | ReleasedRun
         if directory.read_genesis_header().version == RELEASED_VERSION:
             run = ReleasedRun(read_json(directory.genesis_path, ReleasedGenesis), store)
         else:
             run = _DirectoryArchive(ChainRules(read_json(directory.genesis_path, Genesis)), store)
-            run.recorded_epoch = known.epoch if known else 0
+            run.recorded_epoch = recorded_epoch
         run.read_latest_epoch()
         if store.is_corrupt:  # A failed query may have hidden later entries.
             raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")

@@ -43,7 +43,7 @@ class GenesisHeader(msgspec.Struct, frozen=True):
 class DataDirectory:
     def __init__(self, path: Path, retired_run_id: bytes = b"") -> None:
         """`retired_run_id` selects an earlier run, which `loom migrate` has left in the directory."""
-        self.path = path
+        self.path, self.is_retired = path, bool(retired_run_id)
         self.genesis_path = path / (f"genesis-{retired_run_id[:8].hex()}.json" if retired_run_id else "genesis.json")
         self.key_path = path / "node.key"
         self.ticket_path = path / "ticket.json"  # Absent on a node that the genesis registers.

@@ -21,7 +21,7 @@ from loom_mesh.filesystem.directories import sync_directory
 from loom_mesh.filesystem.file_identity import read_file_identity
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
-from loom_mesh.node.known_mesh import read_known_mesh
+from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.node.vote_store import COPIED_LOG_KEY, MOVE_ADVICE, create_initial_log
 from loom_mesh.node.vote_store import FIRST_START_ADVICE as FIRST_START_ADVICE
 from loom_mesh.storage.archive import decode_value
@@ -49,7 +49,7 @@ def declare_first_start(directory: DataDirectory) -> None:
     with directory.open_store() as store:
         if _has_own_log(directory, store):
             return
-        if has_run_started(directory):
+        if read_recorded_epoch(directory):
             raise ValueError(
                 f"{directory.path} records that its run has finalized epochs, so this is no first start; "
                 "start the node, which catches up and registers again"
@@ -127,7 +127,7 @@ def transfer_generated_log(directory: DataDirectory, genesis: Genesis) -> None:
         if store.read_record("run_id"):  # The store of an earlier run is the source of `transfer_vote_log`.
             return
         # Release 0.2.0 ran a successor without discarding this log, for which it recorded no origin.
-        if _read_origin(path) and _has_own_log(directory, store) and not has_run_started(directory):
+        if _read_origin(path) and _has_own_log(directory, store) and not read_recorded_epoch(directory):
             with DiskStore(directory.get_successor_store_path(genesis.seed)) as successor_store:
                 _create_missing_log(directory, successor_store)
         # An origin without markers invalidates the backups of this store.
@@ -146,25 +146,6 @@ def is_local_store(directory: DataDirectory, store_path: Path) -> bool:
     """Return whether a node wrote the store where it now is. A copy from elsewhere lacks the markers' identities."""
     paths = (path for _ in range(_MARKER_READ_ATTEMPT_COUNT) for path in _find_markers(directory, store_path))
     return any(read_file_identity(path) is not None for path in paths)
-
-
-def has_run_started(directory: DataDirectory) -> bool:
-    """Return whether the files of `directory` show that its current run has finalized an epoch."""
-    log = decode_value(read_mirror(directory.store_path / VOTE_LOG_KEY) or b"", VoteLog)
-    if (log and log.epoch > 1) or read_known_mesh(directory):
-        return True
-    with contextlib.suppress(FileNotFoundError, CorruptStoreError), directory.open_store(read_only=True) as store:
-        return bool(decode_value(store.read_record("latest_epoch") or b"", int))
-    return False
-
-
-def read_recorded_epoch(directory: DataDirectory) -> int:
-    """Return the latest finalized epoch according to the files of `directory` besides its database."""
-    log, known = (
-        decode_value(read_mirror(directory.store_path / VOTE_LOG_KEY) or b"", VoteLog),
-        read_known_mesh(directory),
-    )
-    return max(log.epoch - 1 if log else 0, known.epoch if known else 0)
 
 
 def _read_stored_log(directory: DataDirectory) -> bytes | None:
